@@ -9,7 +9,7 @@ MISSING = $(strip $(if $(shell command -v etcd),,etcd-server) \
 	$(if $(shell command -v gcc),,gcc libc6-dev) \
 	$(shell $(PYTHON) -c 'import ensurepip' 2>/dev/null || echo python3-venv))
 
-.PHONY: demo test drills lint install system-packages
+.PHONY: demo test drills bench lint install system-packages
 
 demo: install  ## trains a small alliance, kills nodes on the way, and checks the promises
 	$(BIN)/python examples/demo.py
@@ -19,6 +19,9 @@ test: lint  ## everything but the full-size and timed checks
 
 drills: install  ## the full-size and timed checks, one at a time so that their times mean something
 	$(BIN)/pytest -m drill
+
+bench: install  ## splitledger and its references side by side; BENCH holds options
+	$(BIN)/python -m benchmarks $(BENCH)
 
 lint: install
 	$(BIN)/ruff check

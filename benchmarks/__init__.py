@@ -1,0 +1,1 @@
+"""Measures splitledger and its references side by side. docs/benchmarks.md has the method."""

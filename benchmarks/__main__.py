@@ -1,0 +1,76 @@
+"""`python -m benchmarks`: runs the contestants in turn, several times over, and compares them."""
+
+import json
+import os
+import sys
+import tempfile
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+from msgspec.structs import replace
+from typer import Argument, Option
+
+from benchmarks import product, table
+from benchmarks.heat import ROOT, Heat, Result
+from splitledger.config.folder import RunFolder
+from splitledger.config.job import BATCH_STUDIES, Job, load_job
+from splitledger.errors import FatalError
+
+BUILD = ROOT / "build"
+CONTESTANTS = {table.OURS: product.run}
+
+
+def scaled_job(hospitals: int, servers: int, in_flight: int, steps: int) -> Job:
+    """The main job in small: its proportions, its rounds, and whole batches only."""
+    main = load_job(ROOT / "examples/alliance.toml")
+    last = len(main.studies) - 1
+    sizes = [main.studies[round(i * last / max(1, hospitals - 1))] for i in range(hospitals)]
+    return replace(
+        main,
+        studies=tuple(BATCH_STUDIES * max(1, round(steps * s / sum(sizes))) for s in sizes),
+        trunk_servers=servers,
+        in_flight=in_flight,
+        data=replace(main.data, held_out=BATCH_STUDIES),
+        training=replace(main.training, round_steps=main.round_steps),
+    )
+
+
+def main(
+    names: Annotated[list[str] | None, Argument(help=f"Of: {', '.join(CONTESTANTS)}.")] = None,
+    hospitals: Annotated[int, Option(min=1)] = 40,
+    servers: Annotated[int, Option(min=1)] = 16,
+    in_flight: Annotated[int, Option(min=1)] = 4,
+    steps: Annotated[int, Option(min=1, help="In the epoch.")] = 8000,
+    seconds: Annotated[float, Option(min=1, help="For those that train without end.")] = 30,
+    repeats: Annotated[int, Option(min=1)] = 3,
+    out: Annotated[Path, Option(help="Every figure of every run.")] = BUILD / "benchmarks.json",
+) -> None:
+    """Measure splitledger and its references side by side, on the cores that this may use."""
+    names = names or list(CONTESTANTS)
+    if unknown := set(names) - set(CONTESTANTS):
+        raise typer.BadParameter(f"{min(unknown)} is not one of {', '.join(CONTESTANTS)}.")
+    job, cores = scaled_job(hospitals, servers, in_flight, steps), len(os.sched_getaffinity(0))
+    print(f"{hospitals} hospitals, {servers} servers, {job.total_steps:,} steps, {cores} cores")
+    results: dict[str, list[Result]] = {name: [] for name in names}
+    BUILD.mkdir(exist_ok=True)
+    for _ in range(repeats):
+        for name in names:
+            # Not under /tmp, which may be in memory: an fsync must reach a disk.
+            with (
+                tempfile.TemporaryDirectory(dir=BUILD) as home,
+                Heat(job, RunFolder(Path(home, "run")), seconds) as heat,
+            ):
+                results[name].append(result := CONTESTANTS[name](heat))
+            print(f"{name}: {result['steady_steps_per_s']:.1f} steps/s", flush=True)
+            record = {"job": msgspec.to_builtins(job), "cores": cores, "results": results}
+            out.write_text(json.dumps(record, indent=1) + "\n")
+    table.show(results, threads_of=names[:1])
+
+
+if __name__ == "__main__":
+    try:
+        typer.run(main)
+    except FatalError as error:
+        sys.exit(f"error: {error}")
