@@ -11,7 +11,7 @@ from splitledger.errors import FatalError
 from splitledger.hospital.node import Hospital, HospitalPorts
 from splitledger.protocol.entries import Begin
 from splitledger.protocol.models import Scores
-from splitledger.protocol.ports import Args, DamagedError, R
+from splitledger.protocol.ports import Args, DamagedError, Departure, R
 from splitledger.trunk.server import ServerPorts, TrunkServer
 from tests.simulation.disk import Disk, FakeBlobs, FakeParts, FakeRecords
 from tests.simulation.ledger import FakeLedger, Log
@@ -150,6 +150,7 @@ class Machine:
             records=FakeRecords(process, self.disk),
             parts=FakeParts(process, self.disk),
             diary=FakeDiary(process, self.disk, self._oracle),
+            egress=FakeEgress(self._world, alliance.shape.sync_s),
             passes=workers,
             updates=workers,
             waits=Waits(),
@@ -176,6 +177,18 @@ class FakeWorkers:
             await asyncio.sleep(done_s - now_s())  # a thread cannot be interrupted
             raise
         return function(*args)
+
+
+class FakeEgress:
+    """Keeps nothing, but takes as long."""
+
+    def __init__(self, world: World, sync_s: float) -> None:
+        self._world = world
+        self._sync_s = sync_s
+
+    async def note(self, departure: Departure, durable: bool) -> None:
+        if durable:
+            await asyncio.sleep(self._world.about(self._sync_s))
 
 
 class FakeDiary:

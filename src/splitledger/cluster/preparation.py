@@ -121,6 +121,7 @@ def write_node_files(job: Job, run: str, folder: RunFolder, links: Links) -> Non
             credentials=os.path.relpath(folder.credentials(name), home),
             state=os.path.relpath(folder.state(name), home),
             history=os.path.relpath(folder.history(name), home) if role == "hospital" else None,
+            egress=os.path.relpath(folder.egress(name), home) if role == "hospital" else None,
             servers={server: links.address(name, server) for server in job.servers},
             members=members,
             listen=links.listens.get(name),

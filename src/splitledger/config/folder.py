@@ -5,6 +5,7 @@
     credentials/NAME/         certificates and secrets, which outlast a lost disk
     nodes/NAME/               each node's state folder
     history/hospital-N.jsonl  what a hospital submitted and was told
+    egress/hospital-N.log     all that left it
     logs/NAME.log             what each node printed
     launcher/                 what `run` itself remembers: its clock, the events it fired
     report.json, curves.png   the results
@@ -53,6 +54,9 @@ class RunFolder:
 
     def history(self, hospital: str) -> Path:
         return self.root / "history" / f"{hospital}.jsonl"
+
+    def egress(self, hospital: str) -> Path:
+        return self.root / "egress" / f"{hospital}.log"
 
     def log(self, name: str) -> Path:
         return self.root / "logs" / f"{name}.log"

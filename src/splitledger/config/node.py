@@ -29,7 +29,13 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     listen: Address | None = None  # a hospital never listens
     listen_peer: Address | None = None  # ledger members only
     history: str | None = None  # hospitals only
+    egress: str | None = None  # hospitals only: the record of all that leaves
     threads: Annotated[int, Meta(ge=1)] = 2  # how many passes are computed at once
+
+    @property
+    def egress_path(self) -> Path:
+        """By default with the credentials, as it too must outlast the state folder."""
+        return Path(self.egress or Path(self.credentials, "egress.log"))
 
 
 def load_node(path: Path) -> NodeConfig:
@@ -37,7 +43,7 @@ def load_node(path: Path) -> NodeConfig:
     node = read_toml(path, NodeConfig)
     paths = {
         field: str((path.parent / value).resolve())
-        for field in ("job", "credentials", "state", "history")
+        for field in ("job", "credentials", "state", "history", "egress")
         if (value := getattr(node, field)) is not None
     }
     return msgspec.structs.replace(node, **paths)

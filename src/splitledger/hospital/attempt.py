@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from splitledger.concurrency import Signal, Waits, now_s
 from splitledger.config.job import Job
 from splitledger.hospital.books import Books
-from splitledger.hospital.boundary import Boundary, Exchange
+from splitledger.hospital.boundary import Boundary, Exchange, Parcel, begin_pass
 from splitledger.hospital.errands import Errands
 from splitledger.hospital.servers import Servers
 from splitledger.protocol.entries import Refuse
@@ -67,9 +67,9 @@ class Attempts:
     async def make(self, attempt: Attempt, uplink_free: asyncio.Event) -> None:
         try:
             with declined_if_non_finite():
-                own = await self._run(self._model.begin, attempt.state, attempt.step.batch)
+                begun = await self._run(begin_pass, self._model, attempt.state, attempt.step.batch)
             await uplink_free.wait()
-            return await self._through_trunk(attempt, own, await self._server())
+            return await self._through_trunk(attempt, *begun, await self._server())
         except LinkError as error:
             reason: Reason = error.reason if isinstance(error, DeclinedError) else "server-lost"
             traceback.clear_frames(error.__traceback__)  # which hold the step's buffers
@@ -85,7 +85,9 @@ class Attempts:
                 await asyncio.sleep(0.05)
         return server
 
-    async def _through_trunk(self, attempt: Attempt, own: HospitalPass, server: str) -> None:
+    async def _through_trunk(
+        self, attempt: Attempt, own: HospitalPass, activations: Parcel, server: str
+    ) -> None:
         step, began_s = attempt.step, now_s()
         studies = self._job.batch_studies(step.id.hospital, step.batch)
         try:
@@ -95,7 +97,7 @@ class Attempts:
                 began_s = now_s()  # the wait for room says more of the pace than of this server
                 try:
                     async with asyncio.timeout(self._job.lease_s + SILENCE_S):
-                        await self._compute_and_vote(attempt, own, exchange)
+                        await self._compute_and_vote(attempt, own, activations, exchange)
                 except TimeoutError:
                     raise DeclinedError("lease-expired") from None
                 self._servers.served(server, now_s() - began_s)
@@ -109,10 +111,10 @@ class Attempts:
             raise
 
     async def _compute_and_vote(
-        self, attempt: Attempt, own: HospitalPass, exchange: Exchange
+        self, attempt: Attempt, own: HospitalPass, activations: Parcel, exchange: Exchange
     ) -> None:
         began_s = now_s()
-        await exchange.upload(own.activations)
+        await exchange.upload(activations)
         # Sent is not arrived. On a thin link, what the kernel still holds would be slowed by the
         # next upload for seconds of this step's lease.
         if now_s() - began_s < self._job.lease_s / 10:

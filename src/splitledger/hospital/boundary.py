@@ -1,9 +1,21 @@
-"""The hospital's conversations with trunk servers. Nothing else in it touches the network."""
+"""The hospital's conversations with trunk servers. Nothing else in it touches the network.
 
+All that leaves goes through `Outlet.send`. That lets out only the messages in `Outgoing`, which
+hold small numbers, digests, reasons from a closed list and the hospital's own name, so there is no
+place in them for a text. Only two have a payload: once in a pass each, and of the size that the cut
+gives. Every message is in the egress record before it is on the wire.
+"""
+
+import asyncio
 import contextlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
+from dataclasses import dataclass
+from typing import Self
 
-from splitledger.protocol.entries import Join, Part, Refuse
+import msgspec
+
+from splitledger.errors import FatalError
+from splitledger.protocol.entries import Join, Part, Refuse, encode
 from splitledger.protocol.messages import (
     ActivationGradient,
     Activations,
@@ -18,29 +30,108 @@ from splitledger.protocol.messages import (
     News,
     Propose,
     Vote,
+    may_propose,
 )
-from splitledger.protocol.models import Cut
+from splitledger.protocol.models import Buffer, Cut, HospitalModel, HospitalPass
 from splitledger.protocol.points import reach
-from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Network
+from splitledger.protocol.ports import Channel, DeclinedError, Departure, Egress, LinkError, Network
+from splitledger.protocol.steps import StepId, digest
+
+Outgoing = Ask | Borrow | Activations | FeatureGradient | Vote | Follow | Propose | Failure
+
+_decode = msgspec.msgpack.Decoder(Outgoing).decode
+_LONGEST_WAIT_S = 60.0  # beyond two leases: one to wait for room, and one to use it
+
+
+@dataclass(frozen=True)
+class Parcel:
+    """A payload and its digest, which is made by the thread that has just computed it."""
+
+    data: Buffer
+    digest: bytes
+
+    @classmethod
+    def of(cls, data: Buffer) -> Self:
+        return cls(data, digest(data))
+
+
+def begin_pass(model: HospitalModel, state: bytes, batch: int) -> tuple[HospitalPass, Parcel]:
+    own = model.begin(state, batch)
+    return own, Parcel.of(own.activations)
+
+
+class Outlet:
+    """The sending half of one conversation."""
+
+    def __init__(
+        self, hospital: str, channel: Channel, egress: Egress, payload_bytes: dict[type, int]
+    ) -> None:
+        self._hospital = hospital
+        self._channel = channel
+        self._egress = egress
+        self._payload_bytes = payload_bytes  # of the payloads that may yet be sent
+        self._step = "-"
+
+    async def send(self, message: Outgoing, parcel: Parcel | None = None) -> None:
+        message, kind = self._declared(message), type(message)
+        size_bytes = memoryview(parcel.data).nbytes if parcel else None
+        if size_bytes != self._payload_bytes.pop(kind, None):
+            raise _stopped(kind)
+        if isinstance(message, Ask):
+            self._step = message.step.id.local_text
+        content = parcel or Parcel.of(encode(message))
+        peer, name = self._channel.peer, kind.__name__
+        departure = Departure(peer, name, self._step, len(content.data), content.digest)
+        await self._egress.note(departure, durable=parcel is not None)
+        await self._channel.send(message, parcel.data if parcel else b"")
+
+    def _declared(self, message: Outgoing) -> Outgoing:
+        """The message as a server would read it. Making one checks nothing, but reading does."""
+        try:
+            read: Outgoing = _decode(encode(message))
+        except (msgspec.MsgspecError, TypeError, OverflowError):
+            raise _stopped(type(message)) from None
+        if (
+            read != message
+            or any(step.hospital != self._hospital for step in _step_ids(read))
+            or (isinstance(read, Propose) and not may_propose(self._hospital, read.entry))
+        ):
+            raise _stopped(type(message))
+        return read
+
+
+def _step_ids(value: object) -> Iterator[StepId]:
+    if isinstance(value, StepId):
+        yield value
+    elif isinstance(value, tuple | msgspec.Struct):
+        for part in value if isinstance(value, tuple) else msgspec.structs.astuple(value):
+            yield from _step_ids(part)
+
+
+def _stopped(kind: type) -> FatalError:
+    return FatalError(
+        f"The boundary has stopped a {kind.__name__} that is not of a declared type and shape. "
+        "It did not leave. Have this hospital's code and model checked."
+    )
 
 
 class Exchange:
     """One pass through the trunk. Its methods are called in this order."""
 
-    def __init__(self, channel: Channel, cut: Cut, studies: int) -> None:
+    def __init__(self, outlet: Outlet, channel: Channel, cut: Cut, studies: int) -> None:
+        self._outlet = outlet
         self._channel = channel
         self._activation_bytes = studies * cut.activation_bytes
         self._feature_bytes = studies * cut.feature_bytes
 
     async def ask(self, request: Ask | Borrow) -> None:
-        await self._channel.send(request)
+        await self._outlet.send(request)
         reach("hospital.asked")
         await self._channel.receive(Grant)
         reach("hospital.granted")
 
-    async def upload(self, activations: memoryview) -> None:
-        assert len(activations) == self._activation_bytes
-        await self._channel.send(Activations(), activations)
+    async def upload(self, activations: Parcel) -> None:
+        await self._outlet.send(Activations(), activations)
         reach("hospital.uploaded")
 
     async def features(self) -> memoryview:
@@ -48,8 +139,7 @@ class Exchange:
         return await self._channel.receive_payload(self._feature_bytes)
 
     async def turn_back(self, feature_gradient: bytes) -> memoryview:
-        assert len(feature_gradient) == self._feature_bytes
-        await self._channel.send(FeatureGradient(), feature_gradient)
+        await self._outlet.send(FeatureGradient(), Parcel.of(feature_gradient))
         reach("hospital.turned")
         await self._channel.receive(ActivationGradient)
         activation_gradient = await self._channel.receive_payload(self._activation_bytes)
@@ -57,7 +147,7 @@ class Exchange:
         return activation_gradient
 
     async def vote(self, vote: Vote) -> None:
-        await self._channel.send(vote)
+        await self._outlet.send(vote)
         reach("hospital.voted")
 
     async def until_decided(self) -> None:
@@ -65,27 +155,50 @@ class Exchange:
 
 
 class Boundary:
-    def __init__(self, network: Network, cut: Cut) -> None:
+    def __init__(
+        self, hospital: str, network: Network, egress: Egress, cut: Cut, lease_s: float
+    ) -> None:
+        self._hospital = hospital
         self._network = network
+        self._egress = egress
         self._cut = cut
+        self._longest_s = 2 * lease_s + _LONGEST_WAIT_S
 
     @contextlib.asynccontextmanager
     async def exchange(self, server: str, studies: int) -> AsyncIterator[Exchange]:
-        async with self._network.dial(server) as channel:
+        payload_bytes: dict[type, int] = {
+            Activations: studies * self._cut.activation_bytes,
+            FeatureGradient: studies * self._cut.feature_bytes,
+        }
+        async with self._dial(server, payload_bytes) as (outlet, channel):
             try:
-                yield Exchange(channel, self._cut, studies)
+                yield Exchange(outlet, channel, self._cut, studies)
             except DeclinedError as declined:
                 if declined.reason == "non-finite":  # so that the log gets the true reason
                     with contextlib.suppress(LinkError):
-                        await channel.send(Failure(declined.reason))
+                        await outlet.send(Failure(declined.reason))
                 raise
 
     async def follow(self, server: str, follow: Follow) -> News:
-        async with self._network.dial(server) as channel:
-            await channel.send(follow)
-            return await channel.receive(News)
+        async with self._dial(server, {}) as (outlet, channel):
+            await outlet.send(follow)
+            news = await channel.receive(News)
+        if any(step.hospital != self._hospital for step in _step_ids(news.memo)):
+            raise LinkError(f"{server} sent another hospital's memo")
+        return news
 
     async def propose(self, server: str, entry: Join | Refuse | Part) -> None:
-        async with self._network.dial(server) as channel:
-            await channel.send(Propose(entry))
+        async with self._dial(server, {}) as (outlet, channel):
+            await outlet.send(Propose(entry))
             await channel.receive(Done)
+
+    @contextlib.asynccontextmanager
+    async def _dial(
+        self, server: str, payload_bytes: dict[type, int]
+    ) -> AsyncIterator[tuple[Outlet, Channel]]:
+        """Every conversation ends, even with a server that ticks for ever and says nothing."""
+        try:
+            async with asyncio.timeout(self._longest_s), self._network.dial(server) as channel:
+                yield Outlet(self._hospital, channel, self._egress, payload_bytes), channel
+        except TimeoutError:
+            raise LinkError(f"{server} has not finished in {self._longest_s:g} s") from None

@@ -7,7 +7,7 @@ from typing import TypeVar
 from splitledger.concurrency import Signal, Waits
 from splitledger.config.job import Job
 from splitledger.errors import FatalError
-from splitledger.hospital.boundary import Boundary
+from splitledger.hospital.boundary import Boundary, Parcel, begin_pass
 from splitledger.hospital.servers import Servers
 from splitledger.protocol.entries import Join, Part, Refuse, Save
 from splitledger.protocol.messages import Borrow, Follow, News
@@ -57,10 +57,10 @@ class Errands:
         studies = self._job.batch_studies(step.id.hospital, step.batch)
 
         async def once(server: str) -> bytes:
-            own = await run(self._model.begin, state, step.batch)
+            own, activations = await run(begin_pass, self._model, state, step.batch)
             async with self._boundary.exchange(server, studies) as exchange:
                 await exchange.ask(Borrow(save.version, studies, backward=True))
-                await exchange.upload(own.activations)
+                await exchange.upload(activations)
                 feature_gradient = await run(own.turn, await exchange.features())
                 activation_gradient = await exchange.turn_back(feature_gradient)
             return await run(own.finish, activation_gradient)
@@ -79,12 +79,13 @@ class Errands:
 
     async def _held_out_features(self, state: bytes, version: int, batch: int) -> bytes:
         activations = await self._workers.run(self._model.held_out_activations, state, batch)
+        parcel = await self._workers.run(Parcel.of, activations)
         studies = len(activations) // self._model.cut.activation_bytes
 
         async def once(server: str) -> bytes:
             async with self._boundary.exchange(server, studies) as exchange:
                 await exchange.ask(Borrow(version, studies, backward=False))
-                await exchange.upload(activations)
+                await exchange.upload(parcel)
                 return bytes(await exchange.features())
 
         return await self._insist("the trunk, to score its held-out studies", once)

@@ -32,7 +32,7 @@ from splitledger.protocol.entries import (
 from splitledger.protocol.messages import Follow, Item
 from splitledger.protocol.models import HospitalModel, NonFiniteError
 from splitledger.protocol.points import reach
-from splitledger.protocol.ports import DamagedError, Diary, Network, Parts, Records, Workers
+from splitledger.protocol.ports import DamagedError, Diary, Egress, Network, Parts, Records, Workers
 from splitledger.protocol.steps import Reason, Step, StepId
 
 NON_FINITE_TRIES = 3
@@ -45,6 +45,7 @@ class HospitalPorts:
     records: Records
     parts: Parts
     diary: Diary
+    egress: Egress
     passes: Workers
     updates: Workers  # apart from `passes`, so that an outcome never queues behind a step
     waits: Waits
@@ -72,7 +73,8 @@ class Hospital:
         self.standing = books.standing
         self._reports = Reports(run, ports.diary)
         self._servers = servers = Servers(job.servers, ports.chance)
-        boundary, workers, waits = Boundary(ports.network, model.cut), ports.passes, ports.waits
+        boundary = Boundary(name, ports.network, ports.egress, model.cut, job.lease_s)
+        workers, waits = ports.passes, ports.waits
         self._errands = errands = Errands(job, model, boundary, servers, workers, changed, waits)
         self._attempts = Attempts(
             job, model, books, boundary, servers, errands, workers, changed, waits

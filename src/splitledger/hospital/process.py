@@ -9,6 +9,7 @@ from splitledger.config.job import load_job
 from splitledger.config.node import NodeConfig
 from splitledger.data.hospital import open_hospital
 from splitledger.hospital.diary import DiaryFiles
+from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.node import Hospital, HospitalPorts
 from splitledger.learning import numerics
 from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in
@@ -35,9 +36,12 @@ async def run_hospital(config: NodeConfig) -> None:
             closing(SqliteRecords(state, waits)) as records,
             closing(TlsNetwork(credentials, config.servers)) as network,
             closing(DiaryFiles(state, history)) as diary,
+            closing(EgressFile(config.egress_path, secret, waits)) as egress,
         ):
             parts, chance = PartFiles(state, waits), random.Random()
-            ports = HospitalPorts(network, records, parts, diary, passes, updates, waits, chance)
+            ports = HospitalPorts(
+                network, records, parts, diary, egress, passes, updates, waits, chance
+            )
             await Hospital(config.name, config.run, job, terms, model, secret, ports).run()
 
     await live_in(state, train)

@@ -6,7 +6,7 @@ is the event loop's. So the code that runs on sockets, disks and etcd also runs 
 
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from contextlib import AbstractAsyncContextManager, contextmanager
-from typing import Literal, Protocol, TypeVar, TypeVarTuple
+from typing import Literal, NamedTuple, Protocol, TypeVar, TypeVarTuple
 
 from splitledger.protocol.messages import Message
 from splitledger.protocol.models import Buffer, NonFiniteError, Scores
@@ -146,6 +146,21 @@ class Parts(Protocol):
 class Workers(Protocol):
     async def run(self, function: Callable[[*Args], R], *args: *Args) -> R:
         """Computes off the event loop. Cancelled, it returns only once its memory is free."""
+
+
+class Departure(NamedTuple):
+    """A message that is about to leave a hospital."""
+
+    peer: str
+    kind: str
+    step: str  # "-" if it belongs to none
+    size_bytes: int
+    digest: bytes
+
+
+class Egress(Protocol):
+    async def note(self, departure: Departure, durable: bool) -> None:
+        """Returns once it is recorded. It waits out a full or failing disk."""
 
 
 class Diary(Protocol):

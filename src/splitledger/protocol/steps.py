@@ -34,8 +34,12 @@ class StepId(msgspec.Struct, frozen=True, array_like=True, order=True):
     incarnation: Number
     sequence: Number
 
+    @property
+    def local_text(self) -> str:
+        return f"{self.hospital}/{self.incarnation}/{self.sequence}"
+
     def text(self, run: str) -> str:
-        return f"{run}/{self.hospital}/{self.incarnation}/{self.sequence}"
+        return f"{run}/{self.local_text}"
 
 
 class Step(msgspec.Struct, frozen=True, array_like=True):

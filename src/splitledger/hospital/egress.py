@@ -1,0 +1,185 @@
+"""The egress record: one line of plain text for each message, written before the message leaves.
+
+    time            peer     type         step            bytes     digest  seal
+    1799000000.123  trunk-3  Activations  hospital-0/1/7  16777216  9f2c…   51d0…
+
+Size and digest are the payload's, or the message's own if it has none. A *seal* is a digest of the
+line and the seal before it, keyed by the hospital's secret, so no line can be changed, added or
+taken out unseen. Against cutting off the end, a second file holds the *anchor*: the length and the
+last seal of what is known to be on the disk.
+
+A line that stands for patient data is synced first. Any other outlasts a crash of the process, and
+is synced with the next that does. While the disk takes no line, nothing leaves.
+"""
+
+import asyncio
+import contextlib
+import fcntl
+import logging
+import os
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+from splitledger.concurrency import Waits
+from splitledger.errors import BadInputError
+from splitledger.protocol.ports import DamagedError, Departure
+from splitledger.protocol.steps import private_digest
+from splitledger.storage.files import insist, make_folder, write_durably
+
+log = logging.getLogger(__name__)
+
+_LINE_BYTES = 512  # no line is nearly as long
+_UNSYNCED_BYTES = 1 << 14
+
+
+class End(NamedTuple):
+    """A place in the record, just after a line."""
+
+    size_bytes: int = 0
+    seal: bytes = b""  # in hexadecimal, as it is written
+
+
+class Line(NamedTuple):
+    time: float
+    departure: Departure
+    end: End
+
+
+class EgressFile:
+    """Implements `Egress`."""
+
+    def __init__(self, path: Path, secret: bytes, waits: Waits) -> None:
+        self._secret, self._waits = secret, waits
+        self._syncing = asyncio.Lock()
+        self._unsynced = b""
+        make_folder(path.parent)
+        path.touch()
+        with contextlib.ExitStack() as files:
+            self._file = files.enter_context(path.open("r+b", 0))
+            try:
+                fcntl.flock(self._file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise BadInputError(
+                    f"{path} is in use by another process. Stop that one, or set `egress`."
+                ) from None
+            self._end = self._recover(path)
+            os.fsync(self._file.fileno())
+            write_durably(anchor_path(path), _anchor(secret, self._end))
+            self._anchor = files.enter_context(anchor_path(path).open("r+b", 0))
+            self._files = files.pop_all()
+
+    async def note(self, departure: Departure, durable: bool) -> None:
+        peer, kind, step, size_bytes, content = departure
+        text = f"{time.time():.3f} {peer} {kind} {step} {size_bytes} {content.hex()}"
+
+        async def write() -> None:
+            self._append(text)
+
+        await insist(write, self._waits)
+        if durable or len(self._unsynced) > _UNSYNCED_BYTES:
+            async with self._syncing:
+                await insist(self._sync, self._waits)
+
+    def close(self) -> None:
+        with self._files, contextlib.suppress(OSError):
+            self._write_through(self._unsynced, self._end)
+
+    def _append(self, text: str) -> None:
+        seal = _seal(self._secret, self._end.seal, text.encode())
+        line = b"%s %s\n" % (text.encode(), seal)
+        self._write_at(self._end.size_bytes, line)
+        self._end = End(self._end.size_bytes + len(line), seal)
+        self._unsynced += line
+
+    async def _sync(self) -> None:
+        if lines := self._unsynced:
+            await asyncio.to_thread(self._write_through, lines, self._end)
+            self._unsynced = self._unsynced[len(lines) :]
+
+    def _write_through(self, lines: bytes, end: End) -> None:
+        # Written again, because after a sync that failed the kernel takes their pages for clean.
+        self._write_at(end.size_bytes - len(lines), lines)
+        os.fdatasync(self._file.fileno())
+        os.pwrite(self._anchor.fileno(), _anchor(self._secret, end), 0)
+
+    def _write_at(self, offset: int, data: bytes) -> None:
+        if os.pwrite(self._file.fileno(), data, offset) < len(data):
+            raise OSError("the egress record's disk is full")
+
+    def _recover(self, path: Path) -> End:
+        """Drops what a loss of power tore. Any other harm stays in the record for good."""
+        size_bytes = path.stat().st_size
+        try:
+            is_new = not size_bytes and not anchor_path(path).exists()
+            end = End() if is_new else read_anchor(path, self._secret)
+            if end.size_bytes > size_bytes:
+                raise DamagedError(f"{path} has been cut short")
+        except DamagedError as error:
+            log.warning("%s. The record goes on, and will always show this.", error)
+            self._write_at(size_bytes, scar := b"\nbroken off here\n")
+            return End(size_bytes + len(scar))
+        with contextlib.suppress(DamagedError):
+            for line in _lines(path, self._secret, end):
+                end = line.end
+        self._file.truncate(end.size_bytes)
+        return end
+
+
+def read_record(path: Path, secret: bytes) -> Iterator[Line]:
+    """Every line, checked, also while the hospital runs. Raises `DamagedError` where it fails."""
+    anchor, end = read_anchor(path, secret), End()
+    is_anchored = anchor == end
+    try:
+        for line in _lines(path, secret, end):
+            yield line
+            end = line.end
+            is_anchored |= anchor == end
+    except DamagedError:
+        if not is_anchored or path.stat().st_size - end.size_bytes > _LINE_BYTES:
+            raise  # as it is more than a line that is just being written
+    if not is_anchored:
+        raise DamagedError(
+            f"{path} does not hold the {anchor.size_bytes:,} bytes that its anchor vouches for"
+        )
+
+
+def anchor_path(path: Path) -> Path:
+    return path.with_name(f"{path.name}.anchor")
+
+
+def read_anchor(path: Path, secret: bytes) -> End:
+    with contextlib.suppress(OSError, ValueError), anchor_path(path).open("rb") as file:
+        text = file.read(_LINE_BYTES)
+        size_bytes, seal, _ = text.split(b" ", 2)
+        if _anchor(secret, end := End(int(size_bytes), seal.strip(b"-"))) == text:
+            return end
+    raise DamagedError(f"{anchor_path(path)} is missing or has been changed")
+
+
+def _anchor(secret: bytes, end: End) -> bytes:
+    """Always as long, so that it is replaced by one write within one sector."""
+    text = b"%016d %s" % (end.size_bytes, end.seal.ljust(32, b"-"))
+    return b"%s %s\n" % (text, _seal(secret, b"anchor", text))
+
+
+def _seal(secret: bytes, before: bytes, text: bytes) -> bytes:
+    return private_digest(secret, b"egress %s %s" % (before, text)).hex().encode()
+
+
+def _lines(path: Path, secret: bytes, end: End) -> Iterator[Line]:
+    try:
+        file = path.open("rb")
+    except OSError as error:
+        raise DamagedError(f"{path}: {error.strerror}") from None
+    with file:
+        file.seek(end.size_bytes)
+        while line := file.readline(_LINE_BYTES):
+            text, _, written = line.rpartition(b" ")
+            if written != (seal := _seal(secret, end.seal, text)) + b"\n":
+                raise DamagedError(f"{path} has been changed at byte {end.size_bytes:,}")
+            end = End(end.size_bytes + len(line), seal)
+            at, peer, kind, step, size_bytes, content = text.decode().split()
+            departure = Departure(peer, kind, step, int(size_bytes), bytes.fromhex(content))
+            yield Line(float(at), departure, end)
