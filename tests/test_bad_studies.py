@@ -75,7 +75,7 @@ def spoil(how: str) -> None:
         if batch != BAD_BATCH or (how == "nan-once" and times_spoilt):
             return Batch(scans, labels)
         times_spoilt += 1
-        return Batch(scans, 1 - labels if how == "changed" else labels * float("nan"))
+        return Batch(scans, 1 - labels if how == "changed" else labels + float("inf"))
 
     Hospital.read = spoilt
 

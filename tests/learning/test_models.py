@@ -48,7 +48,7 @@ def test_a_step_moves_16_mib_each_way_without_copying_or_changing_them(hospital,
     assert len(sent) == len(gradient) == 16 << 20 == 32 * trunk.cut.activation_bytes
     assert outer.activations == sent
     np.frombuffer(outer.activations, np.float32)[0] = 7
-    assert outer._output[0, 0, 0, 0] == 7
+    assert outer._bottom.output[0, 0, 0, 0] == 7
 
 
 def test_threads_and_buffers_change_no_bit(hospital, trunk):

@@ -132,6 +132,9 @@ class TrunkHashes:
     def forward(self, served: bytes, activations: Buffer) -> TrunkHashPass:
         return TrunkHashPass(served, activations, self._overflows)
 
+    def infer(self, served: bytes, activations: Buffer) -> bytes:
+        return self.forward(served, activations).features
+
     def add(self, total: bytes | None, gradients: list[tuple[float, bytes]]) -> bytes:
         for weight, gradient in gradients:
             total = mix(total, weight, gradient)

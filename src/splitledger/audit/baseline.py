@@ -16,7 +16,6 @@ from splitledger.config.job import BATCH_STUDIES, Job
 from splitledger.config.training import Training
 from splitledger.data.hospital import open_studies
 from splitledger.errors import BadInputError
-from splitledger.learning import optimisers
 from splitledger.learning.hospital import Hospital
 from splitledger.learning.recipe import hospital_rules
 from splitledger.learning.studies import Batch, Indices, Studies
@@ -66,7 +65,7 @@ def train_step(
 
 def evaluate(model: HospitalModel, state: bytes, trunk: TrunkModel, served: bytes) -> Scores:
     batches = (model.held_out_activations(state, batch) for batch in range(model.held_out_batches))
-    return model.score(state, [trunk.forward(served, batch).features for batch in batches])
+    return model.score(state, [trunk.infer(served, batch) for batch in batches])
 
 
 def summarise(scores: dict[str, Scores]) -> dict[str, Any]:
@@ -79,11 +78,13 @@ def summarise(scores: dict[str, Scores]) -> dict[str, Any]:
 
 
 def _central_job(job: Job, studies: int) -> Job:
-    """Takes the studies, seed and epochs from `job`, but not its training or privacy settings."""
+    """Takes the network, seed and epochs from `job`, but not its training or privacy settings."""
     steps = job.epochs * math.ceil(studies / BATCH_STUDIES)
     # With no ledger to wait for, a short job does best with rounds smaller than the cluster's.
     training = Training(round_steps=max(1, min(32, steps // 1500)))
-    return Job(studies=(studies,), seed=job.seed, epochs=job.epochs, training=training)
+    return Job(
+        studies=(studies,), seed=job.seed, epochs=job.epochs, network=job.network, training=training
+    )
 
 
 def _pool(sites: list[Studies], sizes: list[int]) -> Studies:
@@ -110,7 +111,7 @@ def _train(job: Job, model: Hospital, trunk: Trunk, threads: Executor) -> tuple[
         mean = trunk.add(None, [(1 / steps, gradient) for gradient, _ in gradients])
         total = trunk.add(None, [(1.0, gradient) for _, gradient in gradients])
         tensors, rules = decode(private), hospital_rules(job, len(starts), progress, progress)
-        optimisers.update(tensors, decode(mean), rules)
+        model.update(tensors, decode(mean), rules)
         private = encode(tensors)
         shared = trunk.advance(shared, total, RoundFacts(number, steps, steps, 0.0, progress))
     return private, trunk.served(shared)

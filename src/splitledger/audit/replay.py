@@ -18,9 +18,9 @@ from splitledger.config.folder import RunFolder
 from splitledger.data.hospital import open_hospital
 from splitledger.errors import BadInputError
 from splitledger.hospital.books import Standing
-from splitledger.learning import numerics
+from splitledger.learning.terms import own_terms
 from splitledger.learning.trunk import Trunk
-from splitledger.protocol.entries import TRUNK, Begin, Closed, Filed, Saved, encode
+from splitledger.protocol.entries import TRUNK, Closed, Filed, Saved, encode
 from splitledger.protocol.models import HospitalModel
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.steps import digest, private_digest
@@ -51,7 +51,7 @@ def replay(folder: RunFolder, workers: int, on_step: Callable[[int, int], None])
     parts = {name: disks.parts_held(folder.state(name)) for name in standings}
     log = read_facts(folder)
     if log.state.terms:
-        log.state.terms.require(Begin(log.job.identity(), numerics.fingerprint()))
+        log.state.terms.require(own_terms(log.job))
     models, secrets = _open_hospitals(folder, log)
     gone = set(log.job.hospitals) - models.keys()
     held = {

@@ -59,12 +59,13 @@ def _check_job(job: Job, job_file: Path) -> None:
 
 
 def _check_links(job: Job, job_file: Path) -> None:
-    from splitledger.learning.network import CUT
+    from splitledger.learning.blueprint import blueprint
 
+    cut = blueprint(job).cut
     for hospital in job.hospitals:
         paces = [pace for pace in job.pace if pace.target in (hospital, "hospital-*")]
         if paces and (link_mbit_s := paces[-1].link_mbit_s):
-            step_mbit = 2 * job.batch_studies(hospital, 0) * CUT.activation_bytes * 8e-6
+            step_mbit = 2 * job.batch_studies(hospital, 0) * cut.activation_bytes * 8e-6
             needed_s = step_mbit / link_mbit_s + 2 * paces[-1].rtt_ms / 1000
             if needed_s >= job.lease_s:
                 raise BadInputError(

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from splitledger.config import training
 from splitledger.config.files import Section, read_toml
+from splitledger.config.network import NetworkChoice
 from splitledger.config.training import Training
 
 BATCH_STUDIES = 32
@@ -64,6 +65,7 @@ class Job(Section, frozen=True, kw_only=True):
     trunk_memory_mib: Count = 512
     retire_after_s: Positive = 86_400.0  # a hospital absent for this long is retired
     start: Start | None = None
+    network: NetworkChoice = msgspec.field(default_factory=NetworkChoice)
     data: Data = Data()
     privacy: Privacy = Privacy()
     training: Training = Training()
@@ -137,6 +139,8 @@ class Job(Section, frozen=True, kw_only=True):
         data = replace(self.data, npz=self.data.npz and Path(self.data.npz).name)
         shape = (self.studies, self.seed, self.epochs, self.in_flight, self.trunk_servers)
         described = msgspec.json.encode((shape, data, self.privacy, self.training))
+        if self.network != NetworkChoice():
+            described += msgspec.json.encode(replace(self.network, path=None), order="sorted")
         if self.start:
             described += msgspec.json.encode((Path(self.start.run).name, self.start.snapshot))
         return blake3(described).hexdigest(16)
@@ -147,6 +151,9 @@ def load_job(path: Path) -> Job:
     job = read_toml(path, Job)
     if job.data.npz is not None:
         job = replace(job, data=replace(job.data, npz=str((path.parent / job.data.npz).absolute())))
+    if job.network.path is not None:
+        folder = str((path.parent / job.network.path).absolute())
+        job = replace(job, network=replace(job.network, path=folder))
     if job.start is not None:
         job = replace(
             job, start=replace(job.start, run=str(path.parent.absolute() / job.start.run))

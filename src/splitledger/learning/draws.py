@@ -16,9 +16,13 @@ Key = str | int | bytes
 
 def uniform(shape: tuple[int, ...], *key: Key) -> NDArray[np.float32]:
     """Numbers in [0, 1). Each is 24 random bits, which a float32 holds exactly."""
-    words = np.frombuffer(_stream(4 * math.prod(shape), key), "<u4").reshape(shape)
-    numbers: NDArray[np.float32] = (words >> 8).astype(np.float32) * np.float32(2**-24)
+    bits = words(math.prod(shape), *key).reshape(shape)
+    numbers: NDArray[np.float32] = (bits >> 8).astype(np.float32) * np.float32(2**-24)
     return numbers
+
+
+def words(count: int, *key: Key) -> NDArray[np.uint32]:
+    return np.frombuffer(_stream(4 * count, key), "<u4")
 
 
 def permutation(count: int, *key: Key) -> NDArray[np.intp]:

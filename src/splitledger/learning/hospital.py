@@ -7,25 +7,17 @@ import numpy as np
 import torch
 
 from splitledger.config.job import BATCH_STUDIES, Job
-from splitledger.learning import draws, labels, network, optimisers, recipe, scores
+from splitledger.learning import draws, labels, optimisers, recipe, scores
+from splitledger.learning.blueprint import Blueprint, blueprint
+from splitledger.learning.optimisers import Rule
+from splitledger.learning.parts import Part
 from splitledger.learning.studies import Batch, Indices, Studies
-from splitledger.learning.tensors import (
-    Tensors,
-    decode,
-    encode,
-    from_wire,
-    pull_back,
-    require_finite,
-    to_wire,
-    trainable,
-)
+from splitledger.learning.tensors import Tensors, decode, encode, from_wire, require_finite, to_wire
 from splitledger.protocol.models import Buffer, Scores
 
 
 class Hospital:
     """Implements `HospitalModel`. Any number of threads may share it."""
-
-    cut = network.CUT
 
     def __init__(
         self, job: Job, name: str, secret: bytes, studies: Studies, start: bytes | None = None
@@ -35,13 +27,16 @@ class Hospital:
         self._name = name
         self._secret = secret
         self._studies = studies
+        self._network = blueprint(job, len(studies.findings))
+        self._bottom = self._network.secret_bottom(secret)
+        self.cut = self._network.cut
         self._order = functools.lru_cache(maxsize=2)(self._shuffle)
         self.held_out_batches = math.ceil(studies.held_out_count / BATCH_STUDIES)
 
     def initial_state(self) -> bytes:
-        bottom = network.initial_bottom(self._job.seed, self._secret)
-        head = network.initial_head(self._job.seed, len(self._studies.findings))
-        return optimisers.first_state(bottom | head, self._start)
+        return optimisers.first_state(
+            self._bottom.initial | self._network.head.initial, self._start
+        )
 
     def read(self, batch: int) -> Batch:
         """A batch as it is trained, with its labels protected if the job says so."""
@@ -53,23 +48,34 @@ class Hospital:
         return Batch(scans, targets)
 
     def begin(self, state: bytes, batch: int) -> "_Pass":
-        return _Pass(optimisers.weights_of(decode(state)), self.read(batch))
+        key = (self._job.seed, self._secret, batch)
+        return _Pass(self._network, self._bottom, decode(state), self.read(batch), key)
 
     def apply(self, state: bytes, gradient: bytes, progress: float) -> bytes:
         tensors, steps = decode(state), self._job.steps_of(self._name)
         # Rates fall with the site's own work, since a slow site trains on after the rest are done.
         done = optimisers.updates_in(tensors) / steps
         rules = recipe.hospital_rules(self._job, steps, done, progress)
-        optimisers.update(tensors, decode(gradient), rules)
+        self.update(tensors, decode(gradient), rules)
         return encode(tensors)
 
+    def update(self, state: Tensors, gradients: Tensors, rules: dict[str, Rule]) -> None:
+        parts = [self._bottom, self._network.head]
+        optimisers.update(state, gradients, parts, rules, self._network.optimisers)
+        for part in parts:
+            part.blend_statistics(state, gradients, steps=1)
+
     def held_out_activations(self, state: bytes, batch: int) -> memoryview:
-        return to_wire(network.bottom(decode(state), torch.tensor(self._held_out(batch).scans)))
+        images = self._network.images(self._held_out(batch).scans)
+        return to_wire(self._bottom.infer(decode(state), images))
 
     def score(self, state: bytes, features: list[bytes]) -> Scores:
-        logits = network.head(decode(state), from_wire(b"".join(features), network.FEATURE_SHAPE))
+        network = self._network
+        received = from_wire(b"".join(features), network.feature_shape)
+        logits = network.head.infer(decode(state), received)
         truth = np.concatenate([self._held_out(batch).labels for batch in range(len(features))])
-        return scores.score(logits, truth, self._studies.findings)
+        loss = float(network.loss(logits, torch.tensor(truth)))
+        return scores.score(logits, truth, self._studies.findings, loss)
 
     def _held_out(self, batch: int) -> Batch:
         end = min((batch + 1) * BATCH_STUDIES, self._studies.held_out_count)
@@ -81,21 +87,30 @@ class Hospital:
 
 
 class _Pass:
-    def __init__(self, weights: Tensors, batch: Batch) -> None:
-        self._bottom = trainable({n: w for n, w in weights.items() if n.startswith("bottom.")})
-        self._head = trainable({n: w for n, w in weights.items() if n.startswith("head.")})
+    def __init__(
+        self,
+        network: Blueprint,
+        bottom: Part,
+        weights: Tensors,
+        batch: Batch,
+        key: tuple[draws.Key, ...],
+    ) -> None:
+        self._network, self._weights, self._key = network, weights, key
         self._targets = torch.tensor(batch.labels)
-        scans = torch.tensor(batch.scans)
-        require_finite("a scan or a weight of the bottom is", [scans, *self._bottom.values()])
-        self._output = network.bottom(self._bottom, scans)
+        images = network.images(batch.scans)
+        of_bottom = [weights[name] for name in bottom.initial]
+        require_finite("a scan or a weight of the bottom is", [images, *of_bottom])
+        self._bottom = bottom.train(weights, images, *key)
         self._head_gradients: Tensors = {}
-        self.activations = to_wire(self._output)
+        self.activations = to_wire(self._bottom.output)
         self.loss = math.nan
 
     def turn(self, features: Buffer) -> bytes:
-        received = from_wire(features, network.FEATURE_SHAPE).requires_grad_()
-        loss = network.loss(network.head(self._head, received), self._targets)
-        gradients = pull_back(loss, torch.ones(()), {**self._head, "features": received})
+        network = self._network
+        received = from_wire(features, network.feature_shape).requires_grad_()
+        head = network.head.train(self._weights, received, *self._key)
+        loss = network.loss(head.output, self._targets)
+        gradients = head.gradients(loss, torch.ones(()), features=received)
         require_finite("the loss or its gradient is", [loss, *gradients.values()])
         self.loss = loss.item()
         feature_gradient = gradients.pop("features")
@@ -103,7 +118,7 @@ class _Pass:
         return bytes(to_wire(feature_gradient))
 
     def finish(self, activation_gradient: Buffer) -> bytes:
-        received = from_wire(activation_gradient, network.ACTIVATION_SHAPE)
-        gradients = pull_back(self._output, received, self._bottom)
+        received = from_wire(activation_gradient, self._network.activation_shape)
+        gradients = self._bottom.gradients(self._bottom.output, received)
         require_finite("the bottom's gradient is", gradients.values())
         return encode(gradients | self._head_gradients)

@@ -6,12 +6,13 @@ proves it with `fingerprint`. This module imports torch only when asked for a fi
 """
 
 import ctypes
-import functools
 import os
 import sys
 from importlib.metadata import version
 
 from blake3 import blake3
+
+from splitledger.config.network import NetworkChoice
 
 _ENVIRONMENT = {
     "ONEDNN_MAX_CPU_ISA": "AVX2",
@@ -57,10 +58,10 @@ def _tune_malloc(map_from_bytes: int, keep_bytes: int) -> None:
         mallopt(_M_TRIM_THRESHOLD, keep_bytes)
 
 
-@functools.cache
-def fingerprint() -> str:
-    """Names the profile, and digests one small step and one round computed with it."""
+def fingerprint(network: NetworkChoice | None = None) -> str:
+    """Names the profile, and digests one small step and one round of the network under it."""
     from splitledger.learning.probe import rehearse
 
     release = version("torch").partition("+")[0]
-    return f"torch-{release}/avx2/1-thread/channels-last/{blake3(rehearse()).hexdigest(8)}"
+    bits = blake3(rehearse(network or NetworkChoice())).hexdigest(8)
+    return f"torch-{release}/avx2/1-thread/channels-last/{bits}"

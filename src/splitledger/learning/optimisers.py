@@ -3,7 +3,7 @@
 A state is one flat table: `trunk.conv1.weight` is a weight, and `optimiser.mean.trunk.conv1.weight`
 the running mean of its gradient. SGD gives the same bits as `torch.optim`, and so does Adam but
 for its square root. That is not used because its state is not a plain table and its imports would
-slow every restart.
+slow every restart; but a network may bring optimisers of its own, whose state is put in the table.
 
 Muon moves a matrix equally far along every direction in which its momentum points. The strongest
 directions are the ones that stale gradients overshoot, and that pull a bottom's filters all the
@@ -11,14 +11,17 @@ same way; Muon gives them no more than the weak ones.
 """
 
 import math
+from collections.abc import Mapping
 from typing import NamedTuple
 
 import numpy as np
 import torch
-from torch import Tensor
+from torch import Tensor, nn
 
 from splitledger.config.training import Optimiser
 from splitledger.errors import BadInputError
+from splitledger.learning.network import OptimiserFactory, PartName
+from splitledger.learning.parts import Part
 from splitledger.learning.tensors import Tensors, decode, encode
 
 _KEPT = "optimiser."
@@ -33,25 +36,27 @@ class Rule(NamedTuple):
     optimiser: Optimiser
     rate: float
     momentum: float
+    share: float  # of its full rate, which the schedule allows now; `rate` includes it
     weight_decay: float = 0.0  # of matrices, decoupled from the gradient as in AdamW
 
 
-def update(state: Tensors, gradients: Tensors, rules: dict[str, Rule]) -> None:
-    """Takes one step in place. `rules` has one for each part: bottom, trunk or head."""
+def update(
+    state: Tensors,
+    gradients: Tensors,
+    parts: list[Part],
+    rules: dict[str, Rule],
+    factories: Mapping[PartName, OptimiserFactory],
+) -> None:
+    """Takes one step in place. Each part follows its rule, unless it has a factory."""
     number = updates_in(state) + 1
     state[_UPDATES] = torch.tensor([number])
-    for name, gradient in gradients.items():
-        rule, is_matrix = rules[name.partition(".")[0]], gradient.dim() > 1
-        if is_matrix:
-            state[name].mul_(1 - rule.rate * rule.weight_decay)
-        if rule.optimiser == "sgd":
-            _sgd(state, name, gradient, rule)
-        elif rule.optimiser == "adam":
-            _adam(state, name, gradient, rule, number)
-        elif is_matrix:
-            _muon(state, name, gradient, rule)
+    for part in parts:
+        rule, own = rules[part.name], {name: gradients[name] for name in part.trained}
+        if own and part.name in factories:
+            _step_with(factories[part.name], state, own, rule.share)
         else:
-            _adam(state, name, gradient, rule._replace(rate=rule.rate * _VECTOR_SHARE), number)
+            for name, gradient in own.items():
+                _step(state, name, gradient, rule, number)
 
 
 def updates_in(state: Tensors) -> int:
@@ -66,7 +71,7 @@ def first_state(drawn: Tensors, start: bytes | None) -> bytes:
     """The weights of a snapshot's part if there is one, else those drawn from the seed."""
     weights = weights_of(decode(start)) if start else drawn
     if {n: w.shape for n, w in weights.items()} != {n: w.shape for n, w in drawn.items()}:
-        raise BadInputError("`start` names a run with other findings. Remove it, or name another.")
+        raise BadInputError("`start` names a run with other findings or layers. Name another.")
     return encode(weights)
 
 
@@ -104,7 +109,41 @@ def orthogonalise(matrix: Tensor) -> Tensor:
 
 def square_root(tensor: Tensor) -> Tensor:
     """Correctly rounded. PyTorch's own starts from an estimate that differs between processors."""
-    return torch.from_numpy(np.sqrt(tensor.numpy()))
+    return torch.from_numpy(np.asarray(np.sqrt(tensor.numpy())))
+
+
+def _step(state: Tensors, name: str, gradient: Tensor, rule: Rule, number: int) -> None:
+    is_matrix = gradient.dim() > 1
+    if is_matrix:
+        state[name].mul_(1 - rule.rate * rule.weight_decay)
+    if rule.optimiser == "sgd":
+        _sgd(state, name, gradient, rule)
+    elif rule.optimiser == "adam":
+        _adam(state, name, gradient, rule, number)
+    elif is_matrix:
+        _muon(state, name, gradient, rule)
+    else:
+        _adam(state, name, gradient, rule._replace(rate=rule.rate * _VECTOR_SHARE), number)
+
+
+def _step_with(factory: OptimiserFactory, state: Tensors, gradients: Tensors, share: float) -> None:
+    """Makes the user's optimiser afresh, hands it what it kept last time, and takes that back."""
+    parameters = {name: nn.Parameter(state[name]) for name in gradients}  # of the same memory
+    optimiser = factory(list(parameters.values()))
+    for group in optimiser.param_groups:
+        group["lr"] = group["lr"] * share
+    for key, tensor in state.items():
+        what, _, name = key.removeprefix(_KEPT).partition(".")
+        if name in parameters and what != "lead":
+            optimiser.state[parameters[name]][what] = tensor
+    for name, parameter in parameters.items():
+        parameter.grad = gradients[name]
+    optimiser.step()
+    for name, parameter in parameters.items():
+        for what, value in optimiser.state[parameter].items():
+            if not isinstance(value, Tensor):
+                raise TypeError(f"it keeps `{what}`, which is not a tensor")
+            state[f"{_KEPT}{what}.{name}"] = value
 
 
 def _sgd(state: Tensors, name: str, gradient: Tensor, rule: Rule) -> None:

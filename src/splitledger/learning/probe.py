@@ -3,6 +3,7 @@
 import numpy as np
 
 from splitledger.config.job import Job
+from splitledger.config.network import NetworkChoice
 from splitledger.learning import draws
 from splitledger.learning.hospital import Hospital
 from splitledger.learning.studies import SIDE_PIXELS, Batch, Indices, Studies
@@ -12,9 +13,9 @@ from splitledger.protocol.models import RoundFacts
 _STUDIES = 4
 
 
-def rehearse() -> bytes:
+def rehearse(network: NetworkChoice) -> bytes:
     """Returns every gradient and state that came out."""
-    job = Job(studies=(_STUDIES,))
+    job = Job(studies=(_STUDIES,), network=network)
     studies = Studies(("one", "two"), _noise, _noise, held_out_count=0)
     hospital, trunk = Hospital(job, "hospital-0", b"probe", studies), Trunk(job)
     private, shared = hospital.initial_state(), trunk.initial_state()

@@ -7,6 +7,7 @@ choice are in journal/update-rule.md. Changing a number here changes what a log 
 import math
 
 from splitledger.config.job import Job
+from splitledger.config.training import Optimiser
 from splitledger.learning.optimisers import Rule
 from splitledger.protocol.models import RoundFacts
 
@@ -24,7 +25,8 @@ def trunk_rule(job: Job, facts: RoundFacts) -> Rule:
     usual_rate = _TRUNK_RATES[training.optimiser] * math.sqrt(min(1, _USUAL_ROUNDS / rounds))
     rate = _chosen(training.trunk_rate, usual_rate)
     done = facts.progress + facts.steps / job.total_steps
-    rate *= _schedule(job, warmth=done / 0.02, left=(1 - facts.progress) / 0.8)
+    share = _schedule(job, warmth=done / 0.02, left=(1 - facts.progress) / 0.8)
+    rate *= share
     if training.optimiser != "sgd":
         # These take a step of the same length whatever the gradient's size. So that a round of few
         # or late steps counts for less, its rate follows its signal-to-noise ratio.
@@ -32,7 +34,7 @@ def trunk_rule(job: Job, facts: RoundFacts) -> Rule:
     # Muon's steps make the weights grow, and normalisation then makes each step matter less.
     usual_decay = min(0.5, 5 / (usual_rate * rounds)) if training.optimiser == "muon" else 0
     decay = _chosen(training.weight_decay, usual_decay)
-    return Rule(training.optimiser, rate, _momentum(job), decay)
+    return Rule(training.optimiser, rate, _momentum(job), share, decay)
 
 
 def hospital_rules(job: Job, updates: int, done: float, progress: float) -> dict[str, Rule]:
@@ -41,14 +43,17 @@ def hospital_rules(job: Job, updates: int, done: float, progress: float) -> dict
     # A small site's bottom has as far to go as a large one's, in fewer steps.
     haste = math.sqrt(min(4, _USUAL_HOSPITAL_STEPS / updates))
     bottom_rate = _chosen(training.bottom_rate, _BOTTOM_RATES[training.optimiser] * haste)
-    bottom_rate *= _schedule(job, warmth=1, left=left)
+    bottom_share = _schedule(job, warmth=1, left=left)
     # Heads hold back early in the job: if they drift apart, they pull the trunk different ways.
     head_rate = _chosen(training.head_rate, _HEAD_RATES[training.optimiser])
-    head_rate *= _schedule(job, warmth=progress / 0.4, left=left)
+    head_share = _schedule(job, warmth=progress / 0.4, left=left)
+    # Muon is for hidden layers; the last one is left to Adam.
+    head_optimiser: Optimiser = "sgd" if training.optimiser == "sgd" else "adam"
     return {
-        "bottom": Rule(training.optimiser, bottom_rate, _momentum(job)),
-        # Muon is for hidden layers; the last one is left to Adam.
-        "head": Rule("sgd" if training.optimiser == "sgd" else "adam", head_rate, _momentum(job)),
+        "bottom": Rule(
+            training.optimiser, bottom_rate * bottom_share, _momentum(job), bottom_share
+        ),
+        "head": Rule(head_optimiser, head_rate * head_share, _momentum(job), head_share),
     }
 
 

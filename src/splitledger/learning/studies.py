@@ -14,8 +14,8 @@ Floats = NDArray[np.floating]  # always float32, which NumPy's stubs lose track 
 
 
 class Batch(NamedTuple):
-    scans: Floats  # studies × 128 × 128, centred near zero
-    labels: Floats  # studies × findings, 1 where the finding is present
+    scans: Floats  # studies × channels × height × width, centred near zero; grey needs no channels
+    labels: Floats  # studies × findings, 1 where the finding is present and NaN where unknown
 
 
 @dataclass(frozen=True)

@@ -54,14 +54,13 @@ def require_finite(what: str, tensors: Iterable[Tensor]) -> None:
             raise NonFiniteError(f"{what} not finite")
 
 
-def trainable(weights: Tensors) -> Tensors:
-    return {name: weight.requires_grad_() for name, weight in weights.items()}
-
-
 def pull_back(output: Tensor, gradient: Tensor, inputs: Tensors) -> Tensors:
     """The gradients of `inputs`, given that of `output`. Frees what autograd kept."""
+    if not inputs:
+        return {}
     seeded = _Seed.apply(output, gradient)  # type: ignore[no-untyped-call]
-    return dict(zip(inputs, torch.autograd.grad(seeded, list(inputs.values())), strict=True))
+    gradients = torch.autograd.grad(seeded, list(inputs.values()), materialize_grads=True)
+    return dict(zip(inputs, gradients, strict=True))
 
 
 class _Seed(torch.autograd.Function):

@@ -6,42 +6,38 @@ difference is the *lead*, and is kept with the optimiser's state.
 """
 
 import numpy as np
-import torch
+from blake3 import blake3
 
 from splitledger.config.job import Job
-from splitledger.learning import network, optimisers, recipe
+from splitledger.learning import optimisers, recipe
+from splitledger.learning.blueprint import Blueprint, blueprint
 from splitledger.learning.tensors import (
     Tensors,
     decode,
     encode,
     from_wire,
-    pull_back,
     require_finite,
     split,
     to_wire,
-    trainable,
 )
 from splitledger.protocol.models import Buffer, RoundFacts
 
-_INNER_STUDY_BYTES = 160 << 10  # the inner layers' outputs and their gradients
-_WEIGHT_COPY_BYTES = 5 << 20  # weights and their gradient, as tensors and as bytes
-
 
 class Trunk:
-    """Implements `TrunkModel`. It holds only settings, so any number of threads may share it."""
-
-    cut = network.CUT
+    """Implements `TrunkModel`. Any number of threads may share it."""
 
     def __init__(self, job: Job, start: bytes | None = None) -> None:
         self._start = start
         self._job = job
+        self._network = blueprint(job)
+        self._last_read: tuple[bytes, Tensors] = (b"", {})
+        self.cut = self._network.cut
 
     def held_bytes(self, studies: int) -> int:
-        # The activations and their gradient are both alive in the last layer's backward pass.
-        return studies * (2 * self.cut.activation_bytes + _INNER_STUDY_BYTES) + _WEIGHT_COPY_BYTES
+        return self._network.held_bytes(studies)
 
     def initial_state(self) -> bytes:
-        return optimisers.first_state(network.initial_trunk(self._job.seed), self._start)
+        return optimisers.first_state(self._network.trunk.initial, self._start)
 
     def served(self, state: bytes) -> bytes:
         tensors = decode(state)
@@ -49,7 +45,13 @@ class Trunk:
         return encode({n: w + optimisers.kept(tensors, "lead", n) for n, w in weights.items()})
 
     def forward(self, served: bytes, activations: Buffer) -> "_Pass":
-        return _Pass(decode(served), activations)
+        return _Pass(self._network, self._weights(served), activations)
+
+    def infer(self, served: bytes, activations: Buffer) -> bytes:
+        received = from_wire(activations, self._network.activation_shape)
+        features = self._network.trunk.infer(self._weights(served), received)
+        require_finite("the activations or the trunk's features are", [features])
+        return bytes(to_wire(features))
 
     def add(self, total: bytes | None, gradients: list[tuple[float, bytes]]) -> bytes:
         header, first = split(total or gradients[0][1])
@@ -60,29 +62,44 @@ class Trunk:
         return header + sums.data
 
     def advance(self, state: bytes, total: bytes, facts: RoundFacts) -> bytes:
-        tensors = decode(state)
-        before = {name: weight.clone() for name, weight in optimisers.weights_of(tensors).items()}
-        gradients = {name: part / self._job.round_steps for name, part in decode(total).items()}
-        optimisers.update(tensors, gradients, {"trunk": recipe.trunk_rule(self._job, facts)})
+        tensors, sums, trunk = decode(state), decode(total), self._network.trunk
+        before = {name: tensors[name].clone() for name in trunk.trained}
+        gradients = {name: sums[name].div_(self._job.round_steps) for name in trunk.trained}
+        rules = {"trunk": recipe.trunk_rule(self._job, facts)}
+        optimisers.update(tensors, gradients, [trunk], rules, self._network.optimisers)
+        if facts.weight:
+            measured = {name: sums[name] / facts.weight for name in trunk.momenta}
+            trunk.blend_statistics(tensors, measured, facts.weight)
         ahead = recipe.rounds_ahead(self._job, facts)
         for name, old in before.items():
             optimisers.kept(tensors, "lead", name).copy_((tensors[name] - old) * ahead)
         return encode(tensors)
 
+    def _weights(self, served: bytes) -> Tensors:
+        """Decoded once a version, and shared by its passes, which only read them."""
+        encoded, weights = self._last_read
+        if encoded is not served:
+            weights = decode(served)
+            self._last_read = (served, weights)
+        return weights
+
 
 class _Pass:
-    def __init__(self, weights: Tensors, activations: Buffer) -> None:
-        received = from_wire(activations, network.ACTIVATION_SHAPE)
-        self._inputs = trainable({**weights, "activations": received})
-        self._output = network.trunk(weights, received)
+    def __init__(self, network: Blueprint, weights: Tensors, activations: Buffer) -> None:
+        received = from_wire(activations, network.activation_shape).requires_grad_()
+        # A hospital that rebuilds its weights names no step, but it does send the same activations.
+        key = blake3(activations).digest() if network.trunk.is_random else b""
+        forward = network.trunk.train(weights, received, key)
         # Every activation reaches every feature of its study, so 16 MiB need not be searched.
-        require_finite("the activations or the trunk's features are", [self._output])
-        self.features = bytes(to_wire(self._output))
+        require_finite("the activations or the trunk's features are", [forward.output])
+        self._held = [(received, forward)]
+        self._feature_shape = network.feature_shape
+        self.features = bytes(to_wire(forward.output))
 
     def backward(self, feature_gradient: Buffer) -> tuple[memoryview, bytes]:
-        inputs, self._inputs = self._inputs, {}
-        output, self._output = self._output, torch.empty(0)
-        gradients = pull_back(output, from_wire(feature_gradient, network.FEATURE_SHAPE), inputs)
+        received, forward = self._held.pop()
+        pulled = from_wire(feature_gradient, self._feature_shape)
+        gradients = forward.gradients(forward.output, pulled, activations=received)
         activation_gradient = gradients.pop("activations")
         require_finite("the trunk's gradient is", gradients.values())
         return to_wire(activation_gradient), encode(gradients)

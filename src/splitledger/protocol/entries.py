@@ -26,11 +26,17 @@ class Begin(Tagged, frozen=True):
     job: str
     numerics: str
     trunk: bytes = b""  # the digest of version 0, which hospitals never see
+    code: str = "stand-in"  # the digest of the network's code
 
     def require(self, own: "Begin") -> None:
         if own.job != self.job:
             raise FatalError(
                 "The run was begun with another job. Give this node the same job file."
+            )
+        if own.code != self.code:
+            raise FatalError(
+                f"The run's network is code {self.code}, but this machine has {own.code}. "
+                "Install the same version of the package that `network.build` names."
             )
         if own.trunk not in (b"", self.trunk):
             raise FatalError(

@@ -106,6 +106,9 @@ class TrunkModel(Protocol):
 
     def forward(self, served: bytes, activations: Buffer) -> TrunkPass: ...
 
+    def infer(self, served: bytes, activations: Buffer) -> bytes:
+        """The features for scoring: without dropout, and by the running statistics."""
+
     def add(self, total: bytes | None, gradients: list[tuple[float, bytes]]) -> bytes:
         """Adds weighted gradients to `total` one by one, so that grouping changes no bit."""
 

@@ -25,7 +25,7 @@ from splitledger.protocol.messages import (
     Grant,
     Vote,
 )
-from splitledger.protocol.models import TrunkModel, TrunkPass
+from splitledger.protocol.models import Buffer, TrunkModel, TrunkPass
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import (
     Channel,
@@ -152,19 +152,28 @@ class Passes:
         return served, blob, shard
 
     async def _lend(self, channel: Channel, borrow: Borrow, served: Served) -> None:
-        _, trunk_pass = await self._forward(channel, borrow.studies, served)
         if borrow.backward:
+            _, trunk_pass = await self._forward(channel, borrow.studies, served)
             activation_gradient, _ = await self._backward(channel, borrow.studies, trunk_pass)
             await channel.send(ActivationGradient(), activation_gradient)
+        else:
+            activations = await self._receive(channel, borrow.studies)
+            with self._doorway.computing(), declined_if_non_finite():
+                features = await self._workers.run(self._model.infer, served.weights, activations)
+            await channel.send(Features(), features)
 
-    async def _forward(
-        self, channel: Channel, studies: int, served: Served | None
-    ) -> tuple[Served, TrunkPass]:
+    async def _receive(self, channel: Channel, studies: int) -> Buffer:
         await channel.send(Grant())
         reach("trunk.granted")
         await channel.receive(Activations)
         activations = await channel.receive_payload(studies * self._model.cut.activation_bytes)
         reach("trunk.received")
+        return activations
+
+    async def _forward(
+        self, channel: Channel, studies: int, served: Served | None
+    ) -> tuple[Served, TrunkPass]:
+        activations = await self._receive(channel, studies)
         served = served or self._versions.newest  # chosen as late as can be, to be the least stale
         with self._doorway.computing(), declined_if_non_finite():
             trunk_pass = await self._workers.run(self._model.forward, served.weights, activations)

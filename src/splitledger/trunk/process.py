@@ -12,10 +12,10 @@ from splitledger.config.job import BATCH_STUDIES, Job, load_job
 from splitledger.config.node import NodeConfig
 from splitledger.errors import BadInputError
 from splitledger.learning import numerics
+from splitledger.learning.terms import own_terms
 from splitledger.learning.trunk import Trunk
 from splitledger.ledger.client import EtcdLedger
 from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in
-from splitledger.protocol.entries import Begin
 from splitledger.protocol.steps import digest
 from splitledger.storage.blobs import BlobFiles
 from splitledger.storage.files import PartFiles
@@ -53,7 +53,7 @@ async def run_server(config: NodeConfig) -> None:
     job = _leaving_room_for_rounds(job)
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
     model = Trunk(job, credentials.starting_weights())
-    terms = Begin(job.identity(), numerics.fingerprint(), digest(model.initial_state()))
+    terms = own_terms(job, digest(model.initial_state()))
     members = [member.client for member in config.members.values()]
     random.shuffle(members)  # so that the servers spread over them
     passes = ThreadWorkers(config.threads, "passes", PASS_NICENESS)

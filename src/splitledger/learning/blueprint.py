@@ -1,0 +1,162 @@
+"""Builds the job's network, and measures it by running two made-up scans through it.
+
+The function that builds it is called with the job's seed for a key, which gives every party the
+same trunk, and every site the same head: so all ask the trunk for the same features from the start.
+A hospital calls it again with its secret in the key, and takes its bottom from that. A trunk that
+knew a bottom's weights could solve the activations for the scans.
+"""
+
+import contextlib
+import functools
+import math
+from collections.abc import Iterator
+
+import msgspec
+import torch
+from torch import Tensor, nn
+
+from splitledger.config.job import Job
+from splitledger.config.network import NetworkChoice
+from splitledger.errors import BadInputError
+from splitledger.learning import draws
+from splitledger.learning.chance import Keyed
+from splitledger.learning.code import load_function
+from splitledger.learning.network import Setting, SplitNetwork
+from splitledger.learning.parts import Part
+from splitledger.learning.studies import Floats
+from splitledger.learning.tensors import from_wire, to_wire
+from splitledger.protocol.models import Cut
+
+_TRIAL_STUDIES = 2  # BatchNorm may need more than one
+_WEIGHT_COPIES = 4  # a pass's version and its gradient, as tensors and as bytes
+
+
+def build_network(choice: NetworkChoice, setting: Setting) -> SplitNetwork:
+    function = load_function(choice)
+    mend = "Mend the function, or `network.options`."
+    with blamed(choice, "the function fails", mend), Keyed("initial weights", *setting.key):
+        network = function(setting, **choice.options)
+    if not isinstance(network, SplitNetwork):
+        raise fault(choice, f"it returns a {type(network).__name__}. Return a `SplitNetwork`.")
+    for name in ("bottom", "trunk", "head"):
+        module = getattr(network, name)
+        if not isinstance(module, nn.Module):
+            raise fault(choice, f"the {name} is a {type(module).__name__}. Make it an `nn.Module`.")
+        if any((p.dtype, p.device.type) != (torch.float32, "cpu") for p in module.parameters()):
+            raise fault(choice, f"the {name} has other weights than float32 ones. Convert them.")
+    return network
+
+
+class Blueprint:
+    """All that is the same at every party. `bottom` is one that no hospital has."""
+
+    def __init__(self, choice: NetworkChoice, seed: int, findings: int) -> None:
+        self.choice, self._seed, self.findings = choice, seed, findings
+        network = build_network(choice, Setting(findings, (seed,)))
+        self.input_shape = tuple(network.input_shape)
+        self.loss, self.optimisers = network.loss, network.optimisers
+        self.bottom = Part("bottom", network.bottom)
+        self.trunk = Part("trunk", network.trunk)
+        self.head = Part("head", network.head)
+
+        activations, _ = self._try(self.bottom, self.made_up_scans(_TRIAL_STUDIES), "`input_shape`")
+        features, kept = self._try(self.trunk, _as_received(activations), "the bottom's output")
+        logits, _ = self._try(self.head, _as_received(features), "the trunk's output")
+        if logits.shape[1:] != (findings,):
+            raise fault(
+                choice,
+                f"the head gives {_spelt(logits)} for each study, and not one logit a finding. "
+                "Give its last layer `setting.findings` outputs.",
+            )
+        self.activation_shape = tuple(activations.shape[1:])
+        self.feature_shape = tuple(features.shape[1:])
+        self.cut = Cut(4 * math.prod(self.activation_shape), 4 * math.prod(self.feature_shape))
+        # Beside what autograd keeps, a layer's backward pass holds a gradient in and one out.
+        self._inner_bytes = math.ceil((sum(kept) + 2 * max(kept, default=0)) / _TRIAL_STUDIES)
+        self._weight_bytes = sum(weight.nbytes for weight in self.trunk.initial.values())
+
+    def held_bytes(self, studies: int) -> int:
+        # The activations and their gradient are both alive in the last layer's backward pass.
+        study_bytes = 2 * self.cut.activation_bytes + self._inner_bytes
+        return studies * study_bytes + _WEIGHT_COPIES * self._weight_bytes
+
+    def secret_bottom(self, secret: bytes) -> Part:
+        network = build_network(self.choice, Setting(self.findings, (self._seed, secret)))
+        bottom = Part("bottom", network.bottom)
+        bottom.is_random = self.bottom.is_random
+        return bottom
+
+    def images(self, scans: Floats) -> Tensor:
+        """The bottom's input. Scans of another size are resized; grey ones fill every channel."""
+        given = torch.tensor(scans).view(len(scans), -1, *scans.shape[-2:])
+        if given.shape[2:] != self.input_shape[1:]:
+            size = self.input_shape[1:]
+            given = nn.functional.interpolate(given, size, mode="bilinear", antialias=True)
+        # With one channel either layout is the same memory, but the strides choose the output's.
+        shape = (len(scans), *self.input_shape)
+        return torch.empty(shape, memory_format=torch.channels_last).copy_(given)
+
+    def made_up_scans(self, studies: int) -> Tensor:
+        return self.images(draws.uniform((studies, *self.input_shape), "made-up scans") - 0.5)
+
+    def _try(self, part: Part, inputs: Tensor, source: str) -> tuple[Tensor, list[int]]:
+        """Returns the output, and the size of each block of memory that autograd kept for it."""
+        kept: dict[int, int] = {}
+
+        def keep(tensor: Tensor) -> Tensor:
+            kept[tensor.untyped_storage().data_ptr()] = tensor.untyped_storage().nbytes()
+            return tensor.detach()
+
+        problem = f"the {part.name} cannot take {source}, which is {_spelt(inputs)} for each study"
+        part.is_random = False
+        with (
+            blamed(self.choice, problem, f"Make {source} and the {part.name}'s layers agree."),
+            torch.autograd.graph.saved_tensors_hooks(keep, lambda tensor: tensor),
+            Keyed() as chance,
+        ):
+            output = part.train(part.initial, inputs).output
+        part.is_random = chance.has_drawn
+        is_batch = isinstance(output, Tensor) and output.dim() > 1 and len(output) == len(inputs)
+        if not is_batch or output.dtype != torch.float32:
+            raise fault(
+                self.choice,
+                f"the {part.name}'s output is not one float32 tensor with a row for each study. "
+                "Return one whose first dimension is the batch.",
+            )
+        for counted in (inputs, *part.initial.values()):
+            kept.pop(counted.untyped_storage().data_ptr(), None)
+        return output.detach(), list(kept.values())
+
+
+def blueprint(job: Job, findings: int = 1) -> Blueprint:
+    """Raises `BadInputError` if the network cannot be built, or its parts do not fit together."""
+    return _blueprint(msgspec.msgpack.encode(job.network), job.seed, findings)
+
+
+@functools.lru_cache(maxsize=4)
+def _blueprint(choice: bytes, seed: int, findings: int) -> Blueprint:
+    return Blueprint(msgspec.msgpack.decode(choice, type=NetworkChoice), seed, findings)
+
+
+def fault(choice: NetworkChoice, problem_and_mend: str) -> BadInputError:
+    return BadInputError(f"`network.build` ({choice.build}): {problem_and_mend}")
+
+
+@contextlib.contextmanager
+def blamed(choice: NetworkChoice, problem: str, mend: str) -> Iterator[None]:
+    """Whatever the user's code raises is the user's to mend."""
+    try:
+        yield
+    except BadInputError:
+        raise
+    except Exception as error:
+        cause = f"{type(error).__name__}: {str(error).rstrip('.')}"
+        raise fault(choice, f"{problem} ({cause}). {mend}") from error
+
+
+def _as_received(output: Tensor) -> Tensor:
+    return from_wire(to_wire(output), tuple(output.shape[1:])).requires_grad_()
+
+
+def _spelt(batch: Tensor) -> str:
+    return "×".join(map(str, batch.shape[1:]))

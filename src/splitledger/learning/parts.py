@@ -1,0 +1,97 @@
+"""Turns an `nn.Module` into a pure function of named weights.
+
+Passes run side by side on different versions, so no module holds weights. Each thread has a hollow
+copy of the module, and a pass lends it the tensors of the version that it reads.
+
+Running statistics are weights too, and a pass may not change them. It reports what its own batch
+measured, beside its gradients and under the statistic's name. They are blended in when the step is
+applied, so a refused step leaves no trace in them.
+"""
+
+import contextlib
+import copy
+import threading
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+from torch.nn.modules.batchnorm import _NormBase
+
+from splitledger.learning import draws
+from splitledger.learning.chance import Keyed
+from splitledger.learning.network import PartName
+from splitledger.learning.tensors import Tensors, pull_back
+
+_USUAL_MOMENTUM = 0.1  # for a layer that asks for a plain average, which would never forget
+
+
+class Part:
+    """A bottom, trunk or head. Takes the module over. Any number of threads may share it."""
+
+    def __init__(self, name: PartName, module: nn.Module) -> None:
+        self.name = name
+        parameters = dict(module.named_parameters(name))
+        self.trained = [each for each, weight in parameters.items() if weight.requires_grad]
+        self.momenta = _take_over_statistics(name, module)
+        buffers = dict(module.named_buffers(name))
+        weights = parameters | {each: buffers[each] for each in self.momenta}
+        self.initial = {each: weight.detach() for each, weight in weights.items()}
+        self.is_random = True  # until a pass has shown otherwise
+        hollows: dict[int, Any] = {id(p): nn.Parameter(torch.empty(0)) for p in parameters.values()}
+        self._hollow = copy.deepcopy(module, hollows)
+        self._threads = threading.local()
+
+    def train(self, weights: Tensors, inputs: Tensor, *key: draws.Key) -> "PartPass":
+        """Runs forward in training mode. Whatever it draws is a function of `key`."""
+        trained = {each: weights[each].detach().requires_grad_() for each in self.trained}
+        statistics = {each: weights[each].clone() for each in self.momenta}
+        with self._chance(key):
+            output = self._call(weights | trained | statistics, inputs, training=True)
+        return PartPass(output, trained, statistics)
+
+    def infer(self, weights: Tensors, inputs: Tensor) -> Tensor:
+        with torch.no_grad(), self._chance(()):
+            return self._call(weights, inputs, training=False)
+
+    def blend_statistics(self, state: Tensors, measured: Tensors, steps: float) -> None:
+        """Moves the running statistics as `steps` batches that each measured the same would."""
+        for name, momentum in self.momenta.items():
+            state[name].lerp_(measured[name], 1 - (1 - momentum) ** steps)
+
+    def own_module(self, training: bool) -> nn.Module:
+        """The calling thread's hollow copy."""
+        modules: dict[bool, nn.Module] = vars(self._threads).setdefault("modules", {})
+        if training not in modules:
+            modules[training] = copy.deepcopy(self._hollow)
+            modules[training].train(training)
+        return modules[training]
+
+    def _call(self, weights: Tensors, inputs: Tensor, training: bool) -> Tensor:
+        lent = {each.partition(".")[2]: weights[each] for each in self.initial}
+        output: Tensor = torch.func.functional_call(self.own_module(training), lent, (inputs,))
+        return output
+
+    def _chance(self, key: tuple[draws.Key, ...]) -> contextlib.AbstractContextManager[object]:
+        return Keyed(self.name, *key) if self.is_random else contextlib.nullcontext()
+
+
+class PartPass:
+    def __init__(self, output: Tensor, trained: Tensors, statistics: Tensors) -> None:
+        self.output = output
+        self._trained = trained
+        self._statistics = statistics
+
+    def gradients(self, of: Tensor, gradient: Tensor, **inputs: Tensor) -> Tensors:
+        """Those of the weights and `inputs`, given that `of` the output or of what follows it."""
+        return pull_back(of, gradient, self._trained | inputs) | self._statistics
+
+
+def _take_over_statistics(part: str, module: nn.Module) -> dict[str, float]:
+    """Makes each layer's statistics those of its last batch. Returns the momentum of each."""
+    momenta: dict[str, float] = {}
+    for name, layer in module.named_modules(prefix=part):
+        if isinstance(layer, _NormBase) and layer.track_running_stats:
+            momentum = _USUAL_MOMENTUM if layer.momentum is None else layer.momentum
+            momenta |= {f"{name}.running_mean": momentum, f"{name}.running_var": momentum}
+            layer.momentum, layer.num_batches_tracked = 1.0, None
+    return momenta
