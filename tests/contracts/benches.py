@@ -17,7 +17,7 @@ from splitledger.protocol.steps import Blob
 from splitledger.storage.blobs import BlobFiles, blob_path
 from splitledger.storage.files import PartFiles
 from splitledger.storage.records import SqliteRecords, records_path
-from splitledger.transport.identity import Authorities
+from splitledger.transport.authorities import Authorities
 from splitledger.transport.network import TlsNetwork
 from tests.ledger.rig import running_rig
 from tests.simulation.disk import Disk, FakeBlobs, FakeParts, FakeRecords, Harm
@@ -33,7 +33,7 @@ class RealBench:
 
     def __init__(self, folder: Path) -> None:
         self.folder = folder
-        self.authorities = Authorities("test")
+        self.authorities = Authorities.found(folder / "authorities")
         self.address = ""  # of the server, through the relay
         self._cleanup = contextlib.ExitStack()
         self._flowing = {CLIENT: asyncio.Event(), SERVER: asyncio.Event()}  # from each

@@ -8,8 +8,8 @@ import pytest
 
 from splitledger.protocol.messages import Content, Done, Grant, Inspect, Message, Witness
 from splitledger.protocol.ports import DEAF_S, SILENCE_S, Channel, DeclinedError, LinkError, Network
+from splitledger.transport.authorities import Authorities
 from splitledger.transport.channel import MAX_MESSAGE_BYTES
-from splitledger.transport.identity import Authorities
 from splitledger.transport.network import TlsNetwork
 from tests.contracts.benches import CLIENT, SERVER, Bench, RealBench, on_both, on_real
 
@@ -154,7 +154,8 @@ async def test_an_oversized_frame_costs_only_its_own_connection(bench: RealBench
 @on_real
 async def test_a_certificate_of_another_alliance_is_turned_away(bench: RealBench) -> None:
     async with bench.served_by(echo) as network:
-        forged = Authorities("test").issue(CLIENT, bench.folder / "forged")
+        foreign = Authorities.found(bench.folder / "foreign")
+        forged = foreign.issue(CLIENT, bench.folder / "forged")
         true = bench.authorities.issue(CLIENT, bench.folder / "true")
         forged.core_authority.write_bytes(true.core_authority.read_bytes())
         with pytest.raises(LinkError):

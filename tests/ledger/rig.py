@@ -24,7 +24,8 @@ from splitledger.ledger.gateway import Gateway, MemberError, open_session
 from splitledger.protocol.messages import Message, Testify, Testimony
 from splitledger.protocol.ports import Channel, LedgerUnavailableError
 from splitledger.protocol.steps import first_link, next_link
-from splitledger.transport.identity import Authorities, Credentials
+from splitledger.transport.authorities import Authorities
+from splitledger.transport.identity import Credentials
 from splitledger.transport.network import TlsNetwork
 
 MEMBERS = A, B, C = ["ledger-0", "ledger-1", "ledger-2"]
@@ -101,7 +102,7 @@ class Rig:
             name: Member(client=f"{host}:{7000 + i}", peer=f"{host}:{7010 + i}")
             for i, name in enumerate(MEMBERS)
         }
-        authorities = Authorities("test")
+        authorities = Authorities.found(folder / "authorities")
         for name in [*MEMBERS, *self.addresses, "hospital-0"]:
             authorities.issue(name, self.credentials(name).folder, [host])
         self.processes: dict[str, subprocess.Popen[bytes]] = {}

@@ -19,7 +19,9 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 
 app = typer.Typer()
-Root = Annotated[Path, typer.Argument(help="The run's folder.", metavar="DIR")]
+Root = Annotated[
+    Path, typer.Argument(help="The run's folder, or an operator's kit.", metavar="DIR")
+]
 _PANEL = "Operate a live run"
 
 

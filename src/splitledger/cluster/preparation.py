@@ -6,8 +6,6 @@ written last, so a folder that has it is whole, and one that has not has never h
 
 import contextlib
 import math
-import os
-import secrets
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -15,15 +13,17 @@ from splitledger.cluster.inheritance import inherited_files
 from splitledger.cluster.links import Links
 from splitledger.cluster.machine import HOST, usable_cores
 from splitledger.cluster.memory import Memory, memory_path
+from splitledger.cluster.provision import node_config
 from splitledger.config.files import write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Job, load_job
-from splitledger.config.node import Member, NodeConfig, role_of
+from splitledger.config.node import Member, role_of
 from splitledger.data.hospital import check_data
 from splitledger.errors import BadInputError
 from splitledger.ledger.etcd import find_etcd
-from splitledger.storage.files import exclusive, sync_folder, write_durably
-from splitledger.transport.identity import Authorities
+from splitledger.storage.files import exclusive
+from splitledger.transport.authorities import Authorities
+from splitledger.transport.identity import write_private
 
 
 @contextlib.contextmanager
@@ -86,6 +86,7 @@ def _check_folder(job: Job, job_file: Path, folder: RunFolder) -> None:
         own = [job_file, Path(job.data.npz or job_file)]
         if folder.launcher.exists():  # an earlier preparation was cut short
             own += [folder.launcher, folder.job_file, folder.credentials(OPERATOR).parent]
+            own += [folder.authorities]
         if foreign := {path.resolve() for path in root.iterdir()} - {p.resolve() for p in own}:
             raise BadInputError(
                 f"{root} holds {min(foreign).name}, and is not the folder of a run. "
@@ -94,35 +95,26 @@ def _check_folder(job: Job, job_file: Path, folder: RunFolder) -> None:
 
 
 def _found(job: Job, folder: RunFolder, inherited: dict[Path, bytes]) -> None:
-    memory = Memory(run=secrets.token_hex(4), job=job.identity())
-    authorities = Authorities(memory.run)
+    authorities = Authorities.found(folder.authorities)
     for name in (*job.nodes, OPERATOR):
-        sync_folder(authorities.issue(name, folder.credentials(name), [HOST]).folder)
-    sync_folder(folder.credentials(OPERATOR).parent)
+        authorities.issue(name, folder.credentials(name), [HOST] if name in job.members else [])
     for path, content in inherited.items():
-        write_durably(path, content)
-        path.chmod(0o600)
-    memory.save(folder)
+        write_private(path, content)
+    Memory(run=authorities.run, job=job.identity()).save(folder)
 
 
 def write_node_files(job: Job, run: str, folder: RunFolder, links: Links) -> None:
     """Written afresh at every start, because the last one's ports may have been taken since."""
-    home = folder.node_file(OPERATOR).parent
-    home.mkdir(exist_ok=True)
+    folder.node_file(OPERATOR).parent.mkdir(exist_ok=True)
     for name in (*job.nodes, OPERATOR):
         role = role_of(name)
         members = {
             member: Member(client=links.address(name, member), peer=links.peer_address(member))
             for member in (job.members if role in ("trunk", "ledger") else ())
         }
-        config = NodeConfig(
-            name=name,
-            run=run,
-            job=os.path.relpath(folder.job_file, home),
-            credentials=os.path.relpath(folder.credentials(name), home),
-            state=os.path.relpath(folder.state(name), home),
-            history=os.path.relpath(folder.history(name), home) if role == "hospital" else None,
-            egress=os.path.relpath(folder.egress(name), home) if role == "hospital" else None,
+        config = node_config(
+            name,
+            run,
             servers={server: links.address(name, server) for server in job.servers},
             members=members,
             listen=links.listens.get(name),

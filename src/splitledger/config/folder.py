@@ -1,4 +1,4 @@
-"""The folder of a run on one machine: where each thing lies in it.
+"""The folder of a run, or a node's kit: where each thing lies in it.
 
     job.toml                  the job, as it was last started
     config/NAME.toml          each node's file, and the operator's
@@ -7,17 +7,20 @@
     history/hospital-N.jsonl  what a hospital submitted and was told
     egress/hospital-N.log     all that left it
     logs/NAME.log             what each node printed
+    authorities/              what signs certificates, and all that it has signed
+    kits/NAME/                what `provision` has made for each node
     launcher/                 what `run` itself remembers: its clock, the events it fired
     report.json, curves.png   the results
 
 The node files name these by relative paths, so a copy of the folder works where it lands.
+A *kit* is such a folder with one node's things in it, so kits copied over each other make a run's.
 """
 
 from dataclasses import dataclass
 from pathlib import Path
 
 from splitledger.config.job import Job, load_job
-from splitledger.config.node import NodeConfig, load_node
+from splitledger.config.node import NodeConfig, load_node, role_of
 from splitledger.errors import BadInputError
 
 OPERATOR = "operator"
@@ -43,8 +46,19 @@ class RunFolder:
     def curves(self) -> Path:
         return self.root / "curves.png"
 
+    @property
+    def authorities(self) -> Path:
+        return self.root / "authorities"
+
+    def kit(self, name: str) -> "RunFolder":
+        return RunFolder(self.root / "kits" / name)
+
     def node_file(self, name: str) -> Path:
-        return self.root / "config" / f"{name}.toml"
+        """A folder has one operator at most, whatever that one's name."""
+        return self.root / "config" / f"{OPERATOR if role_of(name) == OPERATOR else name}.toml"
+
+    def node_files(self) -> list[Path]:
+        return sorted((self.root / "config").glob("*.toml"))
 
     def credentials(self, name: str) -> Path:
         return self.root / "credentials" / name
@@ -77,5 +91,20 @@ class RunFolder:
         if not self.job_file.is_file():
             raise BadInputError(
                 f"{self.root}: holds no run, as it has no job.toml. "
-                "Name the folder that was given to `splitledger run --dir`."
+                "Name a kit, or the folder that was given to `run` or `provision` as `--dir`."
+            )
+
+
+def load_kit(path: Path) -> NodeConfig:
+    """Reads the node file of a kit, or the node file itself that `path` names."""
+    if not path.is_dir():
+        return load_node(path)
+    match RunFolder(path).node_files():
+        case [only]:
+            return load_node(only)
+        case []:
+            raise BadInputError(f"{path} is not a kit: it has nothing in config/. Check the path.")
+        case several:
+            raise BadInputError(
+                f"{path} holds several nodes. Name one's file, such as {several[0]}."
             )

@@ -1,31 +1,26 @@
-"""Who is who: the alliance's authorities, and each node's credentials.
+"""Who is who: a node's credentials, and how it comes by them.
 
-A certificate carries the node's name, and the name begins with its role. There are two authorities,
-because etcd lets in whoever its authority has signed: the *core* one signs trunk servers and ledger
-members, and the *edge* one signs hospitals and operators, who thus cannot reach the ledger.
+A certificate carries the node's name, and the name begins with its role. A node makes its own key
+and a *request*, the operator's authorities sign that (see `authorities.py`), and the node installs
+the certificate. To renew is to do the same again: the old key serves until the new one is signed.
 """
 
-import datetime
-import ipaddress
 import secrets
 import ssl
-from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
-from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from splitledger.config.node import role_of
 from splitledger.errors import BadInputError
-from splitledger.storage.files import write_durably
+from splitledger.storage.files import make_folder, sync_folder, write_durably
+from splitledger.transport.certificates import PEM, Certificate, subject
 
 CORE_ROLES = ("trunk", "ledger")
-_PEM = serialization.Encoding.PEM
-_VALID = datetime.timedelta(days=825)
-_BACKDATED = datetime.timedelta(days=30)  # a clock that is behind must not lock a node out
 
 
 @dataclass(frozen=True)
@@ -37,6 +32,11 @@ class Credentials:
     @property
     def key(self) -> Path:
         return self.folder / "key.pem"
+
+    @property
+    def next_key(self) -> Path:
+        """The key that a request was made for, until its certificate is installed."""
+        return self.folder / "next-key.pem"
 
     @property
     def certificate(self) -> Path:
@@ -70,6 +70,41 @@ class Credentials:
         except (OSError, ValueError) as error:
             raise BadInputError(f"{path}: {error}. Restore the hospital's secret.") from None
 
+    def request(self, name: str) -> bytes:
+        """What the operator signs. Asked for twice, it is for the same key."""
+        is_new_hospital = role_of(name) == "hospital" and not self.certificate.exists()
+        if is_new_hospital and not self.secret_file.exists():
+            write_private(self.secret_file, secrets.token_hex(32).encode())
+        key = read_key(self.next_key) if self.next_key.exists() else new_key(self.next_key)
+        draft = x509.CertificateSigningRequestBuilder().subject_name(subject(name, role_of(name)))
+        return draft.sign(key, hashes.SHA256()).public_bytes(PEM)
+
+    def install(self, certificate: Certificate) -> None:
+        """If this is cut short, doing it again finishes it."""
+        key = self.key_of(certificate)
+        write_private(self.certificate, certificate.pem)
+        key.replace(self.key)
+        sync_folder(self.folder)
+
+    def key_of(self, certificate: Certificate) -> Path:
+        """Raises unless the certificate is this alliance's, and for a key in this folder."""
+        is_core = role_of(certificate.name) in CORE_ROLES
+        authority = self.core_authority if is_core else self.edge_authority
+        try:
+            certificate.signed.verify_directly_issued_by(Certificate.read(authority).signed)
+        except (ValueError, InvalidSignature):
+            raise BadInputError(
+                f"The certificate of {certificate.name} was not signed by {authority}. "
+                "It is of another alliance or run: have this one's operator sign a request."
+            ) from None
+        for path in (self.key, self.next_key):
+            if path.exists() and read_key(path).public_key() == certificate.signed.public_key():
+                return path
+        raise BadInputError(
+            f"The certificate of {certificate.name} is for no key in {self.folder}. "
+            "Run `splitledger certificate request`, and have the operator sign that."
+        )
+
     def client_context(self) -> ssl.SSLContext:
         return self._context(ssl.PROTOCOL_TLS_CLIENT, [self.core_authority])
 
@@ -93,83 +128,28 @@ class Credentials:
         return context
 
 
-class Authorities:
-    """Makes credentials. The authorities' keys exist only as long as this object."""
-
-    def __init__(self, run: str) -> None:
-        self._core = _Authority(f"splitledger {run} core")
-        self._edge = _Authority(f"splitledger {run} edge")
-
-    def issue(self, name: str, folder: Path, hosts: Iterable[str] = ()) -> Credentials:
-        """`hosts` are the addresses at which a ledger member is dialled, which etcd checks."""
-        authority = self._core if role_of(name) in CORE_ROLES else self._edge
-        key = ec.generate_private_key(ec.SECP256R1())
-        plain = serialization.NoEncryption()
-        credentials = Credentials(folder)
-        files = {
-            credentials.key: key.private_bytes(_PEM, serialization.PrivateFormat.PKCS8, plain),
-            credentials.certificate: authority.sign(name, key, hosts).public_bytes(_PEM),
-            credentials.core_authority: self._core.certificate.public_bytes(_PEM),
-            credentials.edge_authority: self._edge.certificate.public_bytes(_PEM),
-        }
-        if role_of(name) == "hospital":
-            files[credentials.secret_file] = secrets.token_hex(32).encode()
-        folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-        for path, content in files.items():
-            write_durably(path, content)
-            path.chmod(0o600)  # the folder has kept others out meanwhile
-        return credentials
-
-
-class _Authority:
-    def __init__(self, name: str) -> None:
-        self._name = name
-        self._key = ec.generate_private_key(ec.SECP256R1())
-        signing = x509.KeyUsage(False, False, False, False, False, True, True, False, False)
-        self.certificate = (
-            self._draft(name, self._key)
-            .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
-            .add_extension(signing, critical=True)
-            .sign(self._key, hashes.SHA256())
-        )
-
-    def sign(
-        self, name: str, key: ec.EllipticCurvePrivateKey, hosts: Iterable[str]
-    ) -> x509.Certificate:
-        names = x509.SubjectAlternativeName([_host(host) for host in (name, *hosts)])
-        uses = [ExtendedKeyUsageOID.CLIENT_AUTH, ExtendedKeyUsageOID.SERVER_AUTH]
-        return (
-            self._draft(name, key)
-            .add_extension(names, critical=False)
-            .add_extension(x509.ExtendedKeyUsage(uses), critical=False)
-            .sign(self._key, hashes.SHA256())
-        )
-
-    def _draft(self, name: str, key: ec.EllipticCurvePrivateKey) -> x509.CertificateBuilder:
-        now = datetime.datetime.now(datetime.UTC)
-        return (
-            x509.CertificateBuilder()
-            .subject_name(_named(name))
-            .issuer_name(_named(self._name))
-            .public_key(key.public_key())
-            .serial_number(x509.random_serial_number())
-            .not_valid_before(now - _BACKDATED)
-            .not_valid_after(now + _VALID)
-        )
-
-
 def peer_name(connection: ssl.SSLSocket) -> str:
     """The name in the certificate that the peer has proved to be its own."""
-    certificate = x509.load_der_x509_certificate(connection.getpeercert(binary_form=True) or b"")
-    return str(certificate.subject.get_attributes_for_oid(NameOID.COMMON_NAME)[0].value)
+    return Certificate.from_der(connection.getpeercert(binary_form=True) or b"").name
 
 
-def _named(name: str) -> x509.Name:
-    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, name)])
+def new_key(path: Path) -> ec.EllipticCurvePrivateKey:
+    key, plain = ec.generate_private_key(ec.SECP256R1()), serialization.NoEncryption()
+    write_private(path, key.private_bytes(PEM, serialization.PrivateFormat.PKCS8, plain))
+    return key
 
 
-def _host(host: str) -> x509.GeneralName:
+def read_key(path: Path) -> ec.EllipticCurvePrivateKey:
     try:
-        return x509.IPAddress(ipaddress.ip_address(host))
-    except ValueError:
-        return x509.DNSName(host)
+        key = serialization.load_pem_private_key(path.read_bytes(), password=None)
+    except (OSError, ValueError, TypeError) as error:
+        raise BadInputError(f"{path}: cannot read the key ({error}). Restore it.") from None
+    if not isinstance(key, ec.EllipticCurvePrivateKey):
+        raise BadInputError(f"{path}: not an elliptic-curve key. Restore it.")
+    return key
+
+
+def write_private(path: Path, content: bytes) -> None:
+    make_folder(path.parent).chmod(0o700)
+    write_durably(path, content)
+    path.chmod(0o600)  # the folder has kept others out meanwhile

@@ -1,0 +1,116 @@
+"""The commands that set an alliance up on separate machines, and look after its certificates."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from splitledger.cli.nodes import Kit
+from splitledger.config.folder import OPERATOR, RunFolder, load_kit
+from splitledger.config.node import split_address
+from splitledger.errors import BadInputError
+
+if TYPE_CHECKING:
+    from splitledger.transport.authorities import Authorities
+
+_PANEL = "Set an alliance up on separate machines"
+app = typer.Typer()
+certificate = typer.Typer(help="Request, sign, install and revoke them.", no_args_is_help=True)
+app.add_typer(certificate, name="certificate", rich_help_panel=_PANEL)
+Home = Annotated[Path, typer.Argument(help="The alliance's folder.", metavar="DIR")]
+Node = Annotated[str, typer.Argument(help="Whose certificate.", metavar="NODE")]
+Out = Annotated[Path | None, typer.Option(help="The file to write.", metavar="FILE")]
+
+
+@app.command(rich_help_panel=_PANEL)
+def provision(
+    alliance_file: Annotated[Path, typer.Argument(metavar="ALLIANCE.toml")],
+    root: Annotated[Path, typer.Option("--dir", help="The alliance's folder.", metavar="DIR")],
+    trial: Annotated[
+        bool, typer.Option("--trial", help="Make the hospitals' keys and secrets here too.")
+    ] = False,
+) -> None:
+    """Make the authorities, and a kit for each node. Run it again for the kits of new nodes."""
+    from splitledger.cluster.provision import provision
+
+    folder = RunFolder(root)
+    new, own = provision(alliance_file, folder, trial), folder.node(OPERATOR)
+    ports = sorted({split_address(address)[1] for address in own.servers.values()})
+    named = ", ".join(new) if len(new) <= 3 else len(new)
+    print(f"Run {own.run}. New kits in {root / 'kits'}: {named or 'none'}.")
+    print(f"Hospitals dial out to port {', '.join(map(str, ports))} of the trunk servers.")
+    print(f"Keep {folder.authorities} to yourself: whoever has it can sign for anyone.")
+    if not trial:
+        print("A hospital begins with `splitledger certificate request KIT`.")
+
+
+@certificate.command()
+def request(kit: Kit, out: Out = None) -> None:
+    """On site: make a key, and the request for the operator to sign. Also to renew."""
+    from splitledger.transport.identity import Credentials
+
+    config = load_kit(kit)
+    out = out or Path(f"{config.name}.csr")
+    try:
+        out.write_bytes(content := Credentials(Path(config.credentials)).request(config.name))
+    except OSError as error:
+        raise BadInputError(f"{error.filename}: {error.strerror}. Check the path.") from None
+    print(f"Send {out} to the operator. It holds nothing secret.")
+    print(f"Tell them its fingerprint by another way, such as the telephone: {_spoken(content)}")
+
+
+@certificate.command()
+def sign(
+    root: Home,
+    node: Node,
+    request_file: Annotated[Path, typer.Argument(metavar="REQUEST.csr")],
+    days: Annotated[int, typer.Option(min=1, max=3650, help="How long it holds.")] = 825,
+    out: Out = None,
+) -> None:
+    """At the operator's: sign the request that a node has sent."""
+    authorities, out = _authorities(RunFolder(root), node), out or Path(f"{node}.pem")
+    hosts = [host for newest in authorities.issued(node)[-1:] for host in newest.hosts]
+    try:
+        signed = authorities.sign(node, content := request_file.read_bytes(), hosts, days)
+        out.write_bytes(signed.pem)
+    except OSError as error:
+        raise BadInputError(f"{error.filename}: {error.strerror}. Check the path.") from None
+    print(f"Signed for {node}, until {signed.expires:%Y-%m-%d}.")
+    print(f"If {node} confirms the fingerprint {_spoken(content)}, send it {out}.")
+
+
+@certificate.command()
+def install(
+    kit: Kit, certificate_file: Annotated[Path, typer.Argument(metavar="CERTIFICATE.pem")]
+) -> None:
+    """On site: take up the signed certificate. A node that is running need not be stopped."""
+    from splitledger.transport.certificates import Certificate
+    from splitledger.transport.identity import Credentials
+
+    config, signed = load_kit(kit), Certificate.read(certificate_file)
+    if signed.name != config.name:
+        raise BadInputError(f"{certificate_file} is {signed.name}'s. Ask for {config.name}'s.")
+    Credentials(Path(config.credentials)).install(signed)
+    print(f"{config.name} has a certificate until {signed.expires:%Y-%m-%d}.")
+
+
+def _authorities(folder: RunFolder, node: str) -> "Authorities":
+    from splitledger.transport.authorities import Authorities
+
+    if not folder.authorities.is_dir():
+        raise BadInputError(
+            f"{folder.root} has no authorities. Name the folder that `provision` was given."
+        )
+    authorities = Authorities(folder.authorities)
+    if not authorities.issued(node) and not folder.kit(node).job_file.exists():
+        raise BadInputError(
+            f"{folder.root} has no node {node}. Add it to the alliance file, and provision again."
+        )
+    return authorities
+
+
+def _spoken(request: bytes) -> str:
+    """Of the text alone, since mail may change the ends of lines."""
+    from splitledger.protocol.steps import digest
+
+    return digest(b"".join(request.split())).hex("-", 2)

@@ -1,0 +1,124 @@
+"""From an alliance file to a kit for each node.
+
+The alliance's folder stays with its operator. It holds the authorities, and is that operator's kit.
+The operator runs the trunk servers and ledger members, so their kits come with their keys. A
+hospital's comes with none, and nor does another operator's: they make theirs on site.
+
+Provisioning again changes no key. It adds the kits that are new, and brings every node file up to
+date with the alliance file.
+"""
+
+import shutil
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from splitledger.config.alliance import Alliance, load_alliance
+from splitledger.config.files import write_toml
+from splitledger.config.folder import OPERATOR, RunFolder
+from splitledger.config.job import Job
+from splitledger.config.node import Member, NodeConfig, role_of, split_address
+from splitledger.errors import BadInputError
+from splitledger.transport.authorities import Authorities
+from splitledger.transport.identity import CORE_ROLES, Credentials
+
+
+def provision(alliance_file: Path, folder: RunFolder, is_trial: bool) -> list[str]:
+    """Returns the names of the new kits. For a trial, all keys and secrets are made here."""
+    alliance, job = load_alliance(alliance_file)
+    _check_folder(folder, job, alliance)
+    names = dict.fromkeys([*job.nodes, *alliance.hosts, *alliance.others])
+    new = [name for name in names if not folder.kit(name).job_file.exists()]
+    try:
+        authorities = Authorities.found(folder.authorities)
+        for name, kit in {OPERATOR: folder, **{name: folder.kit(name) for name in names}}.items():
+            _give_credentials(name, kit, alliance, authorities, is_trial)
+            kit.node_file(name).parent.mkdir(exist_ok=True)
+            write_toml(kit.node_file(name), _placed(name, authorities.run, alliance))
+            _give_job(name, kit, job, is_trial)
+    except OSError as error:
+        raise BadInputError(f"{error.filename}: {error.strerror}. Check the path.") from None
+    return new
+
+
+def node_config(
+    name: str,
+    run: str,
+    servers: dict[str, str],
+    members: dict[str, Member],
+    listen: str | None,
+    listen_peer: str | None,
+    threads: int,
+) -> NodeConfig:
+    """The node file of a kit or of a run on one machine, which are laid out alike."""
+    up = RunFolder(Path(".."))
+    return NodeConfig(
+        name=name,
+        run=run,
+        job=str(up.job_file),
+        credentials=str(up.credentials(name)),
+        state=str(up.state(name)),
+        history=str(up.history(name)) if role_of(name) == "hospital" else None,
+        egress=str(up.egress(name)) if role_of(name) == "hospital" else None,
+        servers=servers,
+        members=members,
+        listen=listen,
+        listen_peer=listen_peer,
+        threads=threads,
+    )
+
+
+def _check_folder(folder: RunFolder, job: Job, alliance: Alliance) -> None:
+    if folder.launcher.exists():
+        raise BadInputError(f"{folder.root} is `run`'s own. Give `--dir` a new folder.")
+    if not folder.authorities.exists():
+        if folder.root.is_dir() and any(folder.root.iterdir()):
+            raise BadInputError(
+                f"{folder.root} holds no alliance, nor is empty. Name a new folder."
+            )
+    elif folder.job_file.exists() and folder.job().identity() != job.identity():
+        raise BadInputError(
+            f"{folder.root} was provisioned for another job than {alliance.job}. Name a new "
+            "folder. To add a node to this run, name it in `hosts` or `others` and leave the job."
+        )
+
+
+def _give_credentials(
+    name: str, kit: RunFolder, alliance: Alliance, authorities: Authorities, is_trial: bool
+) -> None:
+    issued = authorities.issued(name)
+    hosts = [alliance.hosts[name]] if role_of(name) == "ledger" else []
+    is_ours = is_trial or name == OPERATOR or role_of(name) in CORE_ROLES
+    credentials = Credentials(kit.credentials(name))
+    was_cut_short = credentials.next_key.exists() and not credentials.key.exists()
+    if is_ours and (not issued or was_cut_short or issued[-1].hosts != hosts):
+        authorities.issue(name, credentials.folder, hosts)
+    else:
+        authorities.introduce(credentials)
+
+
+def _give_job(name: str, kit: RunFolder, job: Job, is_trial: bool) -> None:
+    """A file of studies is looked for in the kit. Only a trial's kits are given it."""
+    if job.data.npz is not None:
+        source = Path(job.data.npz)
+        job = replace(job, data=replace(job.data, npz=source.name))
+        if is_trial and role_of(name) == "hospital":
+            shutil.copyfile(source, kit.root / source.name)
+    write_toml(kit.job_file, job)
+
+
+def _placed(name: str, run: str, alliance: Alliance) -> NodeConfig:
+    role, own = role_of(name), alliance.members.get(name)
+    return node_config(
+        name,
+        run,
+        servers=alliance.servers,
+        members=alliance.members if role in CORE_ROLES else {},
+        listen=_on_every_interface(own.client if own else alliance.servers.get(name)),
+        listen_peer=_on_every_interface(own.peer if own else None),
+        threads=alliance.threads.trunk if role == "trunk" else alliance.threads.hospital,
+    )
+
+
+def _on_every_interface(address: str | None) -> str | None:
+    return address and f"0.0.0.0:{split_address(address)[1]}"

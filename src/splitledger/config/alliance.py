@@ -1,0 +1,87 @@
+"""The alliance file: which job is trained, and on which machines.
+
+Every trunk server listens on the same port, so that a hospital's firewall needs one rule. Only
+nodes that share a host take the ports after it, in the order in which the file names them.
+"""
+
+import collections
+import re
+from pathlib import Path
+from typing import Annotated
+
+from msgspec import Meta
+from msgspec.structs import replace
+
+from splitledger.config.files import Section, read_toml
+from splitledger.config.job import Count, Job, load_job
+from splitledger.config.node import Member, role_of
+from splitledger.errors import BadInputError
+
+Port = Annotated[int, Meta(ge=1, le=65_000)]
+_HOST = re.compile(r"[A-Za-z0-9]([A-Za-z0-9.-]*[A-Za-z0-9])?")
+_LISTENER = re.compile(r"(trunk|ledger)-(0|[1-9][0-9]*)")
+_OTHER = re.compile(r"hospital-(0|[1-9][0-9]*)|operator-[a-z0-9]{1,32}")
+
+
+class Threads(Section, frozen=True, kw_only=True):
+    trunk: Count = 4
+    hospital: Count = 2
+
+
+class Alliance(Section, frozen=True, kw_only=True):
+    job: str
+    hosts: dict[str, str]  # of each trunk server and ledger member. Hospitals listen nowhere.
+    others: tuple[str, ...] = ()  # more operators, and hospitals that join a run under way
+    port: Port = 7443
+    ledger_port: Port = 7380  # for trunk servers; the one after it is for other members
+    threads: Threads = Threads()
+
+    def __post_init__(self) -> None:
+        for name, host in self.hosts.items():
+            if not _LISTENER.fullmatch(name):
+                raise ValueError(f"`hosts.{name}`: only trunk-N and ledger-N listen. Remove it.")
+            if not _HOST.fullmatch(host):
+                raise ValueError(
+                    f"`hosts.{name}` cannot be {host!r}. Give a host name or an IPv4 address alone."
+                )
+        for name in self.others:
+            if not _OTHER.fullmatch(name):
+                raise ValueError(f"`others` cannot hold {name!r}. Use hospital-N or operator-NAME.")
+        addresses = [*self.servers.values()]
+        addresses += [each for at in self.members.values() for each in (at.client, at.peer)]
+        if len(set(addresses)) < len(addresses):
+            raise ValueError("`port` and `ledger_port` collide on a shared host. Move them apart.")
+
+    @property
+    def servers(self) -> dict[str, str]:
+        return {name: f"{host}:{self.port + n}" for name, host, n in self._sharing("trunk")}
+
+    @property
+    def members(self) -> dict[str, Member]:
+        first = self.ledger_port
+        return {
+            name: Member(client=f"{host}:{first + 2 * n}", peer=f"{host}:{first + 2 * n + 1}")
+            for name, host, n in self._sharing("ledger")
+        }
+
+    def _sharing(self, role: str) -> list[tuple[str, str, int]]:
+        """The nodes of a role, each with its host and how many of them came before it there."""
+        before: collections.Counter[str] = collections.Counter()
+        found = []
+        for name, host in self.hosts.items():
+            if role_of(name) == role:
+                found.append((name, host, before[host]))
+                before[host] += 1
+        return found
+
+
+def load_alliance(path: Path) -> tuple[Alliance, Job]:
+    """Reads an alliance file, and the job file that it names by a path relative to itself."""
+    alliance = read_toml(path, Alliance)
+    alliance = replace(alliance, job=str(path.parent / alliance.job))
+    job = load_job(Path(alliance.job))
+    if missing := [name for name in job.servers + job.members if name not in alliance.hosts]:
+        raise BadInputError(f"{path}: `hosts.{missing[0]}` is missing. Add its host.")
+    if job.start or job.event or job.pace:
+        raise BadInputError(f"{alliance.job}: `start`, `event` and `pace` need `run`. Remove them.")
+    return alliance, job

@@ -1,0 +1,146 @@
+"""The alliance's two authorities, which its operator keeps, and the certificates they have signed.
+
+There are two because etcd lets in whoever its authority has signed. The *core* one signs trunk
+servers and ledger members. The *edge* one signs hospitals and operators, who thus cannot reach the
+ledger, and whose certificates are no good for a server.
+
+    core.pem, edge.pem          public, and in every kit
+    core-key.pem, edge-key.pem  needed only to sign
+    issued/NAME.N.pem           every certificate ever signed, so that it can be revoked
+"""
+
+import datetime
+import ipaddress
+import secrets
+from collections.abc import Iterable
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID
+
+from splitledger.config.node import role_of
+from splitledger.errors import BadInputError
+from splitledger.transport.certificates import Certificate, common_name, subject, today
+from splitledger.transport.identity import CORE_ROLES, Credentials, new_key, read_key, write_private
+
+VALID_DAYS = 825
+_AUTHORITY_DAYS = 7300
+_BACKDATED = datetime.timedelta(days=30)  # a clock that is behind must not lock a node out
+
+
+class Authorities:
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+
+    @classmethod
+    def found(cls, folder: Path) -> "Authorities":
+        """New ones, for a new run, unless the folder has them already."""
+        if not (folder / "edge.pem").exists():
+            run = secrets.token_hex(4)
+            for kind in ("core", "edge"):
+                key = new_key(folder / f"{kind}-key.pem")
+                write_private(folder / f"{kind}.pem", _self_signed(f"{run} {kind}", key).pem)
+        return cls(folder)
+
+    @property
+    def run(self) -> str:
+        """The run's ID is in the authorities' names, so that no two runs share either."""
+        return self._certificate("core").name.split()[0]
+
+    def introduce(self, credentials: Credentials) -> None:
+        write_private(credentials.core_authority, self._certificate("core").pem)
+        write_private(credentials.edge_authority, self._certificate("edge").pem)
+
+    def issue(
+        self, name: str, folder: Path, hosts: Iterable[str] = (), days: float = VALID_DAYS
+    ) -> Credentials:
+        """Both sides at once, for a node whose key the operator may see."""
+        credentials = Credentials(folder)
+        self.introduce(credentials)
+        credentials.install(self.sign(name, credentials.request(name), hosts, days))
+        return credentials
+
+    def sign(
+        self, name: str, request: bytes, hosts: Iterable[str] = (), days: float = VALID_DAYS
+    ) -> Certificate:
+        """`hosts` are those at which a ledger member is dialled, which etcd checks.
+
+        Nothing is taken from the request but its key.
+        """
+        role = role_of(name)
+        kind, uses = "edge", [ExtendedKeyUsageOID.CLIENT_AUTH]
+        if role in CORE_ROLES:
+            kind, uses = "core", [*uses, ExtendedKeyUsageOID.SERVER_AUTH]
+        issuer = self._certificate(kind).signed.subject
+        names = x509.SubjectAlternativeName([_host(host) for host in (name, *hosts)])
+        certificate = Certificate(
+            _draft(subject(name, role), issuer, _requested_key(name, request), days)
+            .add_extension(names, critical=False)
+            .add_extension(x509.ExtendedKeyUsage(uses), critical=False)
+            .sign(read_key(self._folder / f"{kind}-key.pem"), hashes.SHA256())
+        )
+        write_private(self._record(name, len(self.issued(name))), certificate.pem)
+        return certificate
+
+    def issued(self, name: str) -> list[Certificate]:
+        """Oldest first."""
+        found: list[Certificate] = []
+        while (path := self._record(name, len(found))).exists():
+            found.append(Certificate.read(path))
+        return found
+
+    def _record(self, name: str, number: int) -> Path:
+        return self._folder / "issued" / f"{name}.{number}.pem"
+
+    def _certificate(self, kind: str) -> Certificate:
+        return Certificate.read(self._folder / f"{kind}.pem")
+
+
+def _requested_key(name: str, content: bytes) -> ec.EllipticCurvePublicKey:
+    mend = f"Have {name} run `splitledger certificate request`, and send the file that it writes."
+    try:
+        request = x509.load_pem_x509_csr(content)
+    except ValueError:
+        raise BadInputError(f"That is not a request for a certificate. {mend}") from None
+    if (asked := common_name(request.subject)) != name:
+        raise BadInputError(f"That request is from {asked!r}, not from {name}. {mend}")
+    key = request.public_key()
+    if not isinstance(key, ec.EllipticCurvePublicKey) or not request.is_signature_valid:
+        raise BadInputError(
+            f"That request is not signed by an elliptic-curve key of its own. {mend}"
+        )
+    return key
+
+
+def _self_signed(name: str, key: ec.EllipticCurvePrivateKey) -> Certificate:
+    own = subject(name, "splitledger authority")
+    signing = x509.KeyUsage(False, False, False, False, False, True, True, False, False)
+    return Certificate(
+        _draft(own, own, key.public_key(), _AUTHORITY_DAYS)
+        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+        .add_extension(signing, critical=True)
+        .sign(key, hashes.SHA256())
+    )
+
+
+def _draft(
+    holder: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePublicKey, days: float
+) -> x509.CertificateBuilder:
+    return (
+        x509.CertificateBuilder()
+        .subject_name(holder)
+        .issuer_name(issuer)
+        .public_key(key)
+        .serial_number(1 + secrets.randbits(127))
+        .not_valid_before(today() - _BACKDATED)
+        .not_valid_after(today() + datetime.timedelta(days=days))
+    )
+
+
+def _host(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)

@@ -1,0 +1,79 @@
+"""What a certificate says: whose it is, who signed it, and until when it holds."""
+
+import datetime
+from dataclasses import dataclass
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.hazmat.primitives import serialization
+from cryptography.x509.oid import NameOID
+
+from splitledger.errors import BadInputError
+
+PEM = serialization.Encoding.PEM
+NOTICE = datetime.timedelta(days=30)  # a node warns for this long that its certificate will expire
+
+
+@dataclass(frozen=True)
+class Certificate:
+    signed: x509.Certificate
+
+    @classmethod
+    def read(cls, path: Path) -> "Certificate":
+        try:
+            return cls(x509.load_pem_x509_certificate(path.read_bytes()))
+        except OSError as error:
+            raise BadInputError(f"{path}: {error.strerror}. Check the path.") from None
+        except ValueError:
+            raise BadInputError(f"{path}: not a certificate. Copy it again.") from None
+
+    @classmethod
+    def from_der(cls, content: bytes) -> "Certificate":
+        return cls(x509.load_der_x509_certificate(content))
+
+    @property
+    def pem(self) -> bytes:
+        return self.signed.public_bytes(PEM)
+
+    @property
+    def name(self) -> str:
+        return common_name(self.signed.subject)
+
+    @property
+    def serial(self) -> bytes:
+        """Random, and so the certificate's own name: a renewed one has another."""
+        return self.signed.serial_number.to_bytes(16)
+
+    @property
+    def hosts(self) -> list[str]:
+        names = self.signed.extensions.get_extension_for_class(x509.SubjectAlternativeName)
+        return [str(each.value) for each in names.value if each.value != self.name]
+
+    @property
+    def expires(self) -> datetime.datetime:
+        return self.signed.not_valid_after_utc
+
+    @property
+    def has_expired(self) -> bool:
+        return self.expires <= today()
+
+    @property
+    def expires_soon(self) -> bool:
+        return self.expires <= today() + NOTICE
+
+    @property
+    def is_early(self) -> bool:
+        return today() < self.signed.not_valid_before_utc
+
+
+def today() -> datetime.datetime:
+    return datetime.datetime.now(datetime.UTC)
+
+
+def subject(name: str, role: str) -> x509.Name:
+    parts = {NameOID.ORGANIZATIONAL_UNIT_NAME: role, NameOID.COMMON_NAME: name}
+    return x509.Name([x509.NameAttribute(*part) for part in parts.items()])
+
+
+def common_name(name: x509.Name) -> str:
+    return "".join(str(part.value) for part in name.get_attributes_for_oid(NameOID.COMMON_NAME))

@@ -1,0 +1,100 @@
+"""An alliance made by `provision`, each of whose kits is moved to a "machine" and started there.
+
+A machine is a folder and a loopback address of its own.
+"""
+
+import contextlib
+import json
+import os
+import secrets
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+from splitledger.config.folder import RunFolder, load_kit
+from splitledger.config.job import load_job
+from splitledger.transport.identity import Credentials
+from tests.clusters import SPLITLEDGER, splitledger, wait_until, write_job
+
+
+class Kits(contextlib.ExitStack):
+    def __init__(self, home: Path, *job_lines: str) -> None:
+        super().__init__()
+        self.home, self.root, self.file = home, home / "alliance", home / "alliance.toml"
+        self.job = load_job(write_job(home, *job_lines))
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        subnet = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(250)}"
+        listeners = self.job.servers + self.job.members
+        self.hosts = {name: f"{subnet}.{n + 1}" for n, name in enumerate(listeners)}
+
+    def provision(self, *options: str, others: tuple[str, ...] = ()) -> str:
+        lines = ['job = "job.toml"', f"others = {list(others)}", "[hosts]"]
+        self.file.write_text("\n".join(lines + [f'{n} = "{at}"' for n, at in self.hosts.items()]))
+        said = splitledger("provision", self.file, "--dir", self.root, *options).stdout
+        for kit in (self.root / "kits").iterdir():
+            if not self.kit(kit.name).exists():
+                shutil.copytree(kit, self.kit(kit.name))
+                if host := self.hosts.get(kit.name):  # on one machine, all interfaces are shared
+                    self.edit(kit.name, "0.0.0.0", host)
+        return said
+
+    def kit(self, name: str) -> Path:
+        return self.home / "machines" / name
+
+    def edit(self, name: str, old: str, new: str) -> None:
+        path = RunFolder(self.kit(name)).node_file(name)
+        path.write_text(path.read_text().replace(old, new))
+
+    def credentials(self, name: str) -> Credentials:
+        return Credentials(Path(load_kit(self.kit(name)).credentials))
+
+    def enrol(self, name: str, *options: object) -> None:
+        """The first time or to renew: only the request and the certificate pass between sites."""
+        request, signed = self.home / f"{name}.csr", self.home / f"{name}.pem"
+        asked = splitledger("certificate", "request", self.kit(name), "--out", request)
+        done = splitledger(
+            "certificate", "sign", self.root, name, request, "--out", signed, *options
+        )
+        assert asked.stdout.split()[-1] in done.stdout  # the fingerprint
+        splitledger("certificate", "install", self.kit(name), signed)
+
+    def start(self, *names: str) -> None:
+        for name in names:
+            with (self.home / f"{name}.log").open("ab") as log:
+                self.processes[name] = process = subprocess.Popen(
+                    [*SPLITLEDGER, "start", self.kit(name)], stderr=log, start_new_session=True
+                )
+            self.callback(_kill, process)
+
+    def said_by(self, name: str) -> str:
+        return (self.home / f"{name}.log").read_text()
+
+    def waiting(self, name: str) -> str:
+        with contextlib.suppress(FileNotFoundError):
+            return (RunFolder(self.kit(name)).state(name) / "waiting").read_text()
+        return ""
+
+    def saved_by(self, name: str) -> int:
+        history = RunFolder(self.kit(name)).history(name)
+        return history.read_text().count('"saved"') if history.exists() else 0
+
+    def until_more_saved(self, name: str, steps: int = 3) -> None:
+        goal = self.saved_by(name) + steps
+        wait_until(lambda: self.saved_by(name) >= goal, within_s=120)
+
+    def status(self) -> dict[str, dict | None]:
+        return json.loads(splitledger("status", self.root, "--json").stdout)
+
+    def gather(self) -> RunFolder:
+        """Stops every node, and copies their kits over the alliance's folder."""
+        self.close()
+        for name in self.processes:
+            shutil.copytree(self.kit(name), self.root, dirs_exist_ok=True)
+        return RunFolder(self.root)
+
+
+def _kill(process: subprocess.Popen[bytes]) -> None:
+    if process.poll() is None:
+        os.killpg(process.pid, signal.SIGKILL)
+        process.wait()

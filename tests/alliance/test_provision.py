@@ -1,0 +1,74 @@
+"""From an alliance file to a trained network, with keys that never leave their sites."""
+
+from pathlib import Path
+
+import pytest
+
+from splitledger.config.folder import load_kit
+from tests.alliance.kits import Kits
+from tests.clusters import splitledger, wait_until
+
+
+def test_kits_train_with_keys_made_on_site(tmp_path: Path) -> None:
+    with Kits(tmp_path, "studies = [96, 64]", "trunk_servers = 2") as kits:
+        assert "port 7443 of" in kits.provision(others=("operator-ann",))
+        for name in ("hospital-0", "hospital-1", "operator-ann"):
+            kits.enrol(name)
+        on_site = kits.credentials("hospital-0")
+        at_the_operators = [path.read_bytes() for path in kits.root.rglob("*") if path.is_file()]
+        assert on_site.key.read_bytes() not in at_the_operators
+        assert not list(kits.root.rglob("secret"))
+        kits.start(*kits.job.nodes)
+        assert [kits.processes[name].wait(200) for name in kits.job.hospitals] == [0, 0]
+        wait_until(lambda: all(each and each["settled"] for each in kits.status().values()))
+        assert "saved 5 of 5" in splitledger("status", kits.kit("operator-ann")).stdout
+        second = splitledger("start", kits.kit("trunk-0"), status=2)
+        assert "is in use by another process. Stop that one" in second.stderr
+        root = kits.gather().root
+    splitledger("verify", root)
+    splitledger("replay", root)
+
+
+def test_provisioning_again_adds_kits_and_changes_no_key(tmp_path: Path) -> None:
+    kits = Kits(tmp_path, "studies = [32]", "trunk_servers = 1")
+    kits.provision("--trial")
+    before = {path: path.read_bytes() for path in kits.root.rglob("*.pem")}
+    kits.hosts["trunk-1"] = kits.hosts["trunk-0"]
+    said = kits.provision(others=("hospital-1",))
+    assert "trunk-1, hospital-1." in said and "port 7443, 7444" in said
+    assert {path: path.read_bytes() for path in before} == before
+    assert list(load_kit(kits.root / "kits" / "hospital-0").servers) == ["trunk-0", "trunk-1"]
+    assert not kits.credentials("hospital-1").key.exists()
+    (tmp_path / "job.toml").write_text("studies = [64]\ntrunk_servers = 1")
+    refused = splitledger("provision", kits.file, "--dir", kits.root, status=2)
+    assert "provisioned for another job" in refused.stderr
+
+
+def test_a_request_is_signed_for_its_own_name_and_fits_its_own_key(tmp_path: Path) -> None:
+    kits = Kits(tmp_path, "studies = [32, 32]", "trunk_servers = 1")
+    kits.provision()
+    kits.enrol("hospital-0")
+    request, signed = tmp_path / "hospital-0.csr", tmp_path / "hospital-0.pem"
+    for arguments, words in (
+        (("sign", kits.root, "operator", request), "is from 'hospital-0', not from operator"),
+        (("sign", kits.root, "hospital-7", request), "has no node hospital-7"),
+        (("sign", kits.root, "hospital-0", signed), "not a request"),
+        (("install", kits.kit("hospital-1"), signed), "Ask for hospital-1's"),
+        (("install", kits.root / "kits" / "hospital-0", signed), "is for no key in"),
+    ):
+        assert words in splitledger("certificate", *arguments, status=2).stderr
+
+
+@pytest.mark.parametrize(
+    ("hosts", "words"),
+    [
+        ('trunk-0 = "a"', "`hosts.ledger-0` is missing"),
+        ('hospital-0 = "a"', "only trunk-N and ledger-N listen"),
+        ('trunk-0 = "a:443"', "Give a host name or an IPv4 address alone"),
+    ],
+)
+def test_a_bad_alliance_file_names_the_mend(tmp_path: Path, hosts: str, words: str) -> None:
+    kits = Kits(tmp_path, "studies = [32]", "trunk_servers = 1")
+    kits.file.write_text(f'job = "job.toml"\n[hosts]\n{hosts}')
+    assert words in splitledger("provision", kits.file, "--dir", kits.root, status=2).stderr
+    assert not kits.root.exists()
