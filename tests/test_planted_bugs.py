@@ -20,8 +20,9 @@ from splitledger.hospital.reports import Reports
 from splitledger.protocol.entries import Refuse
 from splitledger.protocol.lease import Lease
 from splitledger.protocol.room import Room
+from splitledger.protocol.rounds import by_summer
 from splitledger.protocol.state import State
-from splitledger.trunk import copies
+from splitledger.trunk import copies, tally
 from splitledger.trunk.copies import Copies
 from splitledger.trunk.peers import Peers
 from splitledger.trunk.repair import Repair
@@ -168,9 +169,14 @@ def outcomes_reported_again_after_a_restart(patch: Patch) -> None:
 
 @breaks("replay")
 def late_steps_summed_at_full_weight(patch: Patch) -> None:
-    @around(patch, Tally, "_gradient")
-    async def _(true, self, saved):
-        return await true(msgspec.structs.replace(saved, weight=1.0))
+    @around(patch, Tally, "total")
+    async def _(true, self, steps):
+        return await true([msgspec.structs.replace(saved, weight=1.0) for saved in steps])
+
+
+@breaks("replay")
+def subtotals_added_in_another_order(patch: Patch) -> None:
+    patch.setattr(tally, "by_summer", lambda steps: by_summer(steps)[::-1])
 
 
 @breaks("replay", "crash")

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Coroutine, Iterator
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
 from typing import Any, TypeVar
 
 T = TypeVar("T")
@@ -58,7 +58,16 @@ async def both(first: Coroutine[Any, Any, T], second: Coroutine[Any, Any, U]) ->
         await stop(*tasks)
 
 
-async def stop(*tasks: asyncio.Task[Any]) -> None:
+async def every(awaitables: Iterable[Awaitable[T]]) -> list[T]:
+    """Like `both`, for any number of one kind."""
+    tasks = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
+    try:
+        return await asyncio.gather(*tasks)
+    finally:
+        await stop(*tasks)
+
+
+async def stop(*tasks: asyncio.Future[Any]) -> None:
     if unfinished := [task for task in tasks if task.cancel()]:
         await asyncio.gather(*unfinished, return_exceptions=True)
     for task in tasks:

@@ -34,7 +34,7 @@ class Retraining:
         self._trunk_state = self._trunk.initial_state()
         self._served = {0: self._trunk.served(self._trunk_state)}
         self._last_reader = {step.save.version: n for n, step in enumerate(reading.saved)}
-        self._pending: list[tuple[int, bytes]] = []  # staleness and gradient
+        self._pending: list[tuple[int, str, bytes]] = []  # staleness, summer and gradient
         self._train()
 
     def _train(self) -> None:
@@ -75,17 +75,21 @@ class Retraining:
         states[applied + 1] = model.apply(states[applied], gradient, step.progress)
         states.pop(applied + 1 - self._job.in_flight, None)
         contained = self._reading.rounds[save.version - 1].steps if save.version else 0
-        self._pending.append((index - contained, trunk_gradient))
+        self._pending.append((index - contained, save.shard[0], trunk_gradient))
 
     def _round(self, closing: Round, progress: float) -> None:
         bound, pending, self._pending = self._job.staleness_steps, self._pending, []
-        ratios = [1.0 if late <= bound else max(bound, 1) / late for late, _ in pending]
-        weights, sums = [ratio * ratio for ratio in ratios], {}
-        for weight, (_, gradient) in zip(weights, pending, strict=True):
+        ratios = [1.0 if late <= bound else max(bound, 1) / late for late, *_ in pending]
+        weights, subtotals, sums = [ratio * ratio for ratio in ratios], defaultdict(dict), {}
+        for weight, (_, summer, gradient) in zip(weights, pending, strict=True):
+            own = subtotals[summer]
             for name, values in safetensors.numpy.load(gradient).items():
-                sums[name] = sums.get(name, np.float32(0)) + values * np.float32(weight)
+                own[name] = own.get(name, np.float32(0)) + values * np.float32(weight)
+        for subtotal in subtotals.values():
+            for name, values in subtotal.items():
+                sums[name] = sums.get(name, np.float32(0)) + values
         total = safetensors.numpy.save(sums)
-        staleness = sum(min(late, bound) for late, _ in pending) / len(pending)
+        staleness = sum(min(late, bound) for late, *_ in pending) / len(pending)
         facts = RoundFacts(closing.version, len(pending), math.fsum(weights), staleness, progress)
         self._trunk_state = self._trunk.advance(self._trunk_state, total, facts)
         served = self._trunk.served(self._trunk_state)

@@ -174,7 +174,12 @@ class Replay:
             self._require(False, f"replay: round {closing.version} has no saved steps")
             return
         steps = self.steps[start : closing.steps]
-        total = self.trunk.add(None, [(s.weight, self._gradients[s.index]) for s in steps])
+        subtotals: dict[str, bytes] = {}
+        for step in steps:
+            summer, term = step.save.shard[0], (step.weight, self._gradients[step.index])
+            subtotals[summer] = self.trunk.add(subtotals.get(summer), [term])
+        self._world.seen["round of several subtotals"] += len(subtotals) > 1
+        total = self.trunk.add(None, [(1.0, subtotal) for subtotal in subtotals.values()])
         facts = round_facts(closing.version, steps, self._job.staleness_steps)
         state = self.trunk.advance(before, total, facts)
         self._require(

@@ -22,6 +22,7 @@ _CONSTANTS: dict[tuple[str, ...], list[float]] = {
     ("trunk.follower._PAGE_ENTRIES",): [3, 500],
     ("trunk.archive.CHECKPOINT_ENTRIES",): [1, 10, 1000],
     ("trunk.closer.CHECKPOINT_ROUNDS", "trunk.versions.CHECKPOINT_ROUNDS"): [1, 3, 16],
+    ("trunk.tally._SUBTOTALS_AT_ONCE", "trunk.tally._GRADIENTS_AT_ONCE"): [1, 4],
     ("trunk.versions.FAN_OUT",): [1, 4],
     ("trunk.versions._STATES_KEPT",): [1, 4],
     ("trunk.peers.ABSENT_S",): [3.0, 6.0],
@@ -83,7 +84,7 @@ def _job(chance: random.Random, most_studies: int) -> Job:
         epochs=epochs,
         in_flight=chance.randint(1, 4),
         lease_s=choice([0.7, 1.5, 4.0, 10.0]),
-        trunk_servers=choice([1, 2, 2, 3, 3, 3, 4, 5]),
+        trunk_servers=choice([1, 2, 2, 3, 3, 3, 4, 5, 6]),
         trunk_memory_mib=choice([1, 2, 4, 64]),
         retire_after_s=choice([6.0, 86_400.0, 86_400.0]),
         training=Training(

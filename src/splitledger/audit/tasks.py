@@ -18,9 +18,10 @@ from splitledger.audit.log import Log
 from splitledger.config.folder import RunFolder
 from splitledger.protocol.entries import TRUNK, Closed, Saved, Tagged, encode
 from splitledger.protocol.models import HospitalModel, NonFiniteError, RoundFacts, TrunkModel
+from splitledger.protocol.rounds import by_summer
 from splitledger.protocol.steps import Blob, digest, private_digest
 
-_ADDED_AT_ONCE = 8  # so that most of a round is summed before its last step is done
+_ADDED_AT_ONCE = 16
 
 
 def state_of(party: str, updates: int) -> str:
@@ -60,7 +61,7 @@ class Update(_Task, frozen=True):
 
 
 class Add(_Task, frozen=True):
-    """Needs the round's sum so far, if there is one, and then a gradient for each weight."""
+    """Needs the sum so far, if there is one, and then a term for each weight."""
 
     weights: tuple[float, ...]
 
@@ -94,19 +95,16 @@ def plan(log: Log, gone: set[str]) -> Iterator[Task]:
     )
     applied: collections.Counter[str] = collections.Counter()
     for closed, steps in rounds_with_steps(log):
-        is_summed = closed and not any(each.save.step.id.hospital in gone for each in steps)
-        for start in range(0, len(steps), _ADDED_AT_ONCE):
-            some = steps[start : start + _ADDED_AT_ONCE]
-            for saved in some:
-                if (hospital := saved.save.step.id.hospital) not in gone:
-                    yield from _step(saved, applied[hospital])
-                    applied[hospital] += 1
-            if is_summed:
-                yield _addition(some, is_first=not start)
+        for saved in steps:
+            if (hospital := saved.save.step.id.hospital) not in gone:
+                yield from _step(saved, applied[hospital])
+                applied[hospital] += 1
         if closed:
             version, total = closed.round.version, sum_through(steps[-1].index)
-            if not is_summed:
+            if any(saved.save.step.id.hospital in gone for saved in steps):
                 yield Recall(TRUNK, (), (total,), closed.round.sum_blob)
+            else:
+                yield from _round_sum(steps, total)
             makes = state_of(TRUNK, version), served_at(version)
             yield Advance(TRUNK, (state_of(TRUNK, version - 1), total), makes, closed.facts)
 
@@ -120,11 +118,21 @@ def _step(saved: Saved, applied: int) -> Iterator[Task]:
     yield Update(name, (before, gradients[0]), (after,), saved.progress)
 
 
-def _addition(steps: list[Saved], is_first: bool) -> Add:
-    so_far = () if is_first else (sum_through(steps[0].index - 1),)
-    needs = (*so_far, *(gradients_of(saved.index)[1] for saved in steps))
-    weights = tuple(saved.weight for saved in steps)
-    return Add(TRUNK, needs, (sum_through(steps[-1].index),), weights)
+def _round_sum(steps: list[Saved], total: str) -> Iterator[Add]:
+    subtotals = {f"subtotal/{share[0].index}": share for share in by_summer(steps)}
+    for name, share in subtotals.items():
+        yield from _additions({gradients_of(each.index)[1]: each.weight for each in share}, name)
+    yield from _additions(dict.fromkeys(subtotals, 1.0), total)
+
+
+def _additions(weights: dict[str, float], result: str) -> Iterator[Add]:
+    terms = list(weights)
+    so_far: tuple[str, ...] = ()
+    for start in range(0, len(terms), _ADDED_AT_ONCE):
+        some = terms[start : start + _ADDED_AT_ONCE]
+        made = (result if some[-1] == terms[-1] else f"{result} to {some[-1]}",)
+        yield Add(TRUNK, (*so_far, *some), made, tuple(weights[term] for term in some))
+        so_far = made
 
 
 class Performer:

@@ -108,12 +108,16 @@ class Job(Section, frozen=True, kw_only=True):
         return sum(self.steps_of(hospital) for hospital in self.hospitals)
 
     @property
+    def largest_batch(self) -> int:
+        return min(BATCH_STUDIES, max(self.studies))
+
+    @property
     def round_steps(self) -> int:
-        return training.round_steps(self.training, self.total_steps)
+        return training.round_steps(self.training, self.total_steps, self.trunk_servers)
 
     @property
     def staleness_steps(self) -> int:
-        return training.staleness_steps(self.training, self.total_steps)
+        return training.staleness_steps(self.training, self.round_steps)
 
     def targets(self, target: str) -> list[str]:
         """The nodes that an event or a pace may mean. Only one of them is the `leader`."""

@@ -26,13 +26,18 @@ class Training(Section, frozen=True, kw_only=True):
     look_ahead: bool = True
 
 
-def round_steps(training: Training, total_steps: int) -> int:
-    """The fewest saved steps that close a round. It takes more if more are waiting."""
-    return training.round_steps or max(2, min(32, total_steps // 200))
+def round_steps(training: Training, total_steps: int, servers: int) -> int:
+    """The fewest saved steps that close a round. It takes more if more are waiting.
+
+    More servers save more steps while a round is closed, and each is sent every version. Rounds
+    grow with them, so that a step costs no more and is as many rounds stale. A short job needs its
+    updates more than that.
+    """
+    return training.round_steps or max(2, min(max(32, 2 * servers), total_steps // 200))
 
 
-def staleness_steps(training: Training, total_steps: int) -> int:
+def staleness_steps(training: Training, round_steps: int) -> int:
     """The most stale that a step may be and still enter the trunk at full weight."""
     if training.staleness_steps is not None:
         return training.staleness_steps
-    return max(16, 6 * round_steps(training, total_steps))
+    return max(16, 6 * round_steps)

@@ -64,7 +64,7 @@ class Save(Tagged, frozen=True):
 
     step: Step
     server: str
-    shard: tuple[str, ...]  # the servers that hold the trunk gradient
+    shard: tuple[str, ...]  # the servers that hold the trunk gradient, its summer first
     version: int  # of the trunk, as the step read it
     version_steps: int  # how many saved steps that version contains
     private_version: int  # how many of its own steps the hospital had applied

@@ -22,7 +22,7 @@ from typing import Annotated
 import msgspec
 
 from splitledger.config.job import BATCH_STUDIES
-from splitledger.protocol.entries import Fact, Join, Mark, Part, Refuse, Retire, Tagged
+from splitledger.protocol.entries import Fact, Join, Mark, Part, Refuse, Retire, Saved, Tagged
 from splitledger.protocol.state import Snapshot
 from splitledger.protocol.steps import Blob, Digest, Number, Reason, Step
 
@@ -147,6 +147,12 @@ class Fetch(Tagged, frozen=True):
     blob: Blob
 
 
+class AddUp(Tagged, frozen=True):
+    """Answered with the weighted sum of these steps' gradients, as `Content`."""
+
+    steps: Annotated[list[Saved], msgspec.Meta(min_length=1)]
+
+
 class Content(Tagged, frozen=True):
     """+"""
 
@@ -229,6 +235,7 @@ Message = (
     | Witness
     | Store
     | Fetch
+    | AddUp
     | Content
     | FetchVersion
     | Version
@@ -243,7 +250,7 @@ Message = (
 # Which conversations each role may open.
 OPENINGS: dict[str, tuple[type[Message], ...]] = {
     "hospital": (Ask, Borrow, Follow, Propose),
-    "trunk": (Heartbeat, Witness, Store, Fetch, FetchVersion, FetchLog),
+    "trunk": (Heartbeat, Witness, Store, Fetch, AddUp, FetchVersion, FetchLog),
     "ledger": (Testify,),
     "operator": (Inspect, Propose, FetchLog),
 }

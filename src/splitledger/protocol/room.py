@@ -14,6 +14,14 @@ from dataclasses import dataclass, field
 
 SLOT_S = 1.0  # how long a pass counts against the slots
 RECLAIM_S = 1.0  # a hospital that has been silent this long loses room that others wait for
+ROUND_COPIES = 56  # of the trunk's weights: the most that summing and closing rounds hold at once
+
+
+def bytes_for_passes(budget_bytes: int, pass_bytes: int, weights_bytes: int) -> int:
+    """Rounds may take a quarter on top of the budget, and another out of it if they need to."""
+    quarter = budget_bytes // 4
+    given_up = min(quarter, max(0, ROUND_COPIES * weights_bytes - quarter))
+    return max(pass_bytes, budget_bytes - given_up)
 
 
 @dataclass(eq=False)

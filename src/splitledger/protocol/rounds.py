@@ -16,6 +16,27 @@ def step_weight(staleness: int, bound: int) -> float:
     return ratio * ratio
 
 
+def group_of(server: str, servers: list[str]) -> list[str]:
+    """The servers that share a summer with this one.
+
+    There are about as many groups as servers in each, so that what a summer takes in for a step,
+    and the closer for a round, both grow only with the root of the number of servers.
+    """
+    groups = max(1, min(math.isqrt(len(servers)), len(servers) // 3))
+    return servers[servers.index(server) % groups :: groups]
+
+
+def by_summer(steps: list[Saved]) -> list[list[Saved]]:
+    """The order of a round's additions, on which the last bits of its sum depend.
+
+    Each summer's steps are added in log order, and then the subtotals in that of their first steps.
+    """
+    shares: dict[tuple[str, ...], list[Saved]] = {}
+    for step in steps:
+        shares.setdefault(step.save.shard[:1], []).append(step)
+    return list(shares.values())
+
+
 def round_facts(version: int, steps: list[Saved], bound: int) -> RoundFacts:
     return RoundFacts(
         number=version,

@@ -1,19 +1,19 @@
 """Turns saved steps into the next version of the trunk, when that falls to this server.
 
-The next round is summed while this one is being closed, and takes all that has been saved by then.
-So rounds grow when the closer is busy, and no backlog builds up.
+A round takes all that has been saved when the one before it has been computed. So rounds grow when
+the closer is busy, and no backlog builds up. One that can grow no more is summed without waiting.
 """
 
 import asyncio
 import itertools
 
-from splitledger.concurrency import Waits, race
+from splitledger.concurrency import race
 from splitledger.config.job import Job
 from splitledger.protocol.entries import Round, Saved
 from splitledger.protocol.models import RoundFacts, TrunkModel
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import Workers
-from splitledger.protocol.rounds import CHECKPOINT_ROUNDS, round_facts
+from splitledger.protocol.rounds import CHECKPOINT_ROUNDS, round_facts, round_span
 from splitledger.protocol.steps import Blob, digest
 from splitledger.trunk.archive import Archive
 from splitledger.trunk.copies import Copies
@@ -34,8 +34,8 @@ class Closer:
         turns: Turns,
         copies: Copies,
         versions: Versions,
+        tally: Tally,
         workers: Workers,
-        waits: Waits,
     ) -> None:
         self._name = name
         self._job = job
@@ -46,8 +46,9 @@ class Closer:
         self._turns = turns
         self._copies = copies
         self._versions = versions
+        self._tally = tally
         self._workers = workers
-        self._waits = waits
+        self._is_computing = False
         self._built_on: Round | None = None
         self._proposed: Round | None = None
 
@@ -71,19 +72,14 @@ class Closer:
     async def _lead(self) -> bool:
         """Closes one round after another, for as long as the log takes them from this server."""
         async with asyncio.TaskGroup() as group:
-
-            def begin_tally(start: int) -> tuple[Tally, asyncio.Task[bytes]]:
-                tally = Tally(start, self._job, self._archive, self._copies, self._waits)
-                return tally, group.create_task(tally.add_up(self._model, self._workers))
-
-            base = self._built_on
-            tally, summing = begin_tally(base.steps if base else 0)
+            base, self._is_computing = self._built_on, False
+            summing = group.create_task(self._sum_from(base.steps if base else 0))
             first = base.version + 1 if base else 1
             trunk = await self._versions.state_at(first - 1)
             for version in itertools.count(first):
-                tally.seal()
-                total, steps = await summing, tally.steps
-                tally, summing = begin_tally(tally.end)
+                steps, total = await summing
+                self._is_computing = True
+                summing = group.create_task(self._sum_from(steps[-1].index + 1))
                 trunk = await self._close(version, steps, total, trunk)
                 if self._state.newest != self._proposed:
                     break
@@ -91,6 +87,22 @@ class Closer:
                 self._versions.remember(version, trunk)
             summing.cancel()
         return False
+
+    async def _sum_from(self, start: int) -> tuple[list[Saved], bytes]:
+        """Waits until the round that begins with this step is due, and adds it up."""
+        state, (fewest, most) = self._state, round_span(self._job.round_steps)
+
+        def end_at(steps: int) -> int:
+            return min(start + steps, state.marker_after(start))
+
+        await self._archive.changed.until(
+            lambda: (
+                state.applied <= start
+                and state.saved >= end_at(most if self._is_computing else fewest)
+            )
+        )
+        steps = state.unapplied[start - state.applied : end_at(most) - state.applied]
+        return steps, await self._tally.total(steps)
 
     async def _close(self, version: int, steps: list[Saved], total: bytes, before: bytes) -> bytes:
         """Returns the state that it proposed, once the log has a round of this number."""
@@ -109,6 +121,8 @@ class Closer:
             version, through, self._name, sum_blob.digest, digest(served), checkpoint
         )
         self._versions.offer(served)
+        self._is_computing = False
+        self._archive.changed.notify()
         while self._state.version < version:
             await self._follower.propose(self._proposed, reached="trunk.round-proposed")
         return trunk

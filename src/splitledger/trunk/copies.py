@@ -14,11 +14,18 @@ from splitledger.concurrency import Waits, stop
 from splitledger.protocol.messages import Content, Done, Fetch, Store
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.ports import Blobs, Channel, DeclinedError, LinkError, Network
+from splitledger.protocol.rounds import group_of
 from splitledger.protocol.steps import Blob, digest
 from splitledger.trunk.peers import SLOW_S, Peers
 
 COPIES = 3
 FEWEST_COPIES = 2
+_SLOW_BYTES = 8 << 20  # a server that cannot move and store this much in `SLOW_S` is slow
+
+
+def patience_s(size_bytes: int) -> float:
+    """How long a server may take over a blob before another is tried."""
+    return SLOW_S * max(1.0, size_bytes / _SLOW_BYTES)
 
 
 class Copies:
@@ -28,45 +35,20 @@ class Copies:
         self._network = network
         self._waits = waits
 
-    async def keep(self, blob: Blob, data: bytes, ring: list[str]) -> tuple[str, ...]:
-        """Stores on the first servers of `ring` that will have it, and returns their names."""
-        untried = list(ring)
-        fewest = min(FEWEST_COPIES, len(ring))
-        holders: list[str] = []
-        writes: dict[asyncio.Task[bool], str] = {}
-        slow: set[str] = set()
-        try:
-            while len(holders) < COPIES:
-                prompt = [server for server in writes.values() if server not in slow]
-                if len(holders) + len(prompt) < COPIES and (spare := self._peers.live(untried)):
-                    untried.remove(server := spare[0])
-                    writes[asyncio.create_task(self._store_on(server, blob, data))] = server
-                    continue
-                if not writes or (not prompt and len(holders) >= fewest):
-                    break
-                # A server that is known to be slow is not waited for in full again and again.
-                is_brief = len(holders) >= fewest and all(map(self._peers.is_shunned, prompt))
-                done, _ = await asyncio.wait(
-                    writes, timeout=SLOW_S / 10 if is_brief else SLOW_S, return_when=FIRST_COMPLETED
-                )
-                holders += [server for write, server in writes.items() if _succeeded(write)]
-                writes = {write: server for write, server in writes.items() if not write.done()}
-                for server in () if done else prompt:
-                    slow.add(server)
-                    if not is_brief:
-                        self._peers.shun(server)
-        finally:
-            await stop(*writes)
-        if len(holders) < fewest:
-            raise DeclinedError("not-durable")
-        return tuple(holders)
+    async def keep_gradient(self, blob: Blob, data: bytes) -> tuple[str, ...]:
+        """Returns its shard: if all is well the group's summer, this server and the next."""
+        peers = self._peers
+        group = group_of(peers.name, peers.ring(0))
+        summer = peers.live(reversed(group))[0]  # from the end, as closers begin at the other
+        onwards = sorted(peers.ring(peers.name), key=lambda server: server not in group)
+        return await self._keep(blob, data, list(dict.fromkeys([summer, *onwards])))
 
     async def keep_for_good(self, blob: Blob, data: bytes) -> None:
         """Stores a version's sum or state where `repair.py` will look for it."""
         with self._waits.on("another trunk server to take a copy"):
             while True:
                 with contextlib.suppress(DeclinedError):
-                    await self.keep(blob, data, self._peers.ring(int(blob.label)))
+                    await self._keep(blob, data, self._peers.ring(int(blob.label)))
                     return
                 await asyncio.sleep(0.25)
 
@@ -85,6 +67,38 @@ class Copies:
             await channel.send(Done())
         else:
             raise DeclinedError("not-durable")
+
+    async def _keep(self, blob: Blob, data: bytes, ring: list[str]) -> tuple[str, ...]:
+        """Stores on the first servers of `ring` that will have it, and returns their names."""
+        untried = list(ring)
+        fewest = min(FEWEST_COPIES, len(ring))
+        holders: list[str] = []
+        writes: dict[asyncio.Task[bool], str] = {}
+        slow: set[str] = set()
+        try:
+            while len(holders) < COPIES:
+                prompt = [server for server in writes.values() if server not in slow]
+                if len(holders) + len(prompt) < COPIES and (spare := self._peers.live(untried)):
+                    untried.remove(server := spare[0])
+                    writes[asyncio.create_task(self._store_on(server, blob, data))] = server
+                    continue
+                if not writes or (not prompt and len(holders) >= fewest):
+                    break
+                # A server that is known to be slow is not waited for in full again and again.
+                is_brief = len(holders) >= fewest and all(map(self._peers.is_shunned, prompt))
+                wait_s = patience_s(len(data)) / (10 if is_brief else 1)
+                done, _ = await asyncio.wait(writes, timeout=wait_s, return_when=FIRST_COMPLETED)
+                holders += [server for write, server in writes.items() if _succeeded(write)]
+                writes = {write: server for write, server in writes.items() if not write.done()}
+                for server in () if done else prompt:
+                    slow.add(server)
+                    if not is_brief:
+                        self._peers.shun(server)
+        finally:
+            await stop(*writes)
+        if len(holders) < fewest:
+            raise DeclinedError("not-durable")
+        return tuple(sorted(holders, key=ring.index))
 
     async def _fetch_from(self, server: str, blob: Blob) -> bytes | None:
         if server == self._peers.name:

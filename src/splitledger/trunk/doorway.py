@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator, Iterator
 from splitledger.concurrency import Signal, now_s
 from splitledger.config.job import Job
 from splitledger.protocol.pace import Pace
-from splitledger.protocol.ports import SILENCE_S, Channel, DeclinedError
+from splitledger.protocol.ports import Channel, DeclinedError
 from splitledger.protocol.room import Claim, Room
 from splitledger.protocol.steps import Reason
 from splitledger.trunk.archive import Archive
@@ -111,7 +111,7 @@ class Doorway:
     def _is_stuck(self) -> bool:
         """Out of touch with the log or its peers, or unable to come by the newest version."""
         is_in_touch = self._follower.ready and not self._peers.is_cut_off
-        return not is_in_touch or self._versions.stall_s >= SILENCE_S
+        return not is_in_touch or self._versions.is_stalled
 
     def _is_behind(self) -> bool:
         """A step begun now would be too stale already. Only the trunk's own pace can hold this."""

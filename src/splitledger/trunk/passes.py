@@ -147,7 +147,7 @@ class Passes:
         blob = Blob.gradient(step.id, digest(gradient))
         _, shard = await both(
             channel.send(ActivationGradient(), activation_gradient),
-            self._copies.keep(blob, gradient, self._peers.ring(self._peers.name)),
+            self._copies.keep_gradient(blob, gradient),
         )
         return served, blob, shard
 

@@ -5,10 +5,8 @@ import math
 import random
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from splitledger.concurrency import Waits
-from splitledger.config.job import BATCH_STUDIES, Job, load_job
+from splitledger.config.job import Job, load_job
 from splitledger.config.node import NodeConfig
 from splitledger.errors import BadInputError
 from splitledger.learning import numerics
@@ -24,33 +22,20 @@ from splitledger.transport.identity import Credentials
 from splitledger.transport.network import TlsNetwork
 from splitledger.trunk.server import ServerPorts, TrunkServer
 
-ROUNDS_MIB = 64  # what closing rounds takes beside the passes: gradients on their way, and states
-
-
-def _one_step_mib(job: Job) -> int:
-    return math.ceil(Trunk(job).held_bytes(min(BATCH_STUDIES, max(job.studies))) / 2**20)
-
 
 def check_budget(job: Job, path: Path) -> None:
-    if (needed_mib := _one_step_mib(job)) > job.trunk_memory_mib:
+    needed_mib = math.ceil(Trunk(job).held_bytes(job.largest_batch) / 2**20)
+    if needed_mib > job.trunk_memory_mib:
         raise BadInputError(
             f"{path}: `trunk_memory_mib` is {job.trunk_memory_mib}, too small for one step. "
             f"Raise it to {needed_mib} or more."
         )
 
 
-def _leaving_room_for_rounds(job: Job) -> Job:
-    """A server may use a quarter more than its budget. A small budget must make up the rest."""
-    one_step_mib = _one_step_mib(job)
-    for_passes_mib = max(one_step_mib, job.trunk_memory_mib * 5 // 4 - ROUNDS_MIB)
-    return replace(job, trunk_memory_mib=min(job.trunk_memory_mib, for_passes_mib))
-
-
 async def run_server(config: NodeConfig) -> None:
     numerics.return_large_buffers()
     job = load_job(Path(config.job))
     check_budget(job, Path(config.job))
-    job = _leaving_room_for_rounds(job)
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
     model = Trunk(job, credentials.starting_weights())
     terms = own_terms(job, digest(model.initial_state()))

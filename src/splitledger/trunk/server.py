@@ -21,7 +21,7 @@ from splitledger.protocol.ports import (
     Records,
     Workers,
 )
-from splitledger.protocol.room import Room
+from splitledger.protocol.room import Room, bytes_for_passes
 from splitledger.trunk.archive import Archive
 from splitledger.trunk.attendance import Attendance
 from splitledger.trunk.closer import Closer
@@ -32,6 +32,7 @@ from splitledger.trunk.passes import Passes
 from splitledger.trunk.peers import LIVE_S, Peers
 from splitledger.trunk.repair import Repair
 from splitledger.trunk.snapshots import Snapshots
+from splitledger.trunk.tally import Tally
 from splitledger.trunk.turns import Turns
 from splitledger.trunk.versions import Versions
 
@@ -65,7 +66,6 @@ class TrunkServer:
         self._job = job
         self._network = network
         self._tasks = asyncio.TaskGroup()
-        self.room = Room(job.trunk_memory_mib << 20, slots, easy_s=max(0.2, job.lease_s / 50))
         self.archive = archive = Archive(job, run, ports.records)
         self._attendance = attendance = Attendance(archive.state)
         self._peers = peers = Peers(
@@ -77,9 +77,15 @@ class TrunkServer:
         self._repair = Repair(archive, peers, copies, ports.blobs, waits)
         self._versions = versions = Versions(model, archive, peers, copies, network, rounds, waits)
         self._snapshots = Snapshots(archive, follower, turns, copies, versions, ports.parts)
+        pass_bytes, weights_bytes = model.held_bytes(job.largest_batch), versions.weights_bytes
+        room_bytes = bytes_for_passes(job.trunk_memory_mib << 20, pass_bytes, weights_bytes)
+        self.room = Room(room_bytes, slots, easy_s=max(0.2, job.lease_s / 50))
+        self._tally = Tally(
+            model, weights_bytes, peers, copies, ports.blobs, network, rounds, waits
+        )
         self._doorway = doorway = Doorway(job, self.room, archive, peers, follower, versions)
         self._closer = Closer(
-            name, job, model, archive, follower, turns, copies, versions, rounds, waits
+            name, job, model, archive, follower, turns, copies, versions, self._tally, rounds
         )
         spawn = self._tasks.create_task
         self._passes = Passes(
@@ -120,6 +126,8 @@ class TrunkServer:
                 await self._peers.answer(channel, opening)
             case messages.Store() | messages.Fetch():
                 await self._copies.answer(channel, opening)
+            case messages.AddUp():
+                await self._tally.answer(channel, opening)
             case messages.FetchVersion():
                 await self._versions.send_newest(channel, opening)
             case messages.FetchLog():
@@ -171,7 +179,7 @@ class TrunkServer:
         )
 
     def _load(self) -> float:
-        """All steps pass through the closer, so the more servers there are, the fewer it runs."""
+        """Every step waits on the closer, so the more servers there are, the fewer it runs."""
         newest = self.archive.state.newest
         is_closer = newest is not None and newest.closer == self._peers.name
         return self.room.load + (len(self._job.servers) / 8) ** 2 * is_closer

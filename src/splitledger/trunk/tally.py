@@ -1,70 +1,97 @@
-"""The sum of one round's gradients, added up in log order while the steps are still coming in."""
+"""The sum of a round's gradients, made where they already lie.
+
+The first server of a step's shard is its *summer*, and a whole group of servers gives its
+gradients to the same one. The closer asks each summer for the *subtotal* of its steps, and adds
+those up. So no gradient moves again once it is durable, and the closer takes in one blob for each
+group, however many steps the round has.
+
+The log says which steps make a subtotal and in what order they are added (`protocol/rounds.py`).
+If a summer fails, the closer fetches the other copies and comes to the same bits.
+"""
 
 import asyncio
-import collections
+import contextlib
+from collections.abc import Awaitable, Callable
 
-from splitledger.concurrency import Waits, stop
-from splitledger.config.job import Job
+from splitledger.concurrency import Waits, every
 from splitledger.protocol.entries import Saved
+from splitledger.protocol.messages import AddUp, Content
 from splitledger.protocol.models import TrunkModel
-from splitledger.protocol.ports import Workers
-from splitledger.protocol.rounds import round_span
-from splitledger.trunk.archive import Archive
-from splitledger.trunk.copies import Copies
+from splitledger.protocol.ports import Blobs, Channel, DeclinedError, LinkError, Network, Workers
+from splitledger.protocol.rounds import by_summer
+from splitledger.trunk.copies import Copies, patience_s
+from splitledger.trunk.peers import Peers
 
-_FETCHES_AT_ONCE = 24  # with 8, one slow holder left the rest of the window idle
+_SUBTOTALS_AT_ONCE = 12
+_GRADIENTS_AT_ONCE = 4
 
 
 class Tally:
     def __init__(
-        self, start: int, job: Job, archive: Archive, copies: Copies, waits: Waits
+        self,
+        model: TrunkModel,
+        gradient_bytes: int,
+        peers: Peers,
+        copies: Copies,
+        blobs: Blobs,
+        network: Network,
+        workers: Workers,
+        waits: Waits,
     ) -> None:
-        self.steps: list[Saved] = []
-        self._start = start
-        self._fewest, self._most = round_span(job.round_steps)
-        self._window = max(4, min(_FETCHES_AT_ONCE, job.trunk_memory_mib // 16))
-        self._archive = archive
-        self._state = archive.state
+        self._model = model
+        self._gradient_bytes = gradient_bytes
+        self._peers = peers
         self._copies = copies
+        self._blobs = blobs
+        self._network = network
+        self._workers = workers
         self._waits = waits
 
-    @property
-    def end(self) -> int:
-        return self._start + len(self.steps)
-
-    def seal(self) -> None:
-        """The round is due: it ends with the steps saved by now, or as soon as there are enough."""
-        self._most = min(self._most, max(self._fewest, self._state.saved - self._start))
-        self._archive.changed.notify()
-
-    async def add_up(self, model: TrunkModel, workers: Workers) -> bytes:
-        state, total = self._state, None
-        fetches: collections.deque[asyncio.Task[tuple[float, bytes]]] = collections.deque()
-        try:
-            while total is None or fetches or not self._is_full():
-                while len(fetches) < self._window and self._can_take():
-                    self.steps.append(state.unapplied[self.end - state.applied])
-                    fetches.append(asyncio.create_task(self._gradient(self.steps[-1])))
-                if not fetches:
-                    await self._archive.changed.until(lambda: self._can_take() or self._is_full())
-                    continue
-                fetched = [await fetches.popleft()]
-                while fetches and fetches[0].done():
-                    fetched.append(fetches.popleft().result())
-                total = await workers.run(model.add, total, fetched)
-        finally:
-            await stop(*fetches)
+    async def total(self, steps: list[Saved]) -> bytes:
+        total, shares = None, by_summer(steps)
+        for start in range(0, len(shares), _SUBTOTALS_AT_ONCE):
+            subtotals = await every(map(self._subtotal, shares[start : start + _SUBTOTALS_AT_ONCE]))
+            terms = [(1.0, subtotal) for subtotal in subtotals]
+            total = await self._workers.run(self._model.add, total, terms)
+        assert total is not None
         return total
 
-    def _is_full(self) -> bool:
-        return self.end >= min(self._start + self._most, self._state.marker_after(self._start))
+    async def answer(self, channel: Channel, request: AddUp) -> None:
+        await channel.send(Content(), await self._add_up(request.steps, self._read))
 
-    def _can_take(self) -> bool:
-        return self._state.applied <= self.end < self._state.saved and not self._is_full()
+    async def _subtotal(self, steps: list[Saved]) -> bytes:
+        summer, peers = steps[0].save.shard[0], self._peers
+        if summer != peers.name and peers.is_live(summer) and not peers.is_shunned(summer):
+            # Reading a gradient takes a fraction of the time that storing it did.
+            timeout_s = patience_s(len(steps) * self._gradient_bytes // 4)
+            with contextlib.suppress(LinkError, TimeoutError):
+                async with asyncio.timeout(timeout_s), self._network.dial(summer) as channel:
+                    await channel.send(AddUp(steps))
+                    await channel.receive(Content)
+                    return bytes(await channel.receive_payload())
+            peers.shun(summer)
+        return await self._add_up(steps, self._fetch)
 
-    async def _gradient(self, saved: Saved) -> tuple[float, bytes]:
+    async def _add_up(
+        self, steps: list[Saved], gradient_of: Callable[[Saved], Awaitable[bytes]]
+    ) -> bytes:
+        total = None
+        for start in range(0, len(steps), _GRADIENTS_AT_ONCE):
+            some = steps[start : start + _GRADIENTS_AT_ONCE]
+            gradients = await every(map(gradient_of, some))
+            terms = [(saved.weight, each) for saved, each in zip(some, gradients, strict=True)]
+            total = await self._workers.run(self._model.add, total, terms)
+        assert total is not None
+        return total
+
+    async def _read(self, saved: Saved) -> bytes:
+        if gradient := await self._blobs.read(saved.save.blob):
+            return gradient
+        raise DeclinedError("not-found")
+
+    async def _fetch(self, saved: Saved) -> bytes:
         shard = saved.save.shard
         with self._waits.on(f"a server that holds a step's gradient ({', '.join(shard)})"):
             while not (gradient := await self._copies.fetch(saved.save.blob, shard)):
                 await asyncio.sleep(0.1)
-        return saved.weight, gradient
+        return gradient

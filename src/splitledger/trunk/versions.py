@@ -18,8 +18,8 @@ from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Networ
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS
 from splitledger.protocol.steps import Blob, digest
 from splitledger.trunk.archive import Archive
-from splitledger.trunk.copies import Copies
-from splitledger.trunk.peers import SLOW_S, Peers
+from splitledger.trunk.copies import Copies, patience_s
+from splitledger.trunk.peers import Peers
 
 FAN_OUT = 4
 _STATES_KEPT = 4
@@ -54,6 +54,8 @@ class Versions:
         self._offered = b""
         self._seeking_since_s: float | None = None
         self.newest = Served(0, 0, model.served(self._initial))
+        self.weights_bytes = len(self.newest.weights)
+        self._patience_s = patience_s(FAN_OUT * self.weights_bytes)  # for one level of the tree
 
     async def run(self) -> None:
         state = self._archive.state
@@ -67,8 +69,9 @@ class Versions:
             self._archive.changed.notify()
 
     @property
-    def stall_s(self) -> float:
-        return 0.0 if self._seeking_since_s is None else now_s() - self._seeking_since_s
+    def is_stalled(self) -> bool:
+        since_s = self._seeking_since_s
+        return since_s is not None and now_s() - since_s >= 2 * self._patience_s
 
     def offer(self, weights: bytes) -> None:
         """The weights of a version that this server is about to propose."""
@@ -104,8 +107,8 @@ class Versions:
         return state
 
     async def send_newest(self, channel: Channel, request: FetchVersion) -> None:
-        changed = self._archive.changed
-        if not await changed.until(lambda: self.newest.version >= request.at_least, SLOW_S / 2):
+        changed, wait_s = self._archive.changed, self._patience_s / 2
+        if not await changed.until(lambda: self.newest.version >= request.at_least, wait_s):
             raise DeclinedError("not-found")
         await channel.send(Version(self.newest.version), self.newest.weights)
 
@@ -123,7 +126,7 @@ class Versions:
         return await self.served_at(closing.version)
 
     async def _fetch(self, server: str, at_least: int) -> Served:
-        async with asyncio.timeout(5 * SLOW_S):
+        async with asyncio.timeout(5 * self._patience_s):
             async with self._network.dial(server) as channel:
                 await channel.send(FetchVersion(at_least))
                 version = (await channel.receive(Version)).version
