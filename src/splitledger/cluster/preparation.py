@@ -52,8 +52,11 @@ def prepared(job_file: Path, folder: RunFolder) -> Iterator[tuple[Job, Memory]]:
 def _check_job(job: Job, job_file: Path) -> None:
     find_etcd()
     check_data(job)
-    from splitledger.trunk.process import check_budget  # last, as it waits for PyTorch to load
+    # Last, as these wait for PyTorch to load.
+    from splitledger.learning.check import check_network
+    from splitledger.trunk.process import check_budget
 
+    check_network(job)
     check_budget(job, job_file)
     _check_links(job, job_file)
 

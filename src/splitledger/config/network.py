@@ -1,6 +1,6 @@
 """The `[network]` table of a job: which network to train."""
 
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 from msgspec import Meta
 
@@ -8,8 +8,11 @@ from splitledger.config.files import Section
 
 STAND_IN = "splitledger.learning.stand_in:build"
 
+CutFormat = Literal["float32", "bfloat16", "int8"]
+
 
 class NetworkChoice(Section, frozen=True, kw_only=True):
     build: Annotated[str, Meta(pattern=r"^\w+(\.\w+)*:\w+$")] = STAND_IN  # package.module:function
     path: str | None = None  # a folder to import it from, if it is not installed
     options: dict[str, Any] = {}  # passed to the function by keyword
+    cut: CutFormat = "float32"  # how activations and their gradient travel

@@ -12,6 +12,7 @@ from splitledger.hospital.diary import DiaryFiles
 from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.node import Hospital, HospitalPorts
 from splitledger.learning import numerics
+from splitledger.learning.check import check_network
 from splitledger.learning.terms import own_terms
 from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in
 from splitledger.storage.files import PartFiles
@@ -27,6 +28,7 @@ async def run_hospital(config: NodeConfig) -> None:
     history = Path(config.history) if config.history else state / "history.jsonl"
     secret = credentials.secret()
     model = open_hospital(job, config.name, secret, credentials.starting_weights())
+    check_network(job, len(model.findings))
     terms = own_terms(job)
     passes = ThreadWorkers(config.threads, "passes", PASS_NICENESS)
     updates = ThreadWorkers(1, "updates")

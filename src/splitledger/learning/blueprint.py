@@ -25,8 +25,10 @@ from splitledger.learning.network import Setting, SplitNetwork
 from splitledger.learning.parts import Part
 from splitledger.learning.studies import Floats
 from splitledger.learning.tensors import from_wire, to_wire
+from splitledger.learning.wire import WIRES
 from splitledger.protocol.models import Cut
 
+_MADE_UP_FINDINGS = 2
 _TRIAL_STUDIES = 2  # BatchNorm may need more than one
 _WEIGHT_COPIES = 4  # a pass's version and its gradient, as tensors and as bytes
 
@@ -38,12 +40,22 @@ def build_network(choice: NetworkChoice, setting: Setting) -> SplitNetwork:
         network = function(setting, **choice.options)
     if not isinstance(network, SplitNetwork):
         raise fault(choice, f"it returns a {type(network).__name__}. Return a `SplitNetwork`.")
+    owners: dict[int, str] = {}
     for name in ("bottom", "trunk", "head"):
         module = getattr(network, name)
         if not isinstance(module, nn.Module):
             raise fault(choice, f"the {name} is a {type(module).__name__}. Make it an `nn.Module`.")
         if any((p.dtype, p.device.type) != (torch.float32, "cpu") for p in module.parameters()):
             raise fault(choice, f"the {name} has other weights than float32 ones. Convert them.")
+        for weight in module.parameters():
+            if (owner := owners.setdefault(id(weight), name)) != name:
+                raise fault(
+                    choice, f"the {owner} and the {name} share a weight. Give each its own."
+                )
+    if unknown := set(network.optimisers) - {"bottom", "trunk", "head"}:
+        raise fault(choice, f"`optimisers` names {min(unknown)!r}. Use bottom, trunk or head.")
+    if len(network.input_shape) != 3:
+        raise fault(choice, "`input_shape` is not of one scan. Give channels, height and width.")
     return network
 
 
@@ -51,37 +63,37 @@ class Blueprint:
     """All that is the same at every party. `bottom` is one that no hospital has."""
 
     def __init__(self, choice: NetworkChoice, seed: int, findings: int) -> None:
-        self.choice, self._seed, self.findings = choice, seed, findings
-        network = build_network(choice, Setting(findings, (seed,)))
+        self.choice, self.seed, self.setting = choice, seed, Setting(findings, (seed,))
+        network = build_network(choice, self.setting)
         self.input_shape = tuple(network.input_shape)
         self.loss, self.optimisers = network.loss, network.optimisers
         self.bottom = Part("bottom", network.bottom)
         self.trunk = Part("trunk", network.trunk)
         self.head = Part("head", network.head)
+        self.parts = (self.bottom, self.trunk, self.head)
 
         activations, _ = self._try(self.bottom, self.made_up_scans(_TRIAL_STUDIES), "`input_shape`")
-        features, kept = self._try(self.trunk, _as_received(activations), "the bottom's output")
-        logits, _ = self._try(self.head, _as_received(features), "the trunk's output")
-        if logits.shape[1:] != (findings,):
-            raise fault(
-                choice,
-                f"the head gives {_spelt(logits)} for each study, and not one logit a finding. "
-                "Give its last layer `setting.findings` outputs.",
-            )
+        features, kept = self._try(self.trunk, as_received(activations), "the bottom's output")
+        logits, _ = self._try(self.head, as_received(features), "the trunk's output")
+        self.logit_shape = tuple(logits.shape[1:])
+        self.findings = self.logit_shape[0]  # not the setting's, if the head is of a fixed size
         self.activation_shape = tuple(activations.shape[1:])
         self.feature_shape = tuple(features.shape[1:])
-        self.cut = Cut(4 * math.prod(self.activation_shape), 4 * math.prod(self.feature_shape))
+        self.wire = WIRES[choice.cut](self.activation_shape)
+        self.cut = Cut(self.wire.study_bytes, 4 * math.prod(self.feature_shape))
         # Beside what autograd keeps, a layer's backward pass holds a gradient in and one out.
         self._inner_bytes = math.ceil((sum(kept) + 2 * max(kept, default=0)) / _TRIAL_STUDIES)
         self._weight_bytes = sum(weight.nbytes for weight in self.trunk.initial.values())
 
     def held_bytes(self, studies: int) -> int:
         # The activations and their gradient are both alive in the last layer's backward pass.
-        study_bytes = 2 * self.cut.activation_bytes + self._inner_bytes
+        study_bytes = 2 * 4 * math.prod(self.activation_shape) + self._inner_bytes
+        if self.choice.cut != "float32":
+            study_bytes += self.cut.activation_bytes  # one of them packed, beside its tensor
         return studies * study_bytes + _WEIGHT_COPIES * self._weight_bytes
 
     def secret_bottom(self, secret: bytes) -> Part:
-        network = build_network(self.choice, Setting(self.findings, (self._seed, secret)))
+        network = build_network(self.choice, Setting(self.setting.findings, (self.seed, secret)))
         bottom = Part("bottom", network.bottom)
         bottom.is_random = self.bottom.is_random
         return bottom
@@ -107,7 +119,8 @@ class Blueprint:
             kept[tensor.untyped_storage().data_ptr()] = tensor.untyped_storage().nbytes()
             return tensor.detach()
 
-        problem = f"the {part.name} cannot take {source}, which is {_spelt(inputs)} for each study"
+        shape = _spelt(inputs.shape[1:])
+        problem = f"the {part.name} cannot take {source}, which is {shape} for each study"
         part.is_random = False
         with (
             blamed(self.choice, problem, f"Make {source} and the {part.name}'s layers agree."),
@@ -128,9 +141,18 @@ class Blueprint:
         return output.detach(), list(kept.values())
 
 
-def blueprint(job: Job, findings: int = 1) -> Blueprint:
+def blueprint(job: Job, findings: int | None = None) -> Blueprint:
     """Raises `BadInputError` if the network cannot be built, or its parts do not fit together."""
-    return _blueprint(msgspec.msgpack.encode(job.network), job.seed, findings)
+    network = _blueprint(
+        msgspec.msgpack.encode(job.network), job.seed, findings or _MADE_UP_FINDINGS
+    )
+    if network.logit_shape != (findings or network.findings,):
+        raise fault(
+            job.network,
+            f"the head gives {_spelt(network.logit_shape)} values for each study, and not one "
+            "logit a finding. Give its last layer `setting.findings` outputs.",
+        )
+    return network
 
 
 @functools.lru_cache(maxsize=4)
@@ -154,9 +176,9 @@ def blamed(choice: NetworkChoice, problem: str, mend: str) -> Iterator[None]:
         raise fault(choice, f"{problem} ({cause}). {mend}") from error
 
 
-def _as_received(output: Tensor) -> Tensor:
+def as_received(output: Tensor) -> Tensor:
     return from_wire(to_wire(output), tuple(output.shape[1:])).requires_grad_()
 
 
-def _spelt(batch: Tensor) -> str:
-    return "×".join(map(str, batch.shape[1:]))
+def _spelt(shape: tuple[int, ...]) -> str:
+    return "×".join(map(str, shape))

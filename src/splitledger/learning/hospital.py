@@ -29,6 +29,7 @@ class Hospital:
         self._studies = studies
         self._network = blueprint(job, len(studies.findings))
         self._bottom = self._network.secret_bottom(secret)
+        self.findings = studies.findings
         self.cut = self._network.cut
         self._order = functools.lru_cache(maxsize=2)(self._shuffle)
         self.held_out_batches = math.ceil(studies.held_out_count / BATCH_STUDIES)
@@ -67,7 +68,7 @@ class Hospital:
 
     def held_out_activations(self, state: bytes, batch: int) -> memoryview:
         images = self._network.images(self._held_out(batch).scans)
-        return to_wire(self._bottom.infer(decode(state), images))
+        return self._network.wire.pack(self._bottom.infer(decode(state), images))
 
     def score(self, state: bytes, features: list[bytes]) -> Scores:
         network = self._network
@@ -102,7 +103,7 @@ class _Pass:
         require_finite("a scan or a weight of the bottom is", [images, *of_bottom])
         self._bottom = bottom.train(weights, images, *key)
         self._head_gradients: Tensors = {}
-        self.activations = to_wire(self._bottom.output)
+        self.activations = network.wire.pack(self._bottom.output)
         self.loss = math.nan
 
     def turn(self, features: Buffer) -> bytes:
@@ -118,7 +119,7 @@ class _Pass:
         return bytes(to_wire(feature_gradient))
 
     def finish(self, activation_gradient: Buffer) -> bytes:
-        received = from_wire(activation_gradient, self._network.activation_shape)
+        received = self._network.wire.unpack(activation_gradient)
         gradients = self._bottom.gradients(self._bottom.output, received)
         require_finite("the bottom's gradient is", gradients.values())
         return encode(gradients | self._head_gradients)

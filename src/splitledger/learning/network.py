@@ -45,7 +45,7 @@ class SplitNetwork:
 class Setting:
     """What a network is built for. Meanwhile torch's own random numbers are keyed by `key`."""
 
-    findings: int  # 1 at a trunk server, which is not told, and keeps only the trunk
+    findings: int  # made up at a trunk server, which is not told, and keeps only the trunk
     key: tuple[int | bytes, ...] = field(default=(0,), repr=False)  # may hold a hospital's secret
 
     def uniform(self, shape: tuple[int, ...], name: str) -> Tensor:

@@ -11,7 +11,8 @@ same way; Muon gives them no more than the weak ones.
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Iterable, Mapping
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -46,17 +47,20 @@ def update(
     parts: list[Part],
     rules: dict[str, Rule],
     factories: Mapping[PartName, OptimiserFactory],
+    each: Callable[..., Iterable[None]] = map,
 ) -> None:
-    """Takes one step in place. Each part follows its rule, unless it has a factory."""
+    """Takes one step in place. Each part follows its rule, unless it has a factory.
+
+    Under a rule no weight's step depends on another's, so `each` may take them side by side.
+    """
     number = updates_in(state) + 1
     state[_UPDATES] = torch.tensor([number])
     for part in parts:
         rule, own = rules[part.name], {name: gradients[name] for name in part.trained}
         if own and part.name in factories:
-            _step_with(factories[part.name], state, own, rule.share)
+            step_with(factories[part.name], state, own, rule.share)
         else:
-            for name, gradient in own.items():
-                _step(state, name, gradient, rule, number)
+            list(each(partial(_step, state, rule=rule, number=number), own, own.values()))
 
 
 def updates_in(state: Tensors) -> int:
@@ -126,7 +130,7 @@ def _step(state: Tensors, name: str, gradient: Tensor, rule: Rule, number: int) 
         _adam(state, name, gradient, rule._replace(rate=rule.rate * _VECTOR_SHARE), number)
 
 
-def _step_with(factory: OptimiserFactory, state: Tensors, gradients: Tensors, share: float) -> None:
+def step_with(factory: OptimiserFactory, state: Tensors, gradients: Tensors, share: float) -> None:
     """Makes the user's optimiser afresh, hands it what it kept last time, and takes that back."""
     parameters = {name: nn.Parameter(state[name]) for name in gradients}  # of the same memory
     optimiser = factory(list(parameters.values()))

@@ -1,10 +1,13 @@
 """A step and a round on made-up studies, whose bits tell one numeric profile from another."""
 
+import functools
+
 import numpy as np
 
 from splitledger.config.job import Job
 from splitledger.config.network import NetworkChoice
 from splitledger.learning import draws
+from splitledger.learning.blueprint import blueprint
 from splitledger.learning.hospital import Hospital
 from splitledger.learning.studies import SIDE_PIXELS, Batch, Indices, Studies
 from splitledger.learning.trunk import Trunk
@@ -16,7 +19,9 @@ _STUDIES = 4
 def rehearse(network: NetworkChoice) -> bytes:
     """Returns every gradient and state that came out."""
     job = Job(studies=(_STUDIES,), network=network)
-    studies = Studies(("one", "two"), _noise, _noise, held_out_count=0)
+    findings = tuple(map(str, range(blueprint(job).findings)))
+    noise = functools.partial(_noise, len(findings))
+    studies = Studies(findings, noise, noise, held_out_count=0)
     hospital, trunk = Hospital(job, "hospital-0", b"probe", studies), Trunk(job)
     private, shared = hospital.initial_state(), trunk.initial_state()
 
@@ -31,7 +36,7 @@ def rehearse(network: NetworkChoice) -> bytes:
     return b"".join([activation_gradient, trunk_gradient, private_gradient, shared, private])
 
 
-def _noise(indices: Indices) -> Batch:
+def _noise(findings: int, indices: Indices) -> Batch:
     scans = draws.uniform((len(indices), SIDE_PIXELS, SIDE_PIXELS), "probe scans") - 0.5
-    labels = draws.uniform((len(indices), 2), "probe labels") < 0.5
+    labels = draws.uniform((len(indices), findings), "probe labels") < 0.5
     return Batch(scans, labels.astype(np.float32))

@@ -39,12 +39,16 @@ def to_wire(tensor: Tensor) -> memoryview:
 
 
 def from_wire(buffer: Buffer, study_shape: tuple[int, ...]) -> Tensor:
-    """The inverse of `to_wire`. A writable, aligned buffer is used in place and never written."""
-    array = np.frombuffer(buffer, np.float32)
-    in_place = array.flags.writeable and array.ctypes.data % 64 == 0
-    flat = torch.from_numpy(array) if in_place else torch.tensor(array)
+    """The inverse of `to_wire`."""
     channels, *rest = study_shape
-    return flat.view(-1, *rest, channels).movedim(-1, 1)
+    return flat_tensor(buffer, torch.float32).view(-1, *rest, channels).movedim(-1, 1)
+
+
+def flat_tensor(buffer: Buffer, kind: torch.dtype) -> Tensor:
+    """A writable, aligned buffer is used in place and never written."""
+    array = np.frombuffer(buffer, np.uint8)
+    in_place = array.flags.writeable and array.ctypes.data % 64 == 0
+    return (torch.from_numpy(array) if in_place else torch.tensor(array)).view(kind)
 
 
 def require_finite(what: str, tensors: Iterable[Tensor]) -> None:

@@ -5,8 +5,11 @@ weights as they are, but where they will be by then if they keep moving as in th
 difference is the *lead*, and is kept with the optimiser's state.
 """
 
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 from blake3 import blake3
+from torch import Tensor
 
 from splitledger.config.job import Job
 from splitledger.learning import optimisers, recipe
@@ -22,15 +25,20 @@ from splitledger.learning.tensors import (
 )
 from splitledger.protocol.models import Buffer, RoundFacts
 
+_LARGE_WEIGHTS = 1_000_000  # a smaller trunk's round is over before other threads have woken
+
 
 class Trunk:
     """Implements `TrunkModel`. Any number of threads may share it."""
 
-    def __init__(self, job: Job, start: bytes | None = None) -> None:
+    def __init__(self, job: Job, start: bytes | None = None, threads: int = 1) -> None:
+        """`threads` may share the work of a round. How many there are changes no bit."""
         self._start = start
         self._job = job
         self._network = blueprint(job)
         self._last_read: tuple[bytes, Tensors] = (b"", {})
+        is_large = sum(map(Tensor.numel, self._network.trunk.initial.values())) > _LARGE_WEIGHTS
+        self._each = ThreadPoolExecutor(threads, "rounds").map if is_large and threads > 1 else map
         self.cut = self._network.cut
 
     def held_bytes(self, studies: int) -> int:
@@ -48,7 +56,7 @@ class Trunk:
         return _Pass(self._network, self._weights(served), activations)
 
     def infer(self, served: bytes, activations: Buffer) -> bytes:
-        received = from_wire(activations, self._network.activation_shape)
+        received = self._network.wire.unpack(activations)
         features = self._network.trunk.infer(self._weights(served), received)
         require_finite("the activations or the trunk's features are", [features])
         return bytes(to_wire(features))
@@ -66,7 +74,7 @@ class Trunk:
         before = {name: tensors[name].clone() for name in trunk.trained}
         gradients = {name: sums[name].div_(self._job.round_steps) for name in trunk.trained}
         rules = {"trunk": recipe.trunk_rule(self._job, facts)}
-        optimisers.update(tensors, gradients, [trunk], rules, self._network.optimisers)
+        optimisers.update(tensors, gradients, [trunk], rules, self._network.optimisers, self._each)
         if facts.weight:
             measured = {name: sums[name] / facts.weight for name in trunk.momenta}
             trunk.blend_statistics(tensors, measured, facts.weight)
@@ -86,20 +94,20 @@ class Trunk:
 
 class _Pass:
     def __init__(self, network: Blueprint, weights: Tensors, activations: Buffer) -> None:
-        received = from_wire(activations, network.activation_shape).requires_grad_()
+        received = network.wire.unpack(activations).requires_grad_()
         # A hospital that rebuilds its weights names no step, but it does send the same activations.
         key = blake3(activations).digest() if network.trunk.is_random else b""
         forward = network.trunk.train(weights, received, key)
         # Every activation reaches every feature of its study, so 16 MiB need not be searched.
         require_finite("the activations or the trunk's features are", [forward.output])
         self._held = [(received, forward)]
-        self._feature_shape = network.feature_shape
+        self._network = network
         self.features = bytes(to_wire(forward.output))
 
     def backward(self, feature_gradient: Buffer) -> tuple[memoryview, bytes]:
         received, forward = self._held.pop()
-        pulled = from_wire(feature_gradient, self._feature_shape)
+        pulled = from_wire(feature_gradient, self._network.feature_shape)
         gradients = forward.gradients(forward.output, pulled, activations=received)
         activation_gradient = gradients.pop("activations")
         require_finite("the trunk's gradient is", gradients.values())
-        return to_wire(activation_gradient), encode(gradients)
+        return self._network.wire.pack(activation_gradient), encode(gradients)

@@ -10,6 +10,7 @@ from splitledger.config.job import Job, load_job
 from splitledger.config.node import NodeConfig
 from splitledger.errors import BadInputError
 from splitledger.learning import numerics
+from splitledger.learning.check import check_network
 from splitledger.learning.terms import own_terms
 from splitledger.learning.trunk import Trunk
 from splitledger.ledger.client import EtcdLedger
@@ -35,9 +36,10 @@ def check_budget(job: Job, path: Path) -> None:
 async def run_server(config: NodeConfig) -> None:
     numerics.return_large_buffers()
     job = load_job(Path(config.job))
+    check_network(job)
     check_budget(job, Path(config.job))
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
-    model = Trunk(job, credentials.starting_weights())
+    model = Trunk(job, credentials.starting_weights(), config.threads)
     terms = own_terms(job, digest(model.initial_state()))
     members = [member.client for member in config.members.values()]
     random.shuffle(members)  # so that the servers spread over them

@@ -1,0 +1,155 @@
+"""Tries a user's network before it is trained, so that what would spoil a run is found in seconds.
+
+Building it has shown that its parts fit together. This shows that they are pure functions, as
+replay needs, that its loss and optimisers work, and that its bottom does not hand on the scans.
+"""
+
+import logging
+import random
+from collections.abc import Callable
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from splitledger.config.job import Job
+from splitledger.config.network import STAND_IN
+from splitledger.learning import draws, optimisers
+from splitledger.learning.blueprint import Blueprint, as_received, blamed, blueprint, fault
+from splitledger.learning.parts import Part
+from splitledger.learning.tensors import Tensors, decode, encode
+
+log = logging.getLogger(__name__)
+
+_PURE = (
+    "Draw random numbers from torch's default generator, not from NumPy, `random` or the clock, "
+    "and let `forward` change nothing."
+)
+_SCANS_COMPARED = 16
+_PIXELS_FOLLOWED = 64
+
+
+def check_network(job: Job, findings: int | None = None) -> None:
+    """Raises `BadInputError`, which names the mend. `findings` is made up if not known."""
+    network = blueprint(job, findings)
+    if job.network.build == STAND_IN:
+        return  # the tests have checked it, and a node should start quickly
+    _check_initial_weights(network)
+    inputs = network.made_up_scans(4)
+    fewest = min(job.batch_studies(name, job.batches_of(name) - 1) for name in job.hospitals)
+    for part in network.parts:
+        _check_short_batch(network, part, inputs[:fewest])
+        inputs = _check_pure(network, part, inputs)
+        _check_optimiser(network, part)
+    _check_loss(network, inputs)
+    _check_scans_stay(network)
+
+
+def _check_initial_weights(network: Blueprint) -> None:
+    again = Blueprint(network.choice, network.seed, network.setting.findings)
+    for first, second in zip(network.parts, again.parts, strict=True):
+        if encode(first.initial) != encode(second.initial):
+            problem = f"the {first.name}'s initial weights differ from one call to the next."
+            raise fault(network.choice, f"{problem} {_PURE}")
+    if encode(network.secret_bottom(b"made up").initial) == encode(network.bottom.initial):
+        log.warning(
+            "The bottom starts from weights that the trunk servers know too, "
+            "so they could work the scans out from its activations."
+        )
+
+
+def _check_short_batch(network: Blueprint, part: Part, inputs: Tensor) -> None:
+    problem = f"the {part.name} cannot train on {len(inputs)} studies, as a site's last batch has"
+    with blamed(network.choice, problem, "Use GroupNorm there, or change `studies` by one."):
+        part.train(part.initial, inputs.detach().clone())
+
+
+def _check_pure(network: Blueprint, part: Part, inputs: Tensor) -> Tensor:
+    """Returns the part's output, as the next part would receive it."""
+
+    def results(scale: float) -> Tensors:
+        given = (inputs.detach() * scale).requires_grad_(part.name != "bottom")
+        forward = part.train(part.initial, given, "check")
+        wanted = {"inputs": given} if given.requires_grad else {}
+        gradients = forward.gradients(forward.output, forward.output.detach(), **wanted)
+        scored = part.infer(part.initial, inputs.detach() * scale)
+        return gradients | {"output": forward.output, "scored": scored}
+
+    def surroundings() -> object:
+        buffers = {name: b.tolist() for name, b in part.own_module(training=True).named_buffers()}
+        return random.getstate(), repr(np.random.get_state()), encode(part.initial), buffers
+
+    before = surroundings()
+    with blamed(network.choice, f"the {part.name} fails in a step", "Mend its `forward`."):
+        first, _, second = results(1), results(0.5), results(1)
+    if encode(first) != encode(second) or surroundings() != before:
+        problem = f"the {part.name} is not deterministic, so a run could not be replayed."
+        statistics = "Of running statistics, only those of torch's own norm layers are supported."
+        raise fault(network.choice, f"{problem} {_PURE} {statistics}")
+    return as_received(first["output"])
+
+
+def _check_optimiser(network: Blueprint, part: Part) -> None:
+    if not part.trained or part.name not in network.optimisers:
+        return
+
+    def two_steps() -> Tensors:
+        state = encode(part.initial)
+        for _ in range(2):
+            tensors = decode(state)
+            gradients = {name: part.initial[name] + 1 for name in part.trained}
+            optimisers.step_with(network.optimisers[part.name], tensors, gradients, share=1)
+            state = encode(tensors)
+        return decode(state)
+
+    mend = "Use one that needs no closure and keeps only tensors, such as `torch.optim.AdamW`."
+    _check_repeats(network, f"the {part.name}'s optimiser", mend, two_steps)
+
+
+def _check_loss(network: Blueprint, logits: Tensor) -> None:
+    labels = torch.tensor(draws.uniform(tuple(logits.shape), "made-up labels")).round()
+
+    def loss() -> Tensors:
+        value = network.loss(logits, labels)
+        return {"loss": value, "gradient": torch.autograd.grad(value, logits)[0]}
+
+    mend = (
+        f"It must make one number of logits and labels, here both {len(logits)}×{network.findings}."
+    )
+    _check_repeats(network, "the loss", mend, loss)
+
+
+def _check_repeats(network: Blueprint, what: str, mend: str, work: Callable[[], Tensors]) -> None:
+    with blamed(network.choice, f"{what} fails", mend):
+        first, second = encode(work()), encode(work())
+    if first != second:
+        raise fault(network.choice, f"{what} is not deterministic. Let it draw no random numbers.")
+
+
+def _check_scans_stay(network: Blueprint) -> None:
+    """Follows some pixels through many scans, and looks for an activation that moves as each does.
+
+    That finds a pixel wherever it was put and however it was scaled. It guards against mistakes:
+    code that means to hide the scans in its output can, which is why a site approves the code.
+    """
+    scans = network.made_up_scans(_SCANS_COMPARED) + 0.5  # positive, so a ReLU hides nothing
+    followed = draws.permutation(scans[0].numel(), "followed pixels")[:_PIXELS_FOLLOWED]
+    pixels = _movements(scans)[:, followed]
+    bottom = network.bottom
+    with torch.no_grad():
+        trained = bottom.train(bottom.initial, scans.clone()).output
+    for output in (trained, bottom.infer(bottom.initial, scans)):
+        pieces = torch.split(_movements(output), 1 << 14, dim=1)
+        likeness = torch.stack([(pixels.T @ piece).abs_().amax(1) for piece in pieces]).amax(0)
+        if (likeness > 0.999).sum() > len(followed) / 10:
+            raise fault(
+                network.choice,
+                "the bottom passes pixels on unchanged, or only moved and scaled, so the scans "
+                "would leave the hospital. Move a convolution over several pixels into the bottom.",
+            )
+
+
+def _movements(batch: Tensor) -> Tensor:
+    """A column for each value, such that the product of two columns is their correlation."""
+    values = batch.flatten(1)
+    return torch.nn.functional.normalize(values - values.mean(0), dim=0, eps=1e-30)
