@@ -1,4 +1,4 @@
-"""The two ways in which a command ends with a message and no traceback."""
+"""The ways in which a command ends with a message and no traceback."""
 
 
 class BadInputError(Exception):
@@ -7,3 +7,7 @@ class BadInputError(Exception):
 
 class FatalError(Exception):
     """Going on could give a wrong answer, or can never succeed. Restarting will not help."""
+
+
+class DrainedError(FatalError):
+    """A trunk server has left the run as it was asked to, so its command succeeds."""

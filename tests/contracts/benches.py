@@ -152,9 +152,11 @@ class FakeBench:
 
     @contextlib.asynccontextmanager
     async def served_by(self, handler: Handler) -> AsyncIterator[Network]:
-        serving = self._server.create_task(FakeNetwork(self._wires, self._server).serve(handler))
+        serving = self._server.create_task(
+            FakeNetwork(self._wires, self._server, []).serve(handler)
+        )
         await asyncio.sleep(0.01)
-        yield FakeNetwork(self._wires, self._process)
+        yield FakeNetwork(self._wires, self._process, [self._server.name])
         assert not serving.done()
 
 

@@ -130,7 +130,7 @@ class Machine:
         alliance, disk, shape = self._alliance, self.disk, self._alliance.shape
         workers = FakeWorkers(process, self, shape.compute_s)
         ports = ServerPorts(
-            network=FakeNetwork(alliance.wires, process),
+            network=FakeNetwork(alliance.wires, process, alliance.shape.job.servers),
             ledger=FakeLedger(alliance.log, process),
             records=FakeRecords(process, disk),
             blobs=FakeBlobs(process, disk, self._oracle.dropped),
@@ -146,7 +146,7 @@ class Machine:
         alliance, job = self._alliance, self._alliance.shape.job
         workers = FakeWorkers(process, self, alliance.shape.compute_s)
         ports = HospitalPorts(
-            network=FakeNetwork(alliance.wires, process),
+            network=FakeNetwork(alliance.wires, process, alliance.shape.job.servers),
             records=FakeRecords(process, self.disk),
             parts=FakeParts(process, self.disk),
             diary=FakeDiary(process, self.disk, self._oracle),

@@ -8,7 +8,7 @@ knows since when they would have stopped arriving.
 import asyncio
 import collections
 import contextlib
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping
 
 import msgspec
 
@@ -216,15 +216,21 @@ class End:
 
 
 class FakeNetwork:
-    def __init__(self, wires: Wires, process: Process) -> None:
+    def __init__(self, wires: Wires, process: Process, servers: Iterable[str]) -> None:
+        self.servers = list(servers)
         self._wires = wires
         self._process = process
         self._arrived: collections.deque[End] = collections.deque()
         self._waiter: asyncio.Future[None] | None = None
         self._listening = False
 
+    def learn(self, addresses: Mapping[str, str]) -> None:
+        self.servers += [server for server in addresses if server not in self.servers]
+
     @contextlib.asynccontextmanager
     async def dial(self, peer: str) -> AsyncIterator[End]:
+        if peer not in self.servers:
+            raise LinkError(f"no address is known for {peer}")
         wires, process = self._wires, self._process
         listener = wires.listeners.get(peer)
         if not (process.alive and listener and listener._listening and listener._process.alive):

@@ -65,7 +65,7 @@ class Operator:
             self._errands.append(self._desk.create_task(insist(server)))
 
     async def _ask(self, server: str, question: Message, answer: type[M]) -> M | None:
-        network = FakeNetwork(self._alliance.wires, asyncio.get_running_loop())
+        network = FakeNetwork(self._alliance.wires, asyncio.get_running_loop(), [server])
         with contextlib.suppress(LinkError):
             async with network.dial(server) as channel:
                 await channel.send(question)

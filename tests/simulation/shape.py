@@ -21,7 +21,7 @@ _CONSTANTS: dict[tuple[str, ...], list[float]] = {
     ("trunk.follower.MAX_UNWRITTEN",): [10, 5000],
     ("trunk.follower._PAGE_ENTRIES",): [3, 500],
     ("trunk.archive.CHECKPOINT_ENTRIES",): [1, 10, 1000],
-    ("trunk.closer.CHECKPOINT_ROUNDS", "trunk.versions.CHECKPOINT_ROUNDS"): [1, 3, 16],
+    ("trunk.closer.CHECKPOINT_ROUNDS", "protocol.rounds.CHECKPOINT_ROUNDS"): [1, 3, 16],
     ("trunk.tally._SUBTOTALS_AT_ONCE", "trunk.tally._GRADIENTS_AT_ONCE"): [1, 4],
     ("trunk.versions.FAN_OUT",): [1, 4],
     ("trunk.versions._STATES_KEPT",): [1, 4],

@@ -16,7 +16,7 @@ import msgspec
 
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
-from splitledger.protocol.entries import TRUNK, Refused, Saved, concerned
+from splitledger.protocol.entries import TRUNK, Admitted, Refused, Saved, concerned
 from splitledger.protocol.messages import Item
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.state import State
@@ -58,8 +58,10 @@ class Log:
     @functools.cached_property
     def feeds(self) -> dict[str, list[Item]]:
         """What each hospital is told of."""
-        feeds: dict[str, list[Item]] = {hospital: [] for hospital in self.job.hospitals}
+        feeds: dict[str, list[Item]] = {hospital: [] for hospital in self.job.grown(()).hospitals}
         for item in self.items:
+            if isinstance(item.fact, Admitted):
+                feeds[item.fact.hospital] = []
             told = concerned(item.fact)
             for node in feeds if told is None else feeds.keys() & told:
                 feeds[node].append(item)
@@ -71,16 +73,16 @@ class Log:
 
 def read_facts(folder: RunFolder) -> Log:
     job, run, is_reported = folder.job(), folder.run_id(), folder.report.exists()
-    rows, state = longest_copy(folder, job, run), State.initial(job, run)
+    rows, state = longest_copy(folder, run), State.initial(job, run)
     items = [
         Item(state.position, state.link, fact) for row in rows for fact in state.read(row.entry)
     ]
-    return Log(job, run, rows, items, state, state.finished and is_reported)
+    return Log(state.grown(job), run, rows, items, state, state.finished and is_reported)
 
 
-def longest_copy(folder: RunFolder, job: Job, run: str) -> list[Logged]:
+def longest_copy(folder: RunFolder, run: str) -> list[Logged]:
     longest: list[Logged] = []
-    for state in map(folder.state, job.servers):
+    for state in sorted(folder.state("trunk-0").parent.glob("trunk-*")):
         if _reaches(state, len(longest) + 1):
             longest = max(longest, _intact_rows(state, run), key=len)
     return longest

@@ -2,6 +2,7 @@
 
 import fnmatch
 import math
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -14,6 +15,7 @@ from splitledger.config import training
 from splitledger.config.files import Section, read_toml
 from splitledger.config.network import NetworkChoice
 from splitledger.config.training import Training
+from splitledger.errors import BadInputError
 
 BATCH_STUDIES = 32
 LEDGER_MEMBERS = 3
@@ -71,6 +73,9 @@ class Job(Section, frozen=True, kw_only=True):
     training: Training = Training()
     pace: tuple[Pace, ...] = ()
     event: tuple[Event, ...] = ()
+    # Who has come since the run began. The log says so, and never a job file: see `grown`.
+    admitted: tuple[Count, ...] = ()  # the studies of each later hospital
+    added_servers: int = 0
 
     def __post_init__(self) -> None:
         if self.staleness_steps < self.round_steps - 1:
@@ -89,11 +94,11 @@ class Job(Section, frozen=True, kw_only=True):
 
     @property
     def hospitals(self) -> list[str]:
-        return [f"hospital-{index}" for index in range(len(self.studies))]
+        return [f"hospital-{index}" for index in range(len(self.studies) + len(self.admitted))]
 
     @property
     def servers(self) -> list[str]:
-        return [f"trunk-{index}" for index in range(self.trunk_servers)]
+        return [f"trunk-{index}" for index in range(self.trunk_servers + self.added_servers)]
 
     @property
     def members(self) -> list[str]:
@@ -105,7 +110,8 @@ class Job(Section, frozen=True, kw_only=True):
 
     @property
     def total_steps(self) -> int:
-        return sum(self.steps_of(hospital) for hospital in self.hospitals)
+        """As the run began. The recipe follows from it, so a later hospital leaves it alone."""
+        return sum(map(self.steps_of, self.hospitals[: len(self.studies)]))
 
     @property
     def largest_batch(self) -> int:
@@ -119,12 +125,15 @@ class Job(Section, frozen=True, kw_only=True):
     def staleness_steps(self) -> int:
         return training.staleness_steps(self.training, self.round_steps)
 
+    def grown(self, admitted: Iterable[int], added_servers: int = 0) -> "Job":
+        return replace(self, admitted=tuple(admitted), added_servers=added_servers)
+
     def targets(self, target: str) -> list[str]:
         """The nodes that an event or a pace may mean. Only one of them is the `leader`."""
         return self.members if target == "leader" else fnmatch.filter(self.nodes, target)
 
     def studies_of(self, hospital: str) -> int:
-        return self.studies[int(hospital.removeprefix("hospital-"))]
+        return (self.studies + self.admitted)[int(hospital.removeprefix("hospital-"))]
 
     def batches_of(self, hospital: str) -> int:
         """How many batches make one epoch at `hospital`."""
@@ -135,8 +144,7 @@ class Job(Section, frozen=True, kw_only=True):
 
     def batch_studies(self, hospital: str, batch: int) -> int:
         """The size of a batch. Batches are numbered on from one epoch into the next."""
-        before = batch % self.batches_of(hospital) * BATCH_STUDIES
-        return min(BATCH_STUDIES, self.studies_of(hospital) - before)
+        return batch_size(self.studies_of(hospital), batch)
 
     def identity(self) -> str:
         """A digest of all that decides what is learned. The rest may change when a run resumes."""
@@ -150,9 +158,18 @@ class Job(Section, frozen=True, kw_only=True):
         return blake3(described).hexdigest(16)
 
 
+def batch_size(studies: int, batch: int) -> int:
+    return min(BATCH_STUDIES, studies - batch % math.ceil(studies / BATCH_STUDIES) * BATCH_STUDIES)
+
+
 def load_job(path: Path) -> Job:
     """Reads a job file. A path in it is relative to the file."""
     job = read_toml(path, Job)
+    if job != job.grown(()):
+        raise BadInputError(
+            f"{path}: `admitted` and `added_servers` are not for a job file. "
+            "Remove them, and use `splitledger admit` or `splitledger add-server` on the live run."
+        )
     if job.data.npz is not None:
         job = replace(job, data=replace(job.data, npz=str((path.parent / job.data.npz).absolute())))
     if job.network.path is not None:

@@ -27,7 +27,7 @@ class Split(NamedTuple):
 
 def open_studies(job: Job, name: str) -> Studies:
     train, test = read_file(job)
-    start = sum(job.studies[: job.hospitals.index(name)])
+    start = sum((job.studies + job.admitted)[: job.hospitals.index(name)])
     dealt = deal(job, len(train.labels))[start:][: job.studies_of(name)]
     classes = int(max(train.labels.max(), test.labels.max())) + 1
     train, test = _by_finding(train, classes), _by_finding(test, classes)
@@ -49,9 +49,9 @@ def read_file(job: Job) -> tuple[Split, Split]:
     train, test = _read_split(job, "train"), _read_split(job, "test")
     if train.labels.shape[1] != test.labels.shape[1]:
         raise _bad_file(job, "has splits that disagree on the number of findings")
-    if sum(job.studies) > len(train.labels):
+    if (wanted := sum(job.studies + job.admitted)) > len(train.labels):
         raise BadInputError(
-            f"{job.data.npz}: `studies` adds up to {sum(job.studies)}, but the file has only "
+            f"{job.data.npz}: `studies` adds up to {wanted}, but the file has only "
             f"{len(train.labels)} training studies. Lower `studies`."
         )
     return train, test

@@ -32,6 +32,8 @@ class Standing(msgspec.Struct):
     final_snapshot: int | None = None
     final_version: int | None = None  # of the trunk
     scored: bool = False
+    paused: bool = False
+    addresses: dict[str, str] = {}  # of the servers that were added to the run
 
     @property
     def applied(self) -> int:
@@ -68,11 +70,14 @@ class Books:
         if self.standing.heard - self._checkpointed >= CHECKPOINT_FACTS:
             await self.checkpoint()
 
-    async def checkpoint(self) -> None:
+    async def checkpoint(self, snapshot: int | None = None) -> None:
+        """The one at a snapshot's marker is kept. Once history is pruned, replay begins there."""
         standing = self.standing
         self._checkpointed = standing.heard
         decided = ("gradients", _key(standing.incarnation, standing.sequence))
-        await self._records.write([("checkpoint", 0, encode(standing))], drop_below=decided)
+        keys = [("checkpoint", 0)] + ([] if snapshot is None else [("markers", snapshot)])
+        stored = encode(standing)
+        await self._records.write([(*key, stored) for key in keys], drop_below=decided)
 
 
 def _key(incarnation: int, sequence: int) -> int:

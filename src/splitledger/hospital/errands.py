@@ -17,6 +17,10 @@ from splitledger.protocol.ports import DeclinedError, LinkError, Workers
 T = TypeVar("T")
 
 
+class PrunedError(FatalError):
+    """The trunk no longer has a version that this hospital needs."""
+
+
 class Errands:
     def __init__(
         self,
@@ -109,6 +113,12 @@ def _stop_if_hopeless(server: str, error: LinkError) -> None:
         case DeclinedError(reason="forbidden"):
             raise FatalError(
                 f"{server} does not know this hospital. Check its credentials and job."
+            )
+        case DeclinedError(reason="pruned"):
+            raise PrunedError(
+                "This hospital cannot rebuild its weights, as the run's history has been pruned. "
+                "Restore a copy of its state folder made since the snapshot that was pruned to, "
+                "or have the operator retire it."
             )
         case DeclinedError(reason="forked"):
             raise FatalError(

@@ -13,11 +13,12 @@ from splitledger.errors import FatalError
 from splitledger.hospital.attempt import Attempt, Attempts
 from splitledger.hospital.books import Books
 from splitledger.hospital.boundary import Boundary
-from splitledger.hospital.errands import Errands
+from splitledger.hospital.errands import Errands, PrunedError
 from splitledger.hospital.reports import Reports
 from splitledger.hospital.servers import Servers
 from splitledger.protocol.entries import (
     TRUNK,
+    Admitted,
     Begin,
     Begun,
     Filed,
@@ -25,6 +26,7 @@ from splitledger.protocol.entries import (
     Joined,
     Marked,
     Part,
+    Paused,
     Refused,
     Retired,
     Saved,
@@ -72,7 +74,8 @@ class Hospital:
         self._books = books = Books(name, run, job, model, secret, ports.records)
         self.standing = books.standing
         self._reports = Reports(run, ports.diary)
-        self._servers = servers = Servers(job.servers, ports.chance)
+        ports.network.learn(self.standing.addresses)
+        self._servers = servers = Servers(ports.network, ports.chance)
         boundary = Boundary(name, ports.network, ports.egress, model.cut, job.lease_s)
         workers, waits = ports.passes, ports.waits
         self._errands = errands = Errands(job, model, boundary, servers, workers, changed, waits)
@@ -113,9 +116,7 @@ class Hospital:
         standing, uplink_free = self.standing, asyncio.Event()
         uplink_free.set()
         for sequence in itertools.count():
-            await self._changed.until(
-                lambda: len(self._open) < min(self._job.in_flight, standing.batches.left)
-            )
+            await self._changed.until(self._may_submit)
             step = Step(StepId(self._name, standing.incarnation, sequence), self._next_batch())
             attempt = Attempt(step, standing.states[-1], standing.applied, self._reports.memo.heard)
             self._reports.submitted(step)
@@ -123,6 +124,10 @@ class Hospital:
             task = self._tasks.create_task(self._attempts.make(attempt, uplink_free))
             self._open[step.id] = attempt, task
             uplink_free = attempt.uplink_free
+
+    def _may_submit(self) -> bool:
+        most = min(self._job.in_flight, self.standing.batches.left)
+        return len(self._open) < most and not self.standing.paused
 
     def _next_batch(self) -> int:
         batches = self.standing.batches
@@ -138,6 +143,8 @@ class Hospital:
             news = await self._errands.news(
                 Follow(standing.heard, standing.position, standing.link, self._reports.memo)
             )
+            standing.addresses = news.addresses
+            self._ports.network.learn(news.addresses)
             self._servers.heard(news.loads)
             if not self._has_joined:
                 self._reports.recall(news.memo)
@@ -146,6 +153,8 @@ class Hospital:
                 standing.heard, standing.position = standing.heard + 1, item.position
                 standing.link = item.link
                 self._changed.notify()
+                if isinstance(item.fact, Marked):
+                    await self._books.checkpoint(item.fact.snapshot)
                 await self._books.checkpoint_if_due()
             self._is_caught_up |= not news.more
             self._changed.notify()
@@ -165,8 +174,21 @@ class Hospital:
                 self._note_filed(filed)
             case Begun(terms=terms):
                 terms.require(self._terms)
+            case Admitted() as admitted:
+                self._begin_late(admitted)
+            case Paused(paused=paused):
+                self.standing.paused = paused
             case Retired():
                 raise FatalError("This hospital has been retired from the run.")
+
+    def _begin_late(self, admitted: Admitted) -> None:
+        admitted.terms.require(self._terms)
+        if admitted.studies != self._job.studies_of(self._name):
+            raise FatalError(
+                f"This hospital was admitted with {admitted.studies} studies. "
+                "Make that the last number of `admitted` in its node file."
+            )
+        self.standing.paused = admitted.paused
 
     async def _apply(self, saved: Saved) -> None:
         """The one place where a hospital's weights change."""
@@ -298,6 +320,7 @@ class Hospital:
         standing.scored = True
 
     async def _note_scores(self, epochs: int, version: int, state: bytes, final: bool) -> None:
-        with contextlib.suppress(NonFiniteError):  # a bad held-out study costs a score, not the run
+        """A bad held-out study, or a version that was pruned meanwhile, costs only a score."""
+        with contextlib.suppress(NonFiniteError, PrunedError):
             scores = await self._errands.score(state, version)
             self._ports.diary.note_scores(epochs, version, final, scores)

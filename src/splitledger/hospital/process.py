@@ -23,7 +23,7 @@ from splitledger.transport.network import TlsNetwork
 
 async def run_hospital(config: NodeConfig) -> None:
     numerics.return_large_buffers()
-    job = load_job(Path(config.job))
+    job = load_job(Path(config.job)).grown(config.admitted)
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
     history = Path(config.history) if config.history else state / "history.jsonl"
     secret = credentials.secret()

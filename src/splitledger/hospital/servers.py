@@ -7,29 +7,32 @@ that answers, and gives each step to the better of two drawn at random from thos
 import random
 
 from splitledger.concurrency import now_s
+from splitledger.protocol.ports import Network
 
 SHUN_S = 3.0  # by then the other servers have noticed too, and no longer list it as ready
 FORGET_S = 30.0  # after which a server that was slow gets another chance
 
 
 class Servers:
-    def __init__(self, names: list[str], chance: random.Random) -> None:
-        self._names = names
+    def __init__(self, network: Network, chance: random.Random) -> None:
+        self._network = network
         self._chance = chance
         self._loads: dict[str, float] = {}
         self._failed_s: dict[str, float] = {}
         self._pace: dict[str, tuple[float, float]] = {}  # seconds a step, and when last measured
-        self.home = chance.choice(names)
+        self.home = chance.choice(network.servers)
 
     def heard(self, loads: dict[str, float]) -> None:
         if not self._loads:
             self._failed_s.clear()  # no server is to blame for not being up before the first news
-        self._loads = {name: load for name, load in loads.items() if name in self._names}
+        self._loads = {name: loads[name] for name in self._network.servers if name in loads}
 
     def failed(self, server: str) -> None:
         self._failed_s[server] = now_s()
         if server == self.home:
-            longest_ago = min(self._names, key=lambda name: self._failed_s.get(name, -1e18))
+            longest_ago = min(
+                self._network.servers, key=lambda name: self._failed_s.get(name, -1e18)
+            )
             self.home = self._chance.choice(self._trusted() or [longest_ago])
 
     def served(self, server: str, took_s: float) -> None:

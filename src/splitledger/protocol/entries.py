@@ -9,6 +9,7 @@ from typing import Annotated
 
 import msgspec
 
+from splitledger.config.node import Address
 from splitledger.errors import FatalError
 from splitledger.protocol.models import RoundFacts
 from splitledger.protocol.steps import Blob, Digest, Number, Reason, Step
@@ -124,7 +125,62 @@ class Retire(Tagged, frozen=True):
     node: str
 
 
-Entry = Begin | Join | Save | Refuse | Round | Mark | Part | Retire
+class Admit(Tagged, frozen=True):
+    """A new hospital. It must have the next number."""
+
+    hospital: str
+    studies: Annotated[int, msgspec.Meta(ge=1, lt=2**31)]
+
+
+class Add(Tagged, frozen=True):
+    """A new trunk server. This and the next three are explained in `roster.py`."""
+
+    server: str
+    address: Address
+
+
+class Enlist(Tagged, frozen=True):
+    server: str
+
+
+class Drain(Tagged, frozen=True):
+    server: str
+    since: Number  # its `Place.since`, so that an entry that lands late undoes nothing
+
+
+class Leave(Tagged, frozen=True):
+    server: str
+    since: Number
+
+
+class Move(Tagged, frozen=True):
+    """A ledger member is replaced by one at another address."""
+
+    member: str
+    generation: Number  # 1 for its first replacement
+    client: Address
+    peer: Address
+
+
+class Pause(Tagged, frozen=True):
+    """Hospitals that hear of this submit no more steps. Those that are open go on."""
+
+    number: Number  # how many pauses there have been before
+
+
+class Resume(Tagged, frozen=True):
+    number: Number  # of the pause that it ends
+
+
+class Prune(Tagged, frozen=True):
+    """Give up the versions of the trunk that no step saved since this snapshot has read."""
+
+    snapshot: Number
+
+
+# What only an operator may propose.
+Order = Mark | Retire | Admit | Add | Drain | Move | Pause | Resume | Prune
+Entry = Begin | Join | Save | Refuse | Round | Part | Enlist | Leave | Order
 
 
 class Saved(Tagged, frozen=True):
@@ -173,7 +229,38 @@ class Retired(Tagged, frozen=True):
     node: str
 
 
-Fact = Begun | Joined | Saved | Refused | Closed | Marked | Filed | Retired
+class Admitted(Tagged, frozen=True):
+    """The first fact of a later hospital's feed, so it says what that has missed."""
+
+    hospital: str
+    studies: int
+    terms: Begin
+    paused: bool
+
+
+class Paused(Tagged, frozen=True):
+    paused: bool  # False when the run resumes
+
+
+class Rearranged(Tagged, frozen=True):
+    """A change among the servers or the members, or in what they keep. No hospital is told."""
+
+    entry: Add | Enlist | Drain | Leave | Move | Prune
+
+
+Fact = (
+    Begun
+    | Joined
+    | Saved
+    | Refused
+    | Closed
+    | Marked
+    | Filed
+    | Retired
+    | Admitted
+    | Paused
+    | Rearranged
+)
 
 
 def concerned(fact: Fact) -> list[str] | None:
@@ -181,11 +268,11 @@ def concerned(fact: Fact) -> list[str] | None:
     match fact:
         case Saved(save=Save(step=step)) | Refused(step=step):
             return [step.id.hospital]
-        case Joined(hospital=node) | Retired(node=node):
+        case Joined(hospital=node) | Admitted(hospital=node) | Retired(node=node):
             return [node]
         case Filed(part=part):
             return None if part.party == TRUNK else [part.party]
-        case Closed():
+        case Closed() | Rearranged():
             return []
         case _:
             return None

@@ -22,7 +22,9 @@ from typing import Annotated
 import msgspec
 
 from splitledger.config.job import BATCH_STUDIES
-from splitledger.protocol.entries import Fact, Join, Mark, Part, Refuse, Retire, Saved, Tagged
+from splitledger.config.node import Address
+from splitledger.protocol.entries import Fact, Join, Move, Order, Part, Refuse, Saved, Tagged
+from splitledger.protocol.roster import Roster
 from splitledger.protocol.state import Snapshot
 from splitledger.protocol.steps import Blob, Digest, Number, Reason, Step
 
@@ -83,7 +85,7 @@ class Vote(Tagged, frozen=True):
 class Propose(Tagged, frozen=True):
     """Asks a server to put an entry in the log. Hospitals and operators never reach the ledger."""
 
-    entry: Join | Refuse | Part | Mark | Retire
+    entry: Join | Refuse | Part | Order
 
 
 class Memo(msgspec.Struct, frozen=True):
@@ -116,6 +118,7 @@ class News(Tagged, frozen=True):
     more: bool
     memo: Memo  # the latest that the server knows of
     loads: dict[str, float]  # of the servers that are ready for steps
+    addresses: dict[str, Address] = {}  # of the servers that were added to the run
 
 
 # Between trunk servers.
@@ -129,6 +132,7 @@ class Heartbeat(Tagged, frozen=True):
     ready: bool
     load: float
     hospitals: dict[str, Memo]  # that have lately followed the log through the sender
+    address: str | None = None  # of the sender, if it was added to the run
 
 
 class Witness(Tagged, frozen=True):
@@ -189,6 +193,8 @@ class Testimony(Tagged, frozen=True):
     position: int
     links: dict[int, bytes]  # at `position`, and at each mark before it
     retired_servers: tuple[str, ...]
+    addresses: dict[str, str] = {}  # of the servers that were added: they must be heard too
+    moves: dict[str, Move] = {}
 
 
 # From an operator to a trunk server.
@@ -215,6 +221,13 @@ class Status(Tagged, frozen=True):
     settled: bool  # finished, and this server holds every copy and snapshot that it should
     held_bytes: int
     peak_held_bytes: int
+    studies_by_hospital: dict[str, int]
+    roster: Roster
+    moves: dict[str, Move]
+    pauses: int  # that are over
+    paused: bool
+    pruned: int  # the oldest version that is still served
+    durable: int  # how much of the log is on this server's disk
 
 
 Message = (
@@ -256,7 +269,7 @@ OPENINGS: dict[str, tuple[type[Message], ...]] = {
 }
 
 
-def may_propose(name: str, entry: Join | Refuse | Part | Mark | Retire) -> bool:
+def may_propose(name: str, entry: Join | Refuse | Part | Order) -> bool:
     """A hospital speaks only for itself, and only operators operate."""
     match entry:
         case Join():
@@ -265,5 +278,5 @@ def may_propose(name: str, entry: Join | Refuse | Part | Mark | Retire) -> bool:
             return name == entry.step.id.hospital
         case Part():
             return name == entry.party
-        case Mark() | Retire():
+        case _:
             return name.startswith("operator")

@@ -4,7 +4,7 @@ Trunk servers and hospitals are handed these and import none of the real ones, a
 is the event loop's. So the code that runs on sockets, disks and etcd also runs in the simulator.
 """
 
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractAsyncContextManager, contextmanager
 from typing import Literal, NamedTuple, Protocol, TypeVar, TypeVarTuple
 
@@ -85,6 +85,13 @@ Handler = Callable[[Channel, Message], Awaitable[None]]
 
 
 class Network(Protocol):
+    @property
+    def servers(self) -> list[str]:
+        """Those that it has an address for."""
+
+    def learn(self, addresses: Mapping[str, str]) -> None:
+        """Of servers that were added to the run. An address in the node's own file goes first."""
+
     def dial(self, peer: str) -> AbstractAsyncContextManager[Channel]: ...
 
     async def serve(self, handler: Handler) -> None:

@@ -8,6 +8,11 @@ from splitledger.protocol.models import RoundFacts
 CHECKPOINT_ROUNDS = 16  # any version can be remade from a checkpoint and fewer sums than this
 
 
+def checkpoint_of(version: int) -> int:
+    """The version from whose checkpoint this one is remade."""
+    return version - version % CHECKPOINT_ROUNDS
+
+
 def step_weight(staleness: int, bound: int) -> float:
     """A late step is still saved, and its hospital applies it in full; the trunk heeds it less."""
     if staleness <= bound:

@@ -13,26 +13,39 @@ Each hospital has a *cursor*: its incarnation, and the sequence number of its ol
 Apart from that, a batch that has been saved cannot be saved again under another ID.
 """
 
+import math
 from typing import assert_never
 
 import msgspec
 
-from splitledger.config.job import Job
+from splitledger.config.job import BATCH_STUDIES, Job
 from splitledger.protocol.entries import (
     TRUNK,
+    Add,
+    Admit,
+    Admitted,
     Begin,
     Begun,
     Closed,
+    Drain,
+    Enlist,
     Entry,
     Fact,
     Filed,
     Join,
     Joined,
+    Leave,
     Mark,
     Marked,
+    Move,
     Part,
+    Pause,
+    Paused,
+    Prune,
+    Rearranged,
     Refuse,
     Refused,
+    Resume,
     Retire,
     Retired,
     Round,
@@ -40,6 +53,7 @@ from splitledger.protocol.entries import (
     Saved,
     decode_entry,
 )
+from splitledger.protocol.roster import Place, Roster
 from splitledger.protocol.rounds import round_facts, step_weight
 from splitledger.protocol.steps import Blob, Step, StepId, first_link, next_link
 
@@ -73,6 +87,7 @@ class Account(msgspec.Struct):
     """What the log says of one hospital."""
 
     batches: Batches
+    studies: int
     incarnation: int = 0  # 0 until it first joins
     sequence: int = 0
     heard: int = 0
@@ -84,6 +99,7 @@ class Snapshot(msgspec.Struct):
     version: int | None  # of the trunk; known once a round has closed at the marker
     awaited: list[str]  # the parties whose parts are not in yet
     parts: dict[str, bytes] = {}
+    oldest_read: int = 0  # no step saved since the marker has read an older version
 
     @property
     def complete(self) -> bool:
@@ -102,19 +118,35 @@ class State(msgspec.Struct):
     staleness_steps: int
     accounts: dict[str, Account]
     steps_left: int
+    epochs: int
+    roster: Roster
     terms: Begin | None = None
     saved: int = 0
     refused: int = 0
     newest: Round | None = None
     unapplied: list[Saved] = []  # saved steps that are in no round yet
     snapshots: list[Snapshot] = []
-    retired: list[str] = []
+    retired: list[str] = []  # hospitals and servers, the drained among them
+    moves: dict[str, Move] = {}  # the latest of each ledger member that has been replaced
+    pauses: int = 0
+    paused: bool = False
+    pruned: int = 0  # versions before this one are no longer served
 
     @classmethod
     def initial(cls, job: Job, run: str) -> "State":
-        accounts = {name: Account(Batches(job.steps_of(name))) for name in job.hospitals}
-        link = first_link(run)
-        return cls(0, link, job.in_flight, job.staleness_steps, accounts, job.total_steps)
+        job = job.grown(())
+        accounts = {
+            name: Account(Batches(job.steps_of(name)), job.studies_of(name))
+            for name in job.hospitals
+        }
+        roster = Roster({name: Place() for name in job.servers}, len(job.servers))
+        limits = job.in_flight, job.staleness_steps
+        return cls(0, first_link(run), *limits, accounts, job.total_steps, job.epochs, roster)
+
+    def grown(self, job: Job) -> Job:
+        """The job with the hospitals and servers that have come since it began."""
+        later = list(self.accounts.values())[len(job.studies) :]
+        return job.grown((of.studies for of in later), len(self.roster.places) - job.trunk_servers)
 
     def read(self, data: bytes) -> list[Fact]:
         """Takes the log's next entry, and returns what it decided."""
@@ -147,6 +179,16 @@ class State(msgspec.Struct):
                 return self._file(entry)
             case Retire():
                 return self._retire(entry.node)
+            case Admit():
+                return self._admit(entry)
+            case Add() | Enlist() | Drain() | Leave():
+                return self._rearrange(entry)
+            case Move():
+                return self._move(entry)
+            case Pause() | Resume():
+                return self._pause(entry)
+            case Prune():
+                return self._prune(entry)
             case Begin():
                 return []
             case _:
@@ -157,6 +199,8 @@ class State(msgspec.Struct):
             return []
         if not self._can_apply(save):
             return self._refuse(Refuse(save.step, "forbidden"))
+        if save.version < self.pruned:
+            return self._refuse(Refuse(save.step, "pruned"))
         weight = step_weight(self.saved - save.version_steps, self.staleness_steps)
         saved = Saved(save, self.saved, weight, self.saved / (self.saved + self.steps_left))
         account = self.accounts[save.step.id.hospital]
@@ -166,6 +210,8 @@ class State(msgspec.Struct):
         self.saved += 1
         self.steps_left -= 1
         self.unapplied.append(saved)
+        for snapshot in self.snapshots:
+            snapshot.oldest_read = min(snapshot.oldest_read, save.version)
         return [saved]
 
     def _can_apply(self, save: Save) -> bool:
@@ -210,7 +256,7 @@ class State(msgspec.Struct):
     def _mark(self, final: bool) -> list[Fact]:
         parties = [TRUNK, *(name for name in self.accounts if name not in self.retired)]
         version = None if self.unapplied else self.version
-        self.snapshots.append(Snapshot(self.saved, final, version, parties))
+        self.snapshots.append(Snapshot(self.saved, final, version, parties, {}, self.version))
         return [Marked(len(self.snapshots) - 1, self.saved, final)]
 
     def _file(self, part: Part) -> list[Fact]:
@@ -234,8 +280,55 @@ class State(msgspec.Struct):
             self.steps_left -= account.batches.left
             for snapshot in self.snapshots:
                 snapshot.awaited = [party for party in snapshot.awaited if party != node]
+        elif node in self.roster.places:
+            self.roster.retire(node, self.position)
+        else:
+            return []
         self.retired.append(node)
         return [Retired(node)]
+
+    def _admit(self, admit: Admit) -> list[Fact]:
+        assert self.terms is not None
+        if admit.hospital != f"hospital-{len(self.accounts)}" or self.closing:
+            return []
+        steps = self.epochs * math.ceil(admit.studies / BATCH_STUDIES)
+        self.accounts[admit.hospital] = Account(Batches(steps), admit.studies)
+        self.steps_left += steps
+        return [Admitted(admit.hospital, admit.studies, self.terms, self.paused)]
+
+    def _rearrange(self, entry: Add | Enlist | Drain | Leave) -> list[Fact]:
+        if not self.roster.read(entry, self.position):
+            return []
+        if isinstance(entry, Leave):
+            self.retired.append(entry.server)
+            return [Rearranged(entry), Retired(entry.server)]
+        return [Rearranged(entry)]
+
+    def _move(self, move: Move) -> list[Fact]:
+        last = self.moves.get(move.member)
+        if move.generation != (last.generation if last else 0) + 1:
+            return []
+        self.moves[move.member] = move
+        return [Rearranged(move)]
+
+    def _pause(self, entry: Pause | Resume) -> list[Fact]:
+        if isinstance(entry, Pause) and (entry.number, False) == (self.pauses, self.paused):
+            self.paused = True
+        elif isinstance(entry, Resume) and (entry.number, True) == (self.pauses, self.paused):
+            self.paused, self.pauses = False, self.pauses + 1
+        else:
+            return []
+        return [Paused(self.paused)]
+
+    def _prune(self, prune: Prune) -> list[Fact]:
+        """A party that has yet to file its part of a snapshot may need old versions to make it."""
+        through = self.snapshots[: prune.snapshot + 1]
+        if len(through) <= prune.snapshot or not all(each.complete for each in through):
+            return []
+        if through[-1].oldest_read <= self.pruned:
+            return []
+        self.pruned = through[-1].oldest_read
+        return [Rearranged(prune)]
 
     def _begin(self, terms: Begin) -> list[Fact]:
         self.terms = terms

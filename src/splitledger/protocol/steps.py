@@ -23,6 +23,7 @@ Reason = Literal[
     "not-durable",  # too few disks took its record
     "not-found",
     "forbidden",
+    "pruned",  # it read a version of the trunk that is no longer kept
     "forked",  # the two ends have read different logs
 ]
 

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import socket
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Mapping
 
 from splitledger.concurrency import now_s
 from splitledger.config.node import split_address
@@ -32,12 +32,23 @@ class TlsNetwork:
     ) -> None:
         self._credentials = credentials
         self._client_context = credentials.client_context()
-        self._servers = servers
+        self._servers = dict(servers)
         self._listen = listen
         self._idle: dict[str, list[tuple[TlsChannel, float]]] = {name: [] for name in servers}
 
+    @property
+    def servers(self) -> list[str]:
+        return list(self._servers)
+
+    def learn(self, addresses: Mapping[str, str]) -> None:
+        for server, address in addresses.items():
+            self._servers.setdefault(server, address)
+            self._idle.setdefault(server, [])
+
     @contextlib.asynccontextmanager
     async def dial(self, peer: str) -> AsyncIterator[TlsChannel]:
+        if peer not in self._servers:
+            raise LinkError(f"no address is known for {peer}")
         channel = self._reuse(peer) or await self._connect(peer)
         try:
             with channel.conversation():

@@ -14,7 +14,7 @@ import msgspec
 
 from splitledger.concurrency import Signal, now_s
 from splitledger.config.job import Job
-from splitledger.protocol.entries import Closed, Fact, concerned, encode
+from splitledger.protocol.entries import Admitted, Closed, Fact, concerned, encode
 from splitledger.protocol.messages import Item
 from splitledger.protocol.ports import DamagedError, Records
 from splitledger.protocol.state import State
@@ -46,7 +46,8 @@ class Archive:
         self._unwritten: dict[tuple[str, int], bytes] = {}
         self._writing_since_s: float | None = None
         self._hurry_through = 0
-        checkpoint = Checkpoint(State.initial(job, run), dict.fromkeys(job.hospitals, 0))
+        initial = State.initial(job, run)
+        checkpoint = Checkpoint(initial, dict.fromkeys(initial.accounts, 0))
         if stored := records.read("checkpoint", 0):
             checkpoint = msgspec.msgpack.decode(stored, type=Checkpoint)
         self.state, self.feed_lengths = checkpoint.state, checkpoint.feed_lengths
@@ -70,6 +71,8 @@ class Archive:
     def _index(self, fact: Fact) -> None:
         if isinstance(fact, Closed):
             self._unwritten["rounds", fact.round.version] = encode(fact)
+        elif isinstance(fact, Admitted):
+            self.feed_lengths[fact.hospital] = 0
         item = encode(Item(self.state.position, self.state.link, fact))
         told = concerned(fact)
         for hospital in self.feed_lengths if told is None else told:

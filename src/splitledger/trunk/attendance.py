@@ -4,6 +4,7 @@ It is hearsay, held in memory and passed on in heartbeats. No step's outcome res
 """
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable
 
 from splitledger.concurrency import now_s
@@ -51,11 +52,11 @@ class Attendance:
             before_s, left = now_s(), {name: of.batches.left for name, of in accounts.items()}
             await asyncio.sleep(1)
             was_paused = now_s() - before_s > 1 + _LATELY_S
-            if was_paused or not is_watching():
+            if was_paused or self._state.paused or not is_watching():
                 since_s = now_s()
                 continue
             for hospital in self._state.awaited_hospitals():
-                if accounts[hospital].batches.left < left[hospital]:
+                if accounts[hospital].batches.left < left.get(hospital, math.inf):
                     self._seen_s[hospital] = now_s()  # the log is a witness too
                 if now_s() - max(since_s, self._seen_s.get(hospital, since_s)) > absent_s:
                     await retire(hospital)

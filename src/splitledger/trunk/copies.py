@@ -41,16 +41,28 @@ class Copies:
         group = group_of(peers.name, peers.ring(0))
         summer = peers.live(reversed(group))[0]  # from the end, as closers begin at the other
         onwards = sorted(peers.ring(peers.name), key=lambda server: server not in group)
-        return await self._keep(blob, data, list(dict.fromkeys([summer, *onwards])))
+        staying = [name for name in (summer, *onwards) if not peers.is_draining(name)]
+        return await self._keep(blob, data, list(dict.fromkeys(staying)))
 
     async def keep_for_good(self, blob: Blob, data: bytes) -> None:
         """Stores a version's sum or state where `repair.py` will look for it."""
         with self._waits.on("another trunk server to take a copy"):
             while True:
                 with contextlib.suppress(DeclinedError):
-                    await self._keep(blob, data, self._peers.ring(int(blob.label)))
+                    await self._keep(blob, data, self._peers.keepers(int(blob.label)))
                     return
                 await asyncio.sleep(0.25)
+
+    async def hand_over(self, blob: Blob) -> None:
+        """Returns once a blob of this server, which is draining, is on servers that stay."""
+        peers = self._peers
+        while data := await self._blobs.read(blob):
+            keepers = peers.keepers(peers.name if blob.kind == "gradient" else int(blob.label))
+            wanted = min(COPIES, sum(not peers.is_absent(server) for server in keepers))
+            with contextlib.suppress(DeclinedError):
+                if len(await self._keep(blob, data, keepers)) >= wanted:
+                    return
+            await asyncio.sleep(0.25)
 
     async def fetch(self, blob: Blob, shard: Iterable[str] = ()) -> bytes | None:
         """None if no server that can be reached has it whole."""
@@ -129,7 +141,7 @@ class Copies:
             await self._blobs.write(blob, data)
         except OSError:
             return False
-        return True
+        return not self._peers.is_draining(self._peers.name)  # or it might miss the handing over
 
 
 def _succeeded(write: asyncio.Task[bool]) -> bool:

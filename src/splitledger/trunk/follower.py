@@ -6,7 +6,8 @@ import functools
 import math
 
 from splitledger.concurrency import Waits, now_s, race
-from splitledger.errors import FatalError
+from splitledger.config.node import role_of
+from splitledger.errors import DrainedError, FatalError
 from splitledger.protocol.entries import NO_OP, Begin, Entry, encode
 from splitledger.protocol.messages import FetchLog, Log, Testify, Testimony
 from splitledger.protocol.points import Point, reach
@@ -61,6 +62,7 @@ class Follower:
         """Caught up since it started, hearing from the ledger, and getting it onto its disk."""
         return (
             self._caught_up
+            and self._state.roster.counts(self._peers.name)
             and now_s() - self._heard_s < OUT_OF_TOUCH_S
             and self._archive.disk_stall_s < SILENCE_S
         )
@@ -96,11 +98,13 @@ class Follower:
     def testify(self, question: Testify) -> Testimony:
         self._ledger.fence()
         gone = dict.fromkeys(self._state.retired) | self.given_up
-        retired = (node for node in gone if node not in self._state.accounts)
+        retired = (node for node in gone if role_of(node) == "trunk")
         position = self._state.position
         marks = (mark for mark in (*question.marks, position) if 0 <= mark <= position)
         links = {mark: self._archive.link_at(mark) for mark in marks}
-        return Testimony(position, links, tuple(retired))
+        return Testimony(
+            position, links, tuple(retired), self._state.roster.addresses, self._state.moves
+        )
 
     async def send_log(self, channel: Channel, request: FetchLog) -> None:
         entries = self._archive.entries(request.after, _PAGE_ENTRIES)
@@ -123,6 +127,8 @@ class Follower:
         archive.extend(entries)
         if state.terms is not None:
             state.terms.require(self._terms)
+        if state.roster.stage_of(self._peers.name) == "drained":
+            raise DrainedError("This server has been retired from the run, as it is drained.")
         if self._peers.name in state.retired:
             raise FatalError("This server has been retired from the run.")
         await archive.changed.until(lambda: state.position - archive.durable < MAX_UNWRITTEN)
@@ -130,7 +136,7 @@ class Follower:
     async def _copy_from_peers(self, through: int) -> None:
         with self._waits.on("another trunk server to copy the log from"):
             while self._state.position < through:
-                for peer in self._peers.others():
+                for peer in self._peers.in_reach():
                     with contextlib.suppress(LinkError):
                         while await self._copy_page(peer, through):
                             pass
@@ -166,7 +172,7 @@ class Follower:
             await asyncio.sleep(5)
             through = self._peers.archived_on(copies=3) - TRIM_ENTRIES
             is_first = self._peers.name == next(filter(self._peers.is_live, self._peers.ring(0)))
-            if is_first and through >= trimmed + TRIM_ENTRIES:
+            if self.ready and is_first and through >= trimmed + TRIM_ENTRIES:
                 with contextlib.suppress(LedgerUnavailableError):
                     await self._ledger.trim(through)
                     trimmed = through

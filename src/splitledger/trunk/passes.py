@@ -11,7 +11,7 @@ from collections.abc import Callable, Coroutine
 from typing import Any
 
 from splitledger.concurrency import both, now_s
-from splitledger.config.job import Job
+from splitledger.config.job import batch_size
 from splitledger.protocol.entries import Refuse, Save
 from splitledger.protocol.lease import Lease
 from splitledger.protocol.messages import (
@@ -46,7 +46,6 @@ from splitledger.trunk.versions import Served, Versions
 class Passes:
     def __init__(
         self,
-        job: Job,
         model: TrunkModel,
         archive: Archive,
         peers: Peers,
@@ -57,7 +56,6 @@ class Passes:
         workers: Workers,
         spawn: Callable[[Coroutine[Any, Any, None]], object],
     ) -> None:
-        self._job = job
         self._model = model
         self._state = archive.state
         self._changed = archive.changed
@@ -69,6 +67,9 @@ class Passes:
         self._workers = workers
         self._spawn = spawn
         self._open: set[StepId] = set()
+
+    def has_open(self) -> bool:
+        return bool(self._open)
 
     async def train(self, channel: Channel, ask: Ask) -> None:
         reach("trunk.asked")
@@ -111,7 +112,7 @@ class Passes:
         self._open.remove(step)
 
     async def _compute(self, channel: Channel, step: Step) -> tuple[Lease, Save]:
-        studies = self._job.batch_studies(channel.peer, step.batch)
+        studies = batch_size(self._state.accounts[channel.peer].studies, step.batch)
         await self._doorway.until_due(channel.peer)
         async with self._doorway.room_for(channel, self._model.held_bytes(studies)) as expires_s:
             served, blob, shard = await self._pass(channel, step, studies)

@@ -36,7 +36,6 @@ class Peers:
     def __init__(
         self,
         name: str,
-        servers: list[str],
         archive: Archive,
         attendance: Attendance,
         network: Network,
@@ -44,28 +43,42 @@ class Peers:
     ) -> None:
         self.name = name
         self._attendance = attendance
-        self._servers = servers
+        self._roster = archive.state.roster
         self._archive = archive
         self._network = network
         self._heartbeat = heartbeat
-        self._peers = {server: _Peer(now_s()) for server in servers if server != name}
-        self._shunned_until_s = dict.fromkeys(servers, -math.inf)  # its own disk may be slow too
+        self._peers = {server: _Peer(now_s()) for server in network.servers if server != name}
+        self._shunned_until_s: dict[str, float] = {}  # its own disk may be slow too
         self._seen_elsewhere = 0
         self._wanted = 0
 
     async def run(self) -> None:
-        await race(self._seek_witnesses(), *map(self._keep_in_touch, self._peers))
+        await race(self._seek_witnesses(), self._meet_all())
 
     def ring(self, start: int | str) -> list[str]:
-        """This server and the others that are not retired, in order from a given one."""
-        first = self._servers.index(start) if isinstance(start, str) else start % len(self._servers)
-        ordered = self._servers[first:] + self._servers[:first]
-        retired = self._archive.state.retired
-        return [server for server in ordered if server == self.name or server not in retired]
+        """This server and the others that count, in order from a given one."""
+        roster = self._roster
+        servers = list({**roster.places, self.name: None})
+        first = servers.index(start) if isinstance(start, str) else roster.first_for(start)
+        ordered = servers[first:] + servers[:first]
+        return [server for server in ordered if server == self.name or roster.counts(server)]
+
+    def keepers(self, start: int | str) -> list[str]:
+        """The ring without those that are draining: where new copies go."""
+        return [server for server in self.ring(start) if not self.is_draining(server)]
+
+    def is_draining(self, server: str) -> bool:
+        return self._roster.stage_of(server) == "draining"
+
+    def in_reach(self) -> list[str]:
+        """The others that answer, even if the log has yet to name them to this server."""
+        return self.live([*self.others(), *self._peers])
 
     def is_live(self, server: str) -> bool:
         peer = self._peers.get(server)
-        return peer is None or (peer.reachable and now_s() - peer.answered_s < LIVE_S)
+        if peer is None:
+            return server == self.name
+        return peer.reachable and now_s() - peer.answered_s < LIVE_S
 
     @property
     def is_cut_off(self) -> bool:
@@ -73,10 +86,10 @@ class Peers:
         return len(self.ring(0)) > 1 and not self.others()
 
     def is_absent(self, server: str) -> bool:
-        return server != self.name and now_s() - self._peers[server].answered_s > ABSENT_S
+        return server in self._peers and now_s() - self._peers[server].answered_s > ABSENT_S
 
     def is_shunned(self, server: str) -> bool:
-        return now_s() < self._shunned_until_s[server]
+        return now_s() < self._shunned_until_s.get(server, -math.inf)
 
     def live(self, servers: Iterable[str]) -> list[str]:
         """Those of `servers` that answer, in the same order but with the slow ones last."""
@@ -101,6 +114,12 @@ class Peers:
                 durable[name] = said.durable
         return min(sorted(durable.values())[-copies:])
 
+    def kept_by_others(self) -> int:
+        """How much of the log two other servers that stay have on disk; one, if it is the last."""
+        staying = [server for server in self.keepers(0) if server != self.name]
+        said = (self._peers[server].said if self.is_live(server) else None for server in staying)
+        return min(sorted(each.durable if each else 0 for each in said)[-2:], default=0)
+
     @property
     def witnessed(self) -> int:
         durable = self._archive.durable
@@ -119,7 +138,20 @@ class Peers:
             await self._archive.changed.until(
                 lambda: self._archive.durable >= message.position, SLOW_S
             )
+        elif message.address:  # all that this server's own file names may have left
+            self._network.learn({channel.peer: message.address})
         await channel.send(self._heartbeat())
+
+    async def _meet_all(self) -> None:
+        met = {self.name}
+        async with asyncio.TaskGroup() as group:
+            while True:
+                self._network.learn(self._roster.addresses)
+                for server in [server for server in self._network.servers if server not in met]:
+                    met.add(server)
+                    self._peers.setdefault(server, _Peer(now_s()))
+                    group.create_task(self._keep_in_touch(server))
+                await asyncio.sleep(HEARTBEAT_S / 2)
 
     async def _keep_in_touch(self, server: str) -> None:
         while True:
@@ -158,6 +190,6 @@ class Peers:
                 "More disks were lost than the ledger can survive: start a new run from a snapshot."
             )
         self._attendance.heard_of(said.hospitals)
-        if said.durable > self._seen_elsewhere and server not in archive.state.retired:
+        if said.durable > self._seen_elsewhere and self._roster.counts(server):
             self._seen_elsewhere = said.durable
             archive.changed.notify()

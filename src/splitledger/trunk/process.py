@@ -1,6 +1,7 @@
 """What `splitledger trunk` runs: a trunk server on real sockets, disks and etcd."""
 
 import contextlib
+import logging
 import math
 import random
 from pathlib import Path
@@ -8,7 +9,7 @@ from pathlib import Path
 from splitledger.concurrency import Waits
 from splitledger.config.job import Job, load_job
 from splitledger.config.node import NodeConfig
-from splitledger.errors import BadInputError
+from splitledger.errors import BadInputError, DrainedError
 from splitledger.learning import numerics
 from splitledger.learning.check import check_network
 from splitledger.learning.terms import own_terms
@@ -22,6 +23,8 @@ from splitledger.storage.records import SqliteRecords
 from splitledger.transport.identity import Credentials
 from splitledger.transport.network import TlsNetwork
 from splitledger.trunk.server import ServerPorts, TrunkServer
+
+log = logging.getLogger(__name__)
 
 
 def check_budget(job: Job, path: Path) -> None:
@@ -58,4 +61,7 @@ async def run_server(config: NodeConfig) -> None:
             slots = 2 * config.threads
             await TrunkServer(config.name, config.run, job, terms, model, slots, ports).run()
 
-    await live_in(state, serve)
+    try:
+        await live_in(state, serve)
+    except DrainedError as drained:
+        log.info("%s", drained)

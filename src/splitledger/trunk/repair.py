@@ -10,6 +10,7 @@ import contextlib
 
 from splitledger.concurrency import Waits, race
 from splitledger.protocol.ports import Blobs
+from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.steps import Blob
 from splitledger.trunk.archive import Archive
 from splitledger.trunk.copies import COPIES, Copies
@@ -31,6 +32,7 @@ class Repair:
         self._waits = waits
         self._present: list[str] = []
         self._looked_through = 0  # rounds
+        self._first_kept = 0  # the checkpoint before which all is pruned
         self._duties: dict[Blob, None] = {}  # sums and checkpoints that belong on this disk
         self._logged: set[Blob] = set()  # every sum and checkpoint, wherever it belongs
         self._scrubbed = False
@@ -43,11 +45,12 @@ class Repair:
         return (
             self._scrubbed
             and (self._looked_through, self._present) == (self._state.version, self._present_now())
+            and self._first_kept == checkpoint_of(self._state.pruned)
             and all(map(self._blobs.holds, self._duties))
         )
 
     def _present_now(self) -> list[str]:
-        return [server for server in self._peers.ring(0) if not self._peers.is_absent(server)]
+        return [server for server in self._peers.keepers(0) if not self._peers.is_absent(server)]
 
     async def _refill_rounds(self) -> None:
         while True:
@@ -58,18 +61,28 @@ class Repair:
                     await self._refill(blob)
 
     async def _find_duties(self) -> None:
-        if self._present != self._present_now():
-            self._present, self._looked_through, self._duties = self._present_now(), 0, {}
+        outlook = self._present_now(), checkpoint_of(self._state.pruned)
+        if (self._present, self._first_kept) != outlook:
+            self._present, self._first_kept = outlook
+            self._looked_through, self._duties, self._logged = 0, {}, set()
         for version in range(self._looked_through + 1, self._state.version + 1):
             closing = self._archive.closed(version).round
-            blobs = list(filter(None, [closing.sum_blob, closing.state_blob]))
-            self._logged.update(blobs)
-            holders = [server for server in self._peers.ring(version) if server in self._present]
-            if self._peers.name in holders[:COPIES]:
-                self._duties.update(dict.fromkeys(blobs))
+            if version > self._first_kept:
+                self._note(closing.sum_blob)
+            if version >= self._first_kept and closing.state_blob:
+                self._note(closing.state_blob)
             self._looked_through = version
             if version % 100 == 0:
                 await asyncio.sleep(0)
+        for snapshot in self._state.snapshots:  # which, once pruned, nothing else could make again
+            if snapshot.trunk_blob:
+                self._note(snapshot.trunk_blob)
+
+    def _note(self, blob: Blob) -> None:
+        self._logged.add(blob)
+        ring = self._peers.ring(int(blob.label))
+        if self._peers.name in [server for server in ring if server in self._present][:COPIES]:
+            self._duties[blob] = None
 
     async def _refill_steps(self) -> None:
         """Most gradients are in a round within a second. This is for those that linger."""
@@ -79,6 +92,7 @@ class Repair:
             for saved in [saved for saved in self._state.unapplied if saved.index < earlier]:
                 servers = dict.fromkeys([*saved.save.shard, *self._peers.ring(saved.index)])
                 holders = [server for server in servers if self._peers.is_live(server)]
+                holders = [server for server in holders if not self._peers.is_draining(server)]
                 if self._peers.name in holders[:COPIES] and saved.index >= self._state.applied:
                     await self._refill(saved.save.blob, saved.save.shard)
 

@@ -31,6 +31,7 @@ from splitledger.trunk.follower import Follower
 from splitledger.trunk.passes import Passes
 from splitledger.trunk.peers import LIVE_S, Peers
 from splitledger.trunk.repair import Repair
+from splitledger.trunk.service import Service
 from splitledger.trunk.snapshots import Snapshots
 from splitledger.trunk.tally import Tally
 from splitledger.trunk.turns import Turns
@@ -68,9 +69,7 @@ class TrunkServer:
         self._tasks = asyncio.TaskGroup()
         self.archive = archive = Archive(job, run, ports.records)
         self._attendance = attendance = Attendance(archive.state)
-        self._peers = peers = Peers(
-            name, job.servers, archive, attendance, network, self._heartbeat
-        )
+        self._peers = peers = Peers(name, archive, attendance, network, self._heartbeat)
         self._follower = follower = Follower(terms, archive, peers, ports.ledger, network, waits)
         self._turns = turns = Turns(archive, peers, follower)
         self._copies = copies = Copies(peers, ports.blobs, network, waits)
@@ -89,7 +88,10 @@ class TrunkServer:
         )
         spawn = self._tasks.create_task
         self._passes = Passes(
-            job, model, archive, peers, follower, copies, versions, doorway, ports.passes, spawn
+            model, archive, peers, follower, copies, versions, doorway, ports.passes, spawn
+        )
+        self._service = Service(
+            archive, peers, follower, copies, ports.blobs, self._passes.has_open, waits
         )
 
     async def run(self) -> None:
@@ -105,14 +107,16 @@ class TrunkServer:
                 self._closer.run(),
                 self._snapshots.run(),
                 self._repair.run(),
+                self._service.run(),
                 self._retire_the_absent(),
             )
 
     async def _answer(self, channel: Channel, opening: Message) -> None:
         role = role_of(channel.peer)
-        is_stranger = role == "hospital" and channel.peer not in self.archive.state.accounts
-        if is_stranger or not isinstance(opening, messages.OPENINGS.get(role, ())):
+        if not isinstance(opening, messages.OPENINGS.get(role, ())):
             raise DeclinedError("forbidden")
+        if role == "hospital":
+            await self._require_admitted(channel.peer)
         match opening:
             case messages.Ask():
                 await self._passes.train(channel, opening)
@@ -137,6 +141,14 @@ class TrunkServer:
             case messages.Inspect():
                 await channel.send(await self._status(opening))
 
+    async def _require_admitted(self, hospital: str) -> None:
+        """It may have been admitted by an entry that this server has yet to read."""
+        accounts = self.archive.state.accounts
+        if hospital not in accounts:
+            has_read_all = self._follower.ready and await self._follower.propose(None)
+            if hospital not in accounts:
+                raise DeclinedError("forbidden" if has_read_all else "not-ready")
+
     async def _news(self, hospital: str, follow: Follow) -> News:
         """The only way in which a hospital learns an outcome: in log order, and once witnessed."""
         archive, lengths = self.archive, self.archive.feed_lengths
@@ -156,14 +168,16 @@ class TrunkServer:
             raise DeclinedError("not-ready")
         more = lengths[hospital] > follow.heard + len(items)
         loads = self._peers.loads() | {self._peers.name: self._load()}
-        return News(items, more, self._attendance.memo(hospital), loads)
+        loads = {name: load for name, load in loads.items() if not self._peers.is_draining(name)}
+        addresses = archive.state.roster.addresses
+        return News(items, more, self._attendance.memo(hospital), loads, addresses)
 
     async def _propose_for(self, channel: Channel, request: Propose) -> None:
-        entry = request.entry
+        entry, state = request.entry, self.archive.state
         if not messages.may_propose(channel.peer, entry):
             raise DeclinedError("forbidden")
         if isinstance(entry, Retire):
-            if entry.node not in self._job.hospitals + self._job.servers:
+            if entry.node not in state.accounts and entry.node not in state.roster.places:
                 raise DeclinedError("not-found")
             self._follower.given_up[entry.node] = None
         if not self._follower.ready or not await self._follower.propose(entry):
@@ -182,13 +196,14 @@ class TrunkServer:
         """Every step waits on the closer, so the more servers there are, the fewer it runs."""
         newest = self.archive.state.newest
         is_closer = newest is not None and newest.closer == self._peers.name
-        return self.room.load + (len(self._job.servers) / 8) ** 2 * is_closer
+        return self.room.load + (len(self._peers.ring(0)) / 8) ** 2 * is_closer
 
     def _heartbeat(self) -> Heartbeat:
         durable = self.archive.durable
         lately = self._attendance.lately_here()
         link = self.archive.link_at(durable)
-        return Heartbeat(durable, link, self._follower.ready, self._load(), lately)
+        address = self.archive.state.roster.addresses.get(self._peers.name)
+        return Heartbeat(durable, link, self._follower.ready, self._load(), lately, address)
 
     async def _status(self, request: messages.Inspect) -> Status:
         state, link_at = self.archive.state, self.archive.link_at
@@ -212,4 +227,11 @@ class TrunkServer:
             settled=finished and holds_all,
             held_bytes=self.room.held_bytes,
             peak_held_bytes=self.room.peak_bytes,
+            studies_by_hospital={name: each.studies for name, each in state.accounts.items()},
+            roster=state.roster,
+            moves=state.moves,
+            pauses=state.pauses,
+            paused=state.paused,
+            pruned=state.pruned,
+            durable=self.archive.durable,
         )

@@ -1,5 +1,6 @@
 """The trunk's part of each snapshot. One server files it, and then every server keeps it."""
 
+from splitledger.concurrency import race
 from splitledger.errors import FatalError
 from splitledger.protocol.entries import TRUNK, Part
 from splitledger.protocol.points import reach
@@ -56,7 +57,9 @@ class Snapshots:
         assert blob is not None and snapshot.version is not None
         if digest(await self._parts.read(number) or b"") == blob.digest:
             return
-        trunk = await self._copies.fetch(blob) or await self._versions.state_at(snapshot.version)
+        trunk = await self._copies.fetch(blob) or await race(
+            self._versions.state_at(snapshot.version), self._versions.record(blob)
+        )
         if digest(trunk) != blob.digest:
             raise FatalError(
                 f"This server computes the trunk of snapshot {number} differently from the one "

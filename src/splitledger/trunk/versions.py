@@ -15,7 +15,7 @@ from splitledger.protocol.entries import Round
 from splitledger.protocol.messages import FetchVersion, Version
 from splitledger.protocol.models import TrunkModel
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Network, Workers
-from splitledger.protocol.rounds import CHECKPOINT_ROUNDS
+from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.steps import Blob, digest
 from splitledger.trunk.archive import Archive
 from splitledger.trunk.copies import Copies, patience_s
@@ -63,7 +63,10 @@ class Versions:
             await self._archive.changed.until(lambda: state.version > self.newest.version)
             assert state.newest is not None
             self._seeking_since_s = now_s()
-            with self._waits.on("the newest version of the trunk"):
+            with (
+                self._waits.on("the newest version of the trunk"),
+                contextlib.suppress(DeclinedError),  # this server was behind, and it is pruned
+            ):
                 self.newest = await self._obtain(state.newest)
             self._seeking_since_s = None
             self._archive.changed.notify()
@@ -86,18 +89,25 @@ class Versions:
     async def served_at(self, version: int) -> Served:
         if version == self.newest.version:
             return self.newest
-        weights = await self._workers.run(self._model.served, await self.state_at(version))
+        if version < self._archive.state.pruned:
+            raise DeclinedError("pruned")
+        state = await race(self.state_at(version), self._until_pruned(version))
+        weights = await self._workers.run(self._model.served, state)
         return Served(version, self._archive.closed(version).round.steps if version else 0, weights)
 
+    async def _until_pruned(self, version: int) -> bytes:
+        await self._archive.changed.until(lambda: version < self._archive.state.pruned)
+        raise DeclinedError("pruned")
+
     async def state_at(self, version: int) -> bytes:
-        checkpoint = version - version % CHECKPOINT_ROUNDS
+        checkpoint = checkpoint_of(version)
         start = max((each for each in self._states if checkpoint <= each <= version), default=None)
         if start is not None:
             state = self._states[start]
         elif checkpoint:
             blob = self._archive.closed(checkpoint).round.state_blob
             assert blob is not None
-            start, state = checkpoint, await self._record(blob)
+            start, state = checkpoint, await self.record(blob)
         else:
             start, state = 0, self._initial
         self.remember(start, state)
@@ -145,7 +155,7 @@ class Versions:
 
     async def _remake(self, version: int, before: bytes) -> bytes:
         closed = self._archive.closed(version)
-        total = await self._record(closed.round.sum_blob)
+        total = await self.record(closed.round.sum_blob)
         state = await self._workers.run(self._model.advance, before, total, closed.facts)
         if digest(await self._workers.run(self._model.served, state)) != closed.round.served_digest:
             raise FatalError(
@@ -154,7 +164,7 @@ class Versions:
             )
         return state
 
-    async def _record(self, blob: Blob) -> bytes:
+    async def record(self, blob: Blob) -> bytes:
         with self._waits.on(f"a trunk server that holds the {blob.kind} of round {blob.label}"):
             while not (data := await self._copies.fetch(blob)):
                 await asyncio.sleep(0.25)

@@ -1,0 +1,80 @@
+"""How this server enters the run, if it was added, and how it leaves when it is drained.
+
+`protocol/roster.py` says why each takes two moves. Both wait on what can be seen afresh, so a
+server that is killed on the way simply begins again.
+"""
+
+import asyncio
+from collections.abc import Callable
+
+from splitledger.concurrency import Waits, now_s, race
+from splitledger.protocol.entries import Enlist, Leave
+from splitledger.protocol.ports import SILENCE_S, Blobs
+from splitledger.trunk.archive import Archive
+from splitledger.trunk.copies import Copies
+from splitledger.trunk.follower import Follower
+from splitledger.trunk.peers import Peers
+
+_LOOK_S = 0.1
+
+
+class Service:
+    def __init__(
+        self,
+        archive: Archive,
+        peers: Peers,
+        follower: Follower,
+        copies: Copies,
+        blobs: Blobs,
+        has_passes: Callable[[], bool],
+        waits: Waits,
+    ) -> None:
+        self._name = peers.name
+        self._archive = archive
+        self._roster = archive.state.roster
+        self._peers = peers
+        self._follower = follower
+        self._copies = copies
+        self._blobs = blobs
+        self._has_passes = has_passes
+        self._waits = waits
+
+    async def run(self) -> None:
+        while True:
+            await self._archive.changed.until(
+                lambda: self._roster.stage_of(self._name) in ("added", "draining")
+            )
+            place = self._roster.places[self._name]
+            move = self._enlist if place.stage == "added" else self._leave
+            await race(move(place.since), self._until_moved_on(place.since))
+
+    async def _until_moved_on(self, since: int) -> None:
+        await self._archive.changed.until(lambda: self._roster.places[self._name].since != since)
+
+    async def _enlist(self, since: int) -> None:
+        await self._until_logged(since)
+        while True:
+            await self._follower.propose(Enlist(self._name))
+
+    async def _leave(self, since: int) -> None:
+        await self._until_logged(since)
+        with self._waits.on("the servers that stay to take its copies"):
+            for blob in list(self._blobs.held()):
+                await self._copies.hand_over(blob)
+        with self._waits.on("its last steps to end"):
+            await self._until_quiet()
+        while True:
+            await self._follower.propose(Leave(self._name, since))
+
+    async def _until_logged(self, position: int) -> None:
+        with self._waits.on("the other trunk servers to have the log on disk"):
+            while min(self._archive.durable, self._peers.kept_by_others()) < position:
+                await asyncio.sleep(_LOOK_S)
+
+    async def _until_quiet(self) -> None:
+        """Long enough for every hospital in touch to have heard that this server takes no more."""
+        busy_s = now_s()
+        while now_s() - busy_s < SILENCE_S:
+            await asyncio.sleep(_LOOK_S)
+            if self._has_passes():
+                busy_s = now_s()
