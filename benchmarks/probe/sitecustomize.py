@@ -27,7 +27,7 @@ STAGES = {
         "trunk/peers",
         "hospital/errands",
     ),
-    "moving": ("splitledger/transport/channel",),
+    "moving": ("splitledger/transport/channel", "splitledger/transport/tls"),
 }
 _ONE_IN = 16
 _spent_s: collections.Counter[str] = collections.Counter()

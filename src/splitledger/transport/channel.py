@@ -2,13 +2,12 @@
 
 A frame is a marker byte, two lengths, a MessagePack message, and a payload of raw bytes. Between
 frames each end sends single zero bytes, *ticks*, so that a peer that is busy can be told from one
-that is gone. Payloads go between the socket and the tensor's own memory without a copy, which is
+that is gone. Payloads go between TLS and the tensor's own memory without a copy, which is
 why this drives a non-blocking socket itself instead of using asyncio's streams.
 """
 
 import asyncio
 import contextlib
-import ssl
 import struct
 from collections.abc import Iterator
 
@@ -20,7 +19,8 @@ from splitledger.protocol.entries import encode
 from splitledger.protocol.messages import Failure, Message
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.ports import DEAF_S, TICK_S, DeclinedError, LinkError, M
-from splitledger.transport.identity import peer_name
+from splitledger.transport.certificates import Certificate
+from splitledger.transport.tls import TlsSocket
 
 MAX_MESSAGE_BYTES = 1 << 20
 MAX_PAYLOAD_BYTES = 1 << 31
@@ -32,7 +32,7 @@ _decode = msgspec.msgpack.Decoder(Message).decode
 
 
 class TlsChannel:
-    def __init__(self, connection: ssl.SSLSocket, patience_s: float) -> None:
+    def __init__(self, connection: TlsSocket, patience_s: float) -> None:
         self.peer = ""
         self.patience_s = patience_s
         self.payload_bytes_sent = 0
@@ -43,22 +43,15 @@ class TlsChannel:
         self._payload_left = 0
         self._in_frame = False  # the peer's marker has been read, but not all of its frame
         self._mid_send = False  # anything else sent now would land inside a frame
-        self._tick_due = False  # TLS has taken a tick that the socket has not
         self._moved: asyncio.Future[None] | None = None
         self._ticker: asyncio.TimerHandle | None = None
 
-    async def shake_hands(self) -> None:
+    async def shake_hands(self) -> Certificate:
         with _as_link_error():
-            while True:
-                try:
-                    self._socket.do_handshake()
-                    break
-                except ssl.SSLWantReadError:
-                    await self._wait(write=False)
-                except ssl.SSLWantWriteError:
-                    await self._wait(write=True)
-                self._heard_s = now_s()
-        self.peer = peer_name(self._socket)
+            while not (certificate := self._socket.shake_hands()):
+                await self._wait(write=False)
+        self.peer, self._heard_s = certificate.name, now_s()
+        return certificate
 
     @contextlib.contextmanager
     def conversation(self) -> Iterator[None]:
@@ -96,11 +89,9 @@ class TlsChannel:
         head = _FRAME + _LENGTHS.pack(len(body), len(payload)) + body
         self._mid_send = True
         with _as_link_error():
-            if self._tick_due:
-                await self._write(_TICK)
-                self._tick_due = False
             for piece in [head + payload] if len(payload) <= _SMALL_BYTES else [head, payload]:
                 await self._write(piece)
+        self._socket.shrink()
         self.payload_bytes_sent += len(payload)
         self._mid_send = False
 
@@ -131,6 +122,7 @@ class TlsChannel:
         payload = _aligned_buffer(self._payload_left)
         with _as_link_error():
             await self._read_into(payload)
+        self._socket.shrink()
         self.payload_bytes_received += len(payload)
         self._payload_left, self._in_frame = 0, False
         return payload
@@ -141,50 +133,34 @@ class TlsChannel:
         return buffer
 
     async def _read_into(self, buffer: memoryview) -> None:
-        # The socket yields one TLS record of 16 KiB a call, so this loop is kept bare.
-        read, size, done = self._socket.read, len(buffer), 0
-        while done < size:
-            before, pause_at = done, min(size, done + _BURST_BYTES)
-            try:
-                while done < pause_at:
-                    if not (count := read(size - done, buffer[done:])):
-                        raise LinkError(f"{self.peer} hung up")
-                    done += count  # type: ignore[operator]
-            except ssl.SSLWantReadError:
-                pass
-            if done > before:
-                self._heard_s = now_s()
-            if done < pause_at:
+        done = 0
+        while done < len(buffer):
+            if not (count := self._socket.read_into(buffer[done:])):
                 await self._wait(write=False)
-            elif done < size:
-                await asyncio.sleep(0)
+                continue
+            self._heard_s = now_s()
+            done += count
+            await _take_turns(done, count)
 
     async def _write(self, data: Buffer) -> None:
-        write, view, size, done = self._socket.write, memoryview(data), len(data), 0
-        while done < size:
-            pause_at = min(size, done + _BURST_BYTES)
-            try:
-                while done < pause_at:
-                    done += write(view[done:])
-            except ssl.SSLWantWriteError:
-                if self._skip_ticks():
-                    await self.receive(Failure)  # only that may interrupt, and it raises
-                await self._wait(write=True)
+        view, done = memoryview(data), 0
+        while done < len(view) or not self._socket.flush():
+            if done < len(view) and (count := self._socket.write(view[done:])):
+                done += count
+                await _take_turns(done, count)
+            elif self._skip_ticks():
+                await self.receive(Failure)  # only that may interrupt, and it raises
             else:
-                if done < size:
-                    await asyncio.sleep(0)
+                await self._wait(write=True)
 
     def _skip_ticks(self) -> bool:
         """Reads what has arrived up to the next frame, and returns whether one has begun."""
+        byte = memoryview(bytearray(1))
         for _ in range(1024):  # a flood of ticks must not hold the event loop
-            if self._in_frame:
-                break
-            try:
-                byte = self._socket.read(1)
-            except ssl.SSLWantReadError:
+            if self._in_frame or not self._socket.read_into(byte):
                 break
             if byte not in (_TICK, _FRAME):
-                raise LinkError(f"{self.peer} hung up")
+                raise LinkError(f"{self.peer} sent something that is no frame")
             self._heard_s, self._in_frame = now_s(), byte == _FRAME
         else:
             raise LinkError(f"{self.peer} sends nothing but ticks")
@@ -216,14 +192,17 @@ class TlsChannel:
     def _tick(self) -> None:
         self._ticker = self._loop.call_later(TICK_S, self._tick)
         if not self._mid_send and not self._is_deaf():
-            self._tick_due = True
             with contextlib.suppress(OSError):
-                self._socket.write(_TICK)
-                self._tick_due = False
+                self._socket.write(memoryview(_TICK))
 
     def _is_deaf(self) -> bool:
         """Ticking on, it would keep the peer waiting for an answer to what never arrived."""
         return now_s() - self._heard_s > DEAF_S and self.silent_s() > DEAF_S
+
+
+async def _take_turns(done_bytes: int, last_bytes: int) -> None:
+    if done_bytes % _BURST_BYTES < last_bytes:
+        await asyncio.sleep(0)
 
 
 @contextlib.contextmanager

@@ -19,6 +19,7 @@ from splitledger.protocol.ports import (
 )
 from splitledger.transport.channel import TlsChannel
 from splitledger.transport.identity import Credentials
+from splitledger.transport.tls import Tls
 
 log = logging.getLogger(__name__)
 
@@ -31,7 +32,7 @@ class TlsNetwork:
         self, credentials: Credentials, servers: dict[str, str], listen: str | None = None
     ) -> None:
         self._credentials = credentials
-        self._client_context = credentials.client_context()
+        self._tls = Tls(credentials, is_server=False)
         self._servers = dict(servers)
         self._listen = listen
         self._idle: dict[str, list[tuple[TlsChannel, float]]] = {name: [] for name in servers}
@@ -86,26 +87,22 @@ class TlsNetwork:
                 async with asyncio.timeout(SILENCE_S):
                     address = split_address(self._servers[peer])
                     await asyncio.get_running_loop().sock_connect(plain, address)
-                secure = self._client_context.wrap_socket(
-                    plain, server_hostname=peer, do_handshake_on_connect=False
-                )
             except OSError as error:
                 raise LinkError(f"cannot reach {peer}: {error or 'no answer'}") from None
-            channel = TlsChannel(unless_connected.enter_context(secure), SILENCE_S)
-            await channel.shake_hands()
+            channel = TlsChannel(self._tls.secure(plain), SILENCE_S)
+            if (await channel.shake_hands()).name != peer:
+                raise LinkError(f"name mismatch: {channel.peer} answers for {peer}")
             unless_connected.pop_all()
         return channel
 
     async def serve(self, handler: Handler) -> None:
-        context = self._credentials.server_context()
+        tls = Tls(self._credentials, is_server=True)
         with self._open_listener() as listener:
             async with asyncio.TaskGroup() as connections:
                 while True:
                     try:
                         plain, _ = await asyncio.get_running_loop().sock_accept(listener)
-                        secure = context.wrap_socket(
-                            _prompt(plain), server_side=True, do_handshake_on_connect=False
-                        )
+                        secure = tls.secure(_prompt(plain))
                     except OSError as error:
                         log.warning("could not accept a connection: %s", error)
                         await asyncio.sleep(0.01)
