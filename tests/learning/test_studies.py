@@ -1,6 +1,5 @@
 """The studies: synthetic, from a MedMNIST file, and with protected labels."""
 
-import math
 from pathlib import Path
 
 import numpy as np
@@ -11,7 +10,6 @@ from splitledger.config.job import Data, Job, Privacy, load_job
 from splitledger.data import chest
 from splitledger.data.hospital import check_data, open_hospital, open_studies
 from splitledger.errors import BadInputError
-from splitledger.learning.labels import protect
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
 
@@ -57,14 +55,6 @@ def test_each_epoch_has_every_study_once_with_the_same_label_noise():
     assert len(first) == 70 and first == second and list(first) != list(second)
     elsewhere = epoch_of(other, [0, 1, 2])
     assert elsewhere.keys() == first.keys() and elsewhere != first
-
-
-@pytest.mark.parametrize("truth", [0, 1])
-def test_randomised_response_flips_as_epsilon_says_and_is_unbiased(truth):
-    noisy = protect(np.full((5000, 14), truth, np.float32), np.arange(5000), 2.0, b"secret")
-    assert noisy.dtype == np.float32
-    assert ((noisy > 0.5) != truth).mean() == pytest.approx(1 / (1 + math.exp(2)), abs=0.005)
-    assert noisy.mean() == pytest.approx(truth, abs=0.007)
 
 
 def npz_job(home, studies=(7, 13), **changes):

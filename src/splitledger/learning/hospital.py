@@ -7,13 +7,13 @@ import numpy as np
 import torch
 
 from splitledger.config.job import BATCH_STUDIES, Job
-from splitledger.learning import draws, labels, optimisers, recipe, scores
+from splitledger.learning import draws, optimisers, privacy, recipe, scores
 from splitledger.learning.blueprint import Blueprint, blueprint
 from splitledger.learning.optimisers import Rule
 from splitledger.learning.parts import Part
 from splitledger.learning.studies import Batch, Indices, Studies
 from splitledger.learning.tensors import Tensors, decode, encode, from_wire, require_finite, to_wire
-from splitledger.protocol.models import Buffer, Scores
+from splitledger.protocol.models import Buffer, HospitalPass, Scores
 
 
 class Hospital:
@@ -40,15 +40,13 @@ class Hospital:
         )
 
     def read(self, batch: int) -> Batch:
-        """A batch as it is trained, with its labels protected if the job says so."""
+        """A batch as it is trained, protected as the job says."""
         epoch, place = divmod(batch, self._job.batches_of(self._name))
         chosen = self._order(epoch)[place * BATCH_STUDIES : (place + 1) * BATCH_STUDIES]
-        scans, targets = self._studies.training(chosen)
-        if epsilon := self._job.privacy.label_epsilon:
-            targets = labels.protect(targets, chosen, epsilon, self._job.seed, self._secret)
-        return Batch(scans, targets)
+        true = self._studies.training(chosen)
+        return privacy.protect(true, self._studies.findings, self._job.privacy, self._secret)
 
-    def begin(self, state: bytes, batch: int) -> "_Pass":
+    def begin(self, state: bytes, batch: int) -> HospitalPass:
         key = (self._job.seed, self._secret, batch)
         return _Pass(self._network, self._bottom, decode(state), self.read(batch), key)
 
@@ -67,7 +65,8 @@ class Hospital:
             part.blend_statistics(state, gradients, steps=1)
 
     def held_out_activations(self, state: bytes, batch: int) -> memoryview:
-        images = self._network.images(self._held_out(batch).scans)
+        scans = privacy.veiled(self._held_out(batch).scans, self._job.privacy, self._secret)
+        images = self._network.images(scans)
         return self._network.wire.pack(self._bottom.infer(decode(state), images))
 
     def score(self, state: bytes, features: list[bytes]) -> Scores:

@@ -79,11 +79,11 @@ class _BottomConvolution(torch.autograd.Function):
         return functional.conv2d(images, weight, bias, stride=2, padding=2)
 
     @staticmethod
-    def backward(context: Any, *gradients: Tensor) -> tuple[None, Tensor, Tensor]:
+    def backward(context: Any, *gradients: Tensor) -> tuple[Tensor | None, Tensor, Tensor]:
         (gradient,), (images, weight) = gradients, context.saved_tensors
-        only_weight = [False, True, False]
-        _, of_weight, _ = torch.ops.aten.convolution_backward(
-            gradient, images, weight, None, [2, 2], [2, 2], [1, 1], False, [0, 0], 1, only_weight
+        wanted = [context.needs_input_grad[0], True, False]
+        of_images, of_weight, _ = torch.ops.aten.convolution_backward(
+            gradient, images, weight, None, [2, 2], [2, 2], [1, 1], False, [0, 0], 1, wanted
         )
         by_place = gradient.movedim(1, -1).flatten(0, 2).numpy()
-        return None, of_weight, torch.from_numpy(np.einsum("pc->c", by_place))
+        return of_images, of_weight, torch.from_numpy(np.einsum("pc->c", by_place))

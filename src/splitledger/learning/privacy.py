@@ -1,0 +1,72 @@
+"""What a hospital does to a batch before anything is computed from it.
+
+All that crosses the boundary is a function of the protected batch, whatever the network. The noise
+is drawn from the hospital's secret and the scan's own pixels, and not from the seed, the step or
+the study's number. So a retry, an epoch, a rebuild or another run has nothing new to average.
+
+**Labels** get randomised response. With probability 1 - tanh(ε/2) a label is replaced by a fair
+coin, which flips it with probability 1 / (1 + e^ε) and makes it ε-differentially private. The
+answer is then stretched so that its mean is the true label; the loss is linear in its target, so
+the gradient is unbiased.
+
+Runs with different ε must agree too. Each label has a falling series of thresholds, with a coin for
+each, and the answer is the coin of the last threshold above tanh(ε/2). The series has no memory, so
+the answer for a smaller ε is only a noisier copy of that for a larger: both together cost the
+larger. (With one threshold for flipping, two answers that differ would show the truth for certain.)
+
+**Scans** get white noise. That has no such guarantee: see docs/privacy.md.
+"""
+
+from decimal import Decimal
+
+import numpy as np
+from blake3 import blake3
+
+from splitledger.config.job import Privacy
+from splitledger.learning import draws
+from splitledger.learning.studies import Batch, Floats
+
+_THRESHOLDS = 32  # ε = 0.01 passes five of them, on average
+_GREY_LEVELS = 64  # in one unit of brightness
+
+
+def protect(batch: Batch, findings: tuple[str, ...], privacy: Privacy, secret: bytes) -> Batch:
+    epsilon = privacy.label_epsilon
+    labels = batch.labels if epsilon is None else randomised(batch, findings, epsilon, secret)
+    return Batch(veiled(batch.scans, privacy, secret), labels)
+
+
+def randomised(batch: Batch, findings: tuple[str, ...], epsilon: float, secret: bytes) -> Floats:
+    """A missing label (NaN) stays missing, and that it is missing is not hidden."""
+    odds = Decimal(-epsilon).exp()  # correctly rounded, which the C library's need not be
+    kept = float((1 - odds) / (1 + odds))
+    truth = batch.labels > 0.5
+    # The label is in the key. Otherwise an answer that changed when it was corrected would be true.
+    keys = [
+        ("label noise", secret, study, finding, label)
+        for study, row in zip(map(_name_of, batch.scans), truth.tolist(), strict=True)
+        for finding, label in zip(findings, row, strict=True)
+    ]
+    dice = draws.uniform_for_each((2, _THRESHOLDS), keys)
+    passed = (np.cumprod(1 - dice[:, 0], axis=1, dtype=np.float64) > kept).sum(axis=1)
+    coins = dice[np.arange(len(dice)), 1, passed - 1] < 0.5
+    answers = np.where(passed, coins, truth.ravel()).reshape(truth.shape)
+    stretched = (answers - (1 - kept) / 2) / kept
+    return np.where(np.isnan(batch.labels), np.nan, stretched).astype(np.float32)
+
+
+def veiled(scans: Floats, privacy: Privacy, secret: bytes) -> Floats:
+    if (spread := privacy.scan_noise) is None:
+        return scans
+    # The spread is in the key: the same noise at two strengths could be solved for.
+    noise = [
+        draws.bell(scan.shape, "scan noise", secret, _name_of(scan), float(spread))
+        for scan in scans
+    ]
+    # Rounded, because the last bits of a sum tell something of its terms.
+    rounded: Floats = np.rint((scans + np.stack(noise) * np.float32(spread)) * _GREY_LEVELS)
+    return rounded / _GREY_LEVELS
+
+
+def _name_of(scan: Floats) -> bytes:
+    return blake3(scan.tobytes()).digest()

@@ -1,0 +1,83 @@
+"""The guarantee on labels, however often and however differently a study is trained."""
+
+import math
+
+import numpy as np
+import pytest
+
+from splitledger.config.job import Job, Privacy
+from splitledger.data.hospital import open_studies
+from splitledger.learning.hospital import Hospital
+from splitledger.learning.privacy import randomised, veiled
+from splitledger.learning.studies import Batch, Studies
+
+FINDINGS = tuple("abcdefghijklmn")
+SCANS = np.arange(5000, dtype=np.float32).reshape(-1, 1, 1)
+
+
+def answers(truth, epsilon):
+    labels = np.full((len(SCANS), len(FINDINGS)), truth, np.float32)
+    return randomised(Batch(SCANS, labels), FINDINGS, epsilon, b"secret")
+
+
+def worst_log_odds(seen):
+    """The most that any outcome says of the label, given each label's outcomes as numbers."""
+    absent, present = (np.bincount(seen(truth).ravel(), minlength=4) for truth in (0, 1))
+    return np.abs(np.log((present + 0.5) / (absent + 0.5))).max()
+
+
+@pytest.mark.parametrize("truth", [0, 1])
+def test_randomised_response_flips_as_epsilon_says_and_is_unbiased(truth):
+    noisy = answers(truth, 2.0)
+    assert noisy.dtype == np.float32
+    assert ((noisy > 0.5) != truth).mean() == pytest.approx(1 / (1 + math.exp(2)), abs=0.005)
+    assert noisy.mean() == pytest.approx(truth, abs=0.007)
+
+
+def test_two_runs_with_different_epsilons_cost_only_the_larger():
+    def both(truth):
+        return 2 * (answers(truth, 1.0) > 0.5) + (answers(truth, 2.0) > 0.5)
+
+    assert worst_log_odds(both) == pytest.approx(2, abs=0.1)
+
+
+def test_an_answer_that_changes_with_a_corrected_label_is_not_thereby_true():
+    def before_and_after(truth):
+        return 2 * (answers(1 - truth, 1.0) > 0.5) + (answers(truth, 1.0) > 0.5)
+
+    assert worst_log_odds(before_and_after) == pytest.approx(2, abs=0.1)  # 1 for each version
+
+
+def test_a_missing_label_stays_missing_and_an_unsure_one_is_not_passed_on():
+    assert np.isnan(answers(math.nan, 1.0)).all()
+    assert np.array_equal(answers(0.7, 1.0), answers(1, 1.0))
+
+
+def test_noise_follows_the_study_to_another_seed_and_another_number():
+    privacy = Privacy(label_epsilon=1, scan_noise=0.5)
+    studies = open_studies(Job(studies=(32,)), "hospital-0")
+    backwards = Studies(studies.findings, lambda at: studies.training(31 - at), studies.held_out, 0)
+
+    def sent(seed, studies, secret):
+        job = Job(studies=(32,), seed=seed, privacy=privacy)
+        batch = Hospital(job, "hospital-0", secret, studies).read(0)
+        return {(scan.tobytes(), labels.tobytes()) for scan, labels in zip(*batch, strict=True)}
+
+    assert sent(0, studies, b"one") == sent(1, backwards, b"one")
+    assert not sent(0, studies, b"one") & sent(0, studies, b"two")
+
+
+def test_scan_noise_has_its_spread_and_is_another_at_another_spread():
+    blank = np.zeros((1, 128, 128), np.float32)
+    weak, strong = (veiled(blank, Privacy(scan_noise=s), b"secret").ravel() for s in (0.5, 1))
+    assert (weak.std(), strong.std()) == pytest.approx((0.5, 1), rel=0.02)
+    assert abs(np.corrcoef(weak, strong)[0, 1]) < 0.05
+
+
+def test_held_out_scans_are_veiled_too():
+    def sent(privacy):
+        job = Job(studies=(32,), privacy=privacy)
+        hospital = Hospital(job, "hospital-0", b"secret", open_studies(job, "hospital-0"))
+        return hospital.held_out_activations(hospital.initial_state(), 0)
+
+    assert sent(Privacy(scan_noise=0.5)) != sent(Privacy())
