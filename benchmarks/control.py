@@ -30,6 +30,7 @@ from splitledger.concurrency import Waits, now_s
 from splitledger.config.files import write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import BATCH_STUDIES, Job
+from splitledger.config.policy import Policy
 from splitledger.hospital.diary import DiaryFiles
 from splitledger.hospital.node import Hospital, HospitalPorts
 from splitledger.ledger.client import EtcdLedger
@@ -110,7 +111,7 @@ async def train(folder: RunFolder, name: str, rate: float) -> None:
         chance=random.Random(),
     )
     model = HospitalHashes(job, name, Overflows())
-    await Hospital(name, config.run, job, TERMS, model, credentials.secret(), ports).run()
+    await Hospital(name, config.run, job, TERMS, model, credentials.secret(), ports, Policy()).run()
 
 
 async def keep_ledger(folder: RunFolder, name: str, _rate: float) -> None:

@@ -19,6 +19,7 @@ class Save(NamedTuple):
     heard: int
     activation_bytes: int
     gradient_bytes: int
+    size: float
 
 
 @dataclass
@@ -135,6 +136,9 @@ class Reading:
             snapshot = self.snapshots[number]
             if party in self.awaited(snapshot):
                 snapshot.parts[party] = content
+
+    def _score(self, hospital: str, epochs: int, auroc_thousandths: int) -> None:
+        """It decides nothing."""
 
     def _retire(self, node: str) -> None:
         self.retired.add(node)

@@ -48,7 +48,8 @@ async def start_a_twin(cluster: Cluster) -> None:
     await cluster.until_saved(cluster.job.total_steps // 4)
     own = cluster.folder.node_file("hospital-0")
     twin = own.with_suffix(".twin")
-    twin.write_text(own.read_text().replace("nodes/hospital-0", "twin"))
+    elsewhere = own.read_text().replace("nodes/hospital-0", "twin")
+    twin.write_text(elsewhere.replace("egress/hospital-0", "egress/twin"))
     with cluster.folder.log("twin").open("ab") as log:
         command = tapped(cluster.folder.root, "hospital-0", twin)
         process = await asyncio.create_subprocess_exec(*command, stderr=log)

@@ -34,7 +34,8 @@ class Retraining:
         self._trunk_state = self._trunk.initial_state()
         self._served = {0: self._trunk.served(self._trunk_state)}
         self._last_reader = {step.save.version: n for n, step in enumerate(reading.saved)}
-        self._pending: list[tuple[int, str, bytes]] = []  # staleness, summer and gradient
+        self._pending: list[tuple[int, float, str, bytes]] = []  # as `_round` names them
+        self._usual_sizes: dict[str, float] = {}
         self._train()
 
     def _train(self) -> None:
@@ -75,13 +76,25 @@ class Retraining:
         states[applied + 1] = model.apply(states[applied], gradient, step.progress)
         states.pop(applied + 1 - self._job.in_flight, None)
         contained = self._reading.rounds[save.version - 1].steps if save.version else 0
-        self._pending.append((index - contained, save.shard[0], trunk_gradient))
+        late, bound = index - contained, self._job.staleness_steps
+        ratio = 1.0 if late <= bound else max(bound, 1) / late
+        weight = ratio * ratio * self._by_size(step, trunk_gradient)
+        self._pending.append((late, weight, save.shard[0], trunk_gradient))
+
+    def _by_size(self, step: Decided, gradient: bytes) -> float:
+        size, usual = step.save.size, self._usual_sizes
+        norm = math.hypot(*map(np.linalg.norm, safetensors.numpy.load(gradient).values()))
+        if not math.isclose(size, norm, rel_tol=1e-3):
+            self.differences.append(f"{step.step_id} has size {norm}, but the log has {size}")
+        bound = max(1, 8 * sorted(usual.values())[(len(usual) - 1) // 2]) if usual else 100
+        before = usual.get(step.hospital, min(size, bound))
+        usual[step.hospital] = before + (min(size, bound) - before) / 8
+        return 1.0 if size <= bound else (bound / size) * (bound / size)
 
     def _round(self, closing: Round, progress: float) -> None:
         bound, pending, self._pending = self._job.staleness_steps, self._pending, []
-        ratios = [1.0 if late <= bound else max(bound, 1) / late for late, *_ in pending]
-        weights, subtotals, sums = [ratio * ratio for ratio in ratios], defaultdict(dict), {}
-        for weight, (_, summer, gradient) in zip(weights, pending, strict=True):
+        weights, subtotals, sums = [each[1] for each in pending], defaultdict(dict), {}
+        for _, weight, summer, gradient in pending:
             own = subtotals[summer]
             for name, values in safetensors.numpy.load(gradient).items():
                 own[name] = own.get(name, np.float32(0)) + values * np.float32(weight)

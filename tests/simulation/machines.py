@@ -7,6 +7,7 @@ import traceback
 from collections.abc import Callable
 
 from splitledger.concurrency import Waits, first_cause, now_s
+from splitledger.config.policy import Policy
 from splitledger.errors import FatalError
 from splitledger.hospital.node import Hospital, HospitalPorts
 from splitledger.protocol.entries import Begin
@@ -158,7 +159,8 @@ class Machine:
         )
         on_apply = functools.partial(self._oracle.applied, self.name)
         model = HospitalHashes(job, self.name, alliance.overflows, on_apply)
-        await Hospital(self.name, RUN, job, _TERMS, model, secret_of(self.name), ports).run()
+        secret = secret_of(self.name)
+        await Hospital(self.name, RUN, job, _TERMS, model, secret, ports, Policy()).run()
 
 
 class FakeWorkers:

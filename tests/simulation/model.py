@@ -100,6 +100,8 @@ class HospitalHashes:
 
 
 class TrunkHashPass:
+    size = 1.0
+
     def __init__(self, served: bytes, activations: Buffer, overflows: Overflows) -> None:
         self._studies = len(activations) // CUT.activation_bytes
         self._overflows = overflows

@@ -13,7 +13,7 @@ from splitledger.cluster.inheritance import inherited_files
 from splitledger.cluster.links import Links
 from splitledger.cluster.machine import HOST, usable_cores
 from splitledger.cluster.memory import Memory, memory_path
-from splitledger.cluster.provision import node_config
+from splitledger.cluster.provision import node_config, write_node_file
 from splitledger.config.files import write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Job, load_job
@@ -124,7 +124,7 @@ def write_node_files(job: Job, run: str, folder: RunFolder, links: Links) -> Non
             listen_peer=links.peer_listens.get(name),
             threads=_threads(len(job.servers if role == "trunk" else job.hospitals)),
         )
-        write_toml(folder.node_file(name), config)
+        write_node_file(folder, config, job, is_trial=True)
 
 
 def _threads(like_nodes: int) -> int:

@@ -17,8 +17,10 @@ from splitledger.config.alliance import Alliance, load_alliance
 from splitledger.config.files import write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Job
-from splitledger.config.node import Member, NodeConfig, role_of, split_address
+from splitledger.config.node import Member, NodeConfig, load_node, role_of, split_address
+from splitledger.config.policy import Policy
 from splitledger.errors import BadInputError
+from splitledger.learning.code import code_digest
 from splitledger.transport.authorities import Authorities
 from splitledger.transport.identity import CORE_ROLES, Credentials
 
@@ -34,7 +36,7 @@ def provision(alliance_file: Path, folder: RunFolder, is_trial: bool) -> list[st
         for name, kit in {OPERATOR: folder, **{name: folder.kit(name) for name in names}}.items():
             _give_credentials(name, kit, alliance, authorities, is_trial)
             kit.node_file(name).parent.mkdir(exist_ok=True)
-            write_toml(kit.node_file(name), _placed(name, authorities.run, alliance))
+            write_node_file(kit, _placed(name, authorities.run, alliance), job, is_trial)
             _give_job(name, kit, job, is_trial)
     except OSError as error:
         raise BadInputError(f"{error.filename}: {error.strerror}. Check the path.") from None
@@ -66,6 +68,17 @@ def node_config(
         listen_peer=listen_peer,
         threads=threads,
     )
+
+
+def write_node_file(folder: RunFolder, config: NodeConfig, job: Job, is_trial: bool) -> None:
+    """A site's policy stays as it was written. Only in a trial do we speak for the site."""
+    path, policy = folder.node_file(config.name), None
+    if role_of(config.name) == "hospital":
+        if path.exists() and path.stat().st_size:
+            policy = load_node(path).policy
+        elif is_trial:
+            policy = Policy(model_code=(code_digest(job.network),))
+    write_toml(path, replace(config, policy=policy))
 
 
 def _check_folder(folder: RunFolder, job: Job, alliance: Alliance) -> None:

@@ -7,6 +7,7 @@ import msgspec
 from msgspec import Meta
 
 from splitledger.config.files import Section, read_toml
+from splitledger.config.policy import Policy
 
 Address = Annotated[str, Meta(pattern=r"^.+:[0-9]{1,5}$")]
 
@@ -32,6 +33,7 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     egress: str | None = None  # hospitals only: the record of all that leaves
     admitted: tuple[int, ...] = ()  # a later hospital only: the studies of each, up to its own
     threads: Annotated[int, Meta(ge=1)] = 2  # how many passes are computed at once
+    policy: Policy | None = None  # hospitals only
 
     @property
     def egress_path(self) -> Path:

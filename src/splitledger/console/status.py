@@ -14,7 +14,9 @@ def describe(folder: RunFolder, statuses: dict[str, Status | None]) -> Iterator[
     yield f"run {folder.run_id()}: {tally(newest)}, trunk version {newest.version:,}"
     for name, saved in newest.saved_by_hospital.items():
         retired = ", retired" if name in newest.retired else ""
-        yield f"{name}: saved {saved:,} of {job.steps_of(name):,} steps{retired}"
+        auroc = newest.auroc_by_hospital.get(name)
+        score = "" if auroc is None else f", held-out AUROC {auroc:.3f}"
+        yield f"{name}: saved {saved:,} of {job.steps_of(name):,} steps{score}{retired}"
     for name, status in statuses.items():
         if status is None:
             yield f"{name}: {'retired' if name in newest.retired else 'does not answer'}"

@@ -14,8 +14,9 @@ from typing import Self
 
 import msgspec
 
+from splitledger.config.policy import Policy
 from splitledger.errors import FatalError
-from splitledger.protocol.entries import Join, Part, Refuse, encode
+from splitledger.protocol.entries import Join, Part, Refuse, Score, encode
 from splitledger.protocol.messages import (
     ActivationGradient,
     Activations,
@@ -156,12 +157,19 @@ class Exchange:
 
 class Boundary:
     def __init__(
-        self, hospital: str, network: Network, egress: Egress, cut: Cut, lease_s: float
+        self,
+        hospital: str,
+        network: Network,
+        egress: Egress,
+        cut: Cut,
+        lease_s: float,
+        policy: Policy,
     ) -> None:
         self._hospital = hospital
         self._network = network
         self._egress = egress
         self._cut = cut
+        self._policy = policy
         self._longest_s = 2 * lease_s + _LONGEST_WAIT_S
 
     @contextlib.asynccontextmanager
@@ -187,7 +195,9 @@ class Boundary:
             raise LinkError(f"{server} sent another hospital's memo")
         return news
 
-    async def propose(self, server: str, entry: Join | Refuse | Part) -> None:
+    async def propose(self, server: str, entry: Join | Refuse | Part | Score) -> None:
+        if isinstance(entry, Score) and not self._policy.share_scores:
+            raise _stopped(Score)
         async with self._dial(server, {}) as (outlet, channel):
             await outlet.send(Propose(entry))
             await channel.receive(Done)

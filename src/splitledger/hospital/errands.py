@@ -9,7 +9,7 @@ from splitledger.config.job import Job
 from splitledger.errors import FatalError
 from splitledger.hospital.boundary import Boundary, Parcel, begin_pass
 from splitledger.hospital.servers import Servers
-from splitledger.protocol.entries import Join, Part, Refuse, Save
+from splitledger.protocol.entries import Join, Part, Refuse, Save, Score
 from splitledger.protocol.messages import Borrow, Follow, News
 from splitledger.protocol.models import HospitalModel, NonFiniteError, Scores
 from splitledger.protocol.ports import DeclinedError, LinkError, Workers
@@ -54,6 +54,10 @@ class Errands:
         while not is_settled():
             await self._insist("the ledger to take an entry", unless_settled)
             await self._changed.until(is_settled, 1.0)
+
+    async def share(self, score: Score) -> None:
+        what = "the ledger to take its score"
+        await self._insist(what, lambda server: self._boundary.propose(server, score))
 
     async def recompute(self, save: Save, state: bytes) -> bytes:
         """The gradient of a saved step, on the weights that it read at the time."""

@@ -4,17 +4,20 @@ import asyncio
 import collections
 import contextlib
 import itertools
+import logging
 import random
 from dataclasses import dataclass
 
 from splitledger.concurrency import Signal, Waits, race
 from splitledger.config.job import Job
+from splitledger.config.policy import Policy
 from splitledger.errors import FatalError
 from splitledger.hospital.attempt import Attempt, Attempts
 from splitledger.hospital.books import Books
 from splitledger.hospital.boundary import Boundary
 from splitledger.hospital.errands import Errands, PrunedError
 from splitledger.hospital.reports import Reports
+from splitledger.hospital.scrutiny import can_follow
 from splitledger.hospital.servers import Servers
 from splitledger.protocol.entries import (
     TRUNK,
@@ -30,12 +33,15 @@ from splitledger.protocol.entries import (
     Refused,
     Retired,
     Saved,
+    Score,
 )
 from splitledger.protocol.messages import Follow, Item
 from splitledger.protocol.models import HospitalModel, NonFiniteError
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import DamagedError, Diary, Egress, Network, Parts, Records, Workers
 from splitledger.protocol.steps import Reason, Step, StepId
+
+log = logging.getLogger(__name__)
 
 NON_FINITE_TRIES = 3
 _REFUSALS_WORTH_SAYING = 8
@@ -64,10 +70,12 @@ class Hospital:
         model: HospitalModel,
         secret: bytes,
         ports: HospitalPorts,
+        policy: Policy,
     ) -> None:
         self._name, self._run, self._job, self._terms = name, run, job, terms
         self._model = model
         self._ports = ports
+        self._policy = policy
         self._nonce = ports.chance.randbytes(16)
         self._changed = changed = Signal()
         self._tasks = asyncio.TaskGroup()
@@ -76,7 +84,7 @@ class Hospital:
         self._reports = Reports(run, ports.diary)
         ports.network.learn(self.standing.addresses)
         self._servers = servers = Servers(ports.network, ports.chance)
-        boundary = Boundary(name, ports.network, ports.egress, model.cut, job.lease_s)
+        boundary = Boundary(name, ports.network, ports.egress, model.cut, job.lease_s, policy)
         workers, waits = ports.passes, ports.waits
         self._errands = errands = Errands(job, model, boundary, servers, workers, changed, waits)
         self._attempts = Attempts(
@@ -149,6 +157,9 @@ class Hospital:
             if not self._has_joined:
                 self._reports.recall(news.memo)
             for item in news.items:
+                if not can_follow(item, self._name, standing):
+                    await self._distrust_home()
+                    break
                 await self._hear(item)
                 standing.heard, standing.position = standing.heard + 1, item.position
                 standing.link = item.link
@@ -159,6 +170,11 @@ class Hospital:
             self._is_caught_up |= not news.more
             self._changed.notify()
             await asyncio.sleep(0)  # so that the steps submitted on this news are in the next memo
+
+    async def _distrust_home(self) -> None:
+        log.warning("%s tells of what cannot have happened", self._servers.home)
+        self._servers.failed(self._servers.home)
+        await asyncio.sleep(1)
 
     async def _hear(self, item: Item) -> None:
         match item.fact:
@@ -324,3 +340,5 @@ class Hospital:
         with contextlib.suppress(NonFiniteError, PrunedError):
             scores = await self._errands.score(state, version)
             self._ports.diary.note_scores(epochs, version, final, scores)
+            if self._policy.share_scores and scores.auroc is not None:
+                await self._errands.share(Score(self._name, epochs, round(1000 * scores.auroc)))

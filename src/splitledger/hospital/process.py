@@ -1,5 +1,6 @@
 """What `splitledger hospital` runs: a hospital on real sockets, disks and studies."""
 
+import logging
 import random
 from contextlib import closing
 from pathlib import Path
@@ -7,12 +8,14 @@ from pathlib import Path
 from splitledger.concurrency import Waits
 from splitledger.config.job import load_job
 from splitledger.config.node import NodeConfig
+from splitledger.config.policy import Policy
 from splitledger.data.hospital import open_hospital
 from splitledger.hospital.diary import DiaryFiles
 from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.node import Hospital, HospitalPorts
 from splitledger.learning import numerics
 from splitledger.learning.check import check_network
+from splitledger.learning.code import code_digest
 from splitledger.learning.terms import own_terms
 from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in
 from splitledger.storage.files import PartFiles
@@ -20,10 +23,17 @@ from splitledger.storage.records import SqliteRecords
 from splitledger.transport.identity import Credentials
 from splitledger.transport.network import TlsNetwork
 
+log = logging.getLogger(__name__)
+
 
 async def run_hospital(config: NodeConfig) -> None:
     numerics.return_large_buffers()
     job = load_job(Path(config.job)).grown(config.admitted)
+    policy = config.policy or Policy()
+    policy.require(job, code_digest(job.network))
+    log.info("its site's %s", policy)
+    if job.privacy.label_epsilon is None:
+        log.warning("this job does not protect labels: a trunk server could infer them")
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
     history = Path(config.history) if config.history else state / "history.jsonl"
     secret = credentials.secret()
@@ -44,6 +54,6 @@ async def run_hospital(config: NodeConfig) -> None:
             ports = HospitalPorts(
                 network, records, parts, diary, egress, passes, updates, waits, chance
             )
-            await Hospital(config.name, config.run, job, terms, model, secret, ports).run()
+            await Hospital(config.name, config.run, job, terms, model, secret, ports, policy).run()
 
     await live_in(state, train)

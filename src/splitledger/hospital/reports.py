@@ -30,7 +30,8 @@ class Reports:
         self.memo = self.memo.or_later(memo)
 
     def submitted(self, step: Step) -> None:
-        self.memo = Memo(self.memo.heard, (*self.left_open(step.id.incarnation), step))
+        earlier = (other for other in self.left_open(step.id.incarnation) if other.id < step.id)
+        self.memo = Memo(self.memo.heard, (*earlier, step)[-64:])
         self._diary.tell(step.id.text(self._run), "submitted", encode(self.memo))
 
     def decided(self, fact_number: int, step: Step, outcome: Literal["saved", "refused"]) -> None:

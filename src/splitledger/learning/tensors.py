@@ -51,11 +51,12 @@ def flat_tensor(buffer: Buffer, kind: torch.dtype) -> Tensor:
     return (torch.from_numpy(array) if in_place else torch.tensor(array)).view(kind)
 
 
-def require_finite(what: str, tensors: Iterable[Tensor]) -> None:
-    """Also rejects values so large that an optimiser would overflow on squaring them."""
-    for tensor in tensors:
-        if not math.isfinite(torch.linalg.vector_norm(tensor.detach())):
-            raise NonFiniteError(f"{what} not finite")
+def require_finite(what: str, tensors: Iterable[Tensor]) -> float:
+    """Also rejects values that an optimiser would overflow on squaring. Returns their norm."""
+    norms = [float(torch.linalg.vector_norm(tensor.detach())) for tensor in tensors]
+    if not all(map(math.isfinite, norms)):
+        raise NonFiniteError(f"{what} not finite")
+    return math.sqrt(math.fsum(norm * norm for norm in norms))
 
 
 def pull_back(output: Tensor, gradient: Tensor, inputs: Tensors) -> Tensors:

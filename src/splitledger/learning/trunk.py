@@ -102,6 +102,7 @@ class _Pass:
         require_finite("the activations or the trunk's features are", [forward.output])
         self._held = [(received, forward)]
         self._network = network
+        self.size = 0.0
         self.features = bytes(to_wire(forward.output))
 
     def backward(self, feature_gradient: Buffer) -> tuple[memoryview, bytes]:
@@ -109,5 +110,5 @@ class _Pass:
         pulled = from_wire(feature_gradient, self._network.feature_shape)
         gradients = forward.gradients(forward.output, pulled, activations=received)
         activation_gradient = gradients.pop("activations")
-        require_finite("the trunk's gradient is", gradients.values())
+        self.size = require_finite("the trunk's gradient is", gradients.values())
         return self._network.wire.pack(activation_gradient), encode(gradients)

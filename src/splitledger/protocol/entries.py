@@ -66,7 +66,7 @@ class Save(Tagged, frozen=True):
     step: Step
     server: str
     shard: tuple[str, ...]  # the servers that hold the trunk gradient, its summer first
-    version: int  # of the trunk, as the step read it
+    version: Number  # of the trunk, as the step read it
     version_steps: int  # how many saved steps that version contains
     private_version: int  # how many of its own steps the hospital had applied
     trunk_digest: bytes
@@ -74,6 +74,7 @@ class Save(Tagged, frozen=True):
     heard: int  # how many of its facts the hospital had reported
     activation_bytes: int
     gradient_bytes: int
+    size: Annotated[float, msgspec.Meta(ge=0, le=1e30)] = 0.0  # the trunk gradient's norm
 
     @property
     def blob(self) -> Blob:
@@ -117,6 +118,14 @@ class Part(Tagged, frozen=True):
     party: str
     incarnation: Number  # 0 for the trunk
     digest: Digest
+
+
+class Score(Tagged, frozen=True):
+    """A hospital's mean held-out AUROC, if its policy lets the alliance know."""
+
+    hospital: str
+    epochs: Number
+    auroc_thousandths: Annotated[int, msgspec.Meta(ge=0, le=1000)]
 
 
 class Retire(Tagged, frozen=True):
@@ -180,7 +189,7 @@ class Prune(Tagged, frozen=True):
 
 # What only an operator may propose.
 Order = Mark | Retire | Admit | Add | Drain | Move | Pause | Resume | Prune
-Entry = Begin | Join | Save | Refuse | Round | Part | Enlist | Leave | Order
+Entry = Begin | Join | Save | Refuse | Round | Part | Score | Enlist | Leave | Order
 
 
 class Saved(Tagged, frozen=True):
@@ -211,14 +220,14 @@ class Closed(Tagged, frozen=True):
 
 
 class Marked(Tagged, frozen=True):
-    snapshot: int
+    snapshot: Number
     steps: int
     final: bool
 
 
 class Filed(Tagged, frozen=True):
     part: Part
-    version: int | None  # the trunk's at the marker, once its round has closed
+    version: Number | None  # the trunk's at the marker, once its round has closed
 
 
 class Begun(Tagged, frozen=True):

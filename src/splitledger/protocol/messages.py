@@ -23,7 +23,7 @@ import msgspec
 
 from splitledger.config.job import BATCH_STUDIES
 from splitledger.config.node import Address
-from splitledger.protocol.entries import Fact, Join, Move, Order, Part, Refuse, Saved, Tagged
+from splitledger.protocol.entries import Fact, Join, Move, Order, Part, Refuse, Saved, Score, Tagged
 from splitledger.protocol.roster import Roster
 from splitledger.protocol.state import Snapshot
 from splitledger.protocol.steps import Blob, Digest, Number, Reason, Step
@@ -85,7 +85,7 @@ class Vote(Tagged, frozen=True):
 class Propose(Tagged, frozen=True):
     """Asks a server to put an entry in the log. Hospitals and operators never reach the ledger."""
 
-    entry: Join | Refuse | Part | Order
+    entry: Join | Refuse | Part | Score | Order
 
 
 class Memo(msgspec.Struct, frozen=True):
@@ -108,8 +108,8 @@ class Follow(Tagged, frozen=True):
 class Item(msgspec.Struct, frozen=True, array_like=True):
     """A fact, and where the log decided it."""
 
-    position: int
-    link: bytes
+    position: Number
+    link: Digest
     fact: Fact
 
 
@@ -228,6 +228,7 @@ class Status(Tagged, frozen=True):
     paused: bool
     pruned: int  # the oldest version that is still served
     durable: int  # how much of the log is on this server's disk
+    auroc_by_hospital: dict[str, float]  # of those that share it
 
 
 Message = (
@@ -269,10 +270,10 @@ OPENINGS: dict[str, tuple[type[Message], ...]] = {
 }
 
 
-def may_propose(name: str, entry: Join | Refuse | Part | Order) -> bool:
+def may_propose(name: str, entry: Join | Refuse | Part | Score | Order) -> bool:
     """A hospital speaks only for itself, and only operators operate."""
     match entry:
-        case Join():
+        case Join() | Score():
             return name == entry.hospital
         case Refuse():
             return name == entry.step.id.hospital

@@ -87,6 +87,10 @@ class TrunkPass(Protocol):
     @property
     def features(self) -> bytes: ...
 
+    @property
+    def size(self) -> float:
+        """The norm of the trunk gradient. Known once `backward` has run."""
+
     def backward(self, feature_gradient: Buffer) -> tuple[memoryview, bytes]:
         """Returns the activation gradient and the trunk gradient, and lets go of all else."""
 

@@ -7,6 +7,9 @@ its link or its hospital, not the server, so it stops counting against the slots
 
 If the server's own computing is what is slow, it has fewer slots. Otherwise an overloaded machine
 would begin so many passes that none ended within its lease.
+
+No site holds more than its share of the bytes, unless one pass is more than that. A site that
+ticks and sends nothing can keep its room for a whole lease, and must not keep everyone's.
 """
 
 from collections.abc import Callable
@@ -39,6 +42,7 @@ class Room:
     budget_bytes: int
     slots: int
     easy_s: float = 0.2  # computing that takes no longer than this is no threat to a lease
+    site_share: float = 1.0  # of the bytes
     waiting: list[Claim] = field(default_factory=list)
     held: list[Claim] = field(default_factory=list)
     peak_bytes: int = 0
@@ -67,24 +71,30 @@ class Room:
     def grant(self, now_s: float) -> None:
         """Serves the most work left first. Waiting counts too, so that nobody starves."""
         self.waiting.sort(key=lambda claim: -(now_s - claim.asked_s + 0.01) * claim.urgency)
-        while self.waiting and self._fits(self.waiting[0]) and self._has_slot(now_s):
-            claim = self.waiting.pop(0)
+        for claim in filter(self._is_within_share, list(self.waiting)):
+            if not self._fits(claim) or not self._has_slot(claim, now_s):
+                break
+            self.waiting.remove(claim)
             claim.granted_s = now_s
             self.held.append(claim)
         self.peak_bytes = max(self.peak_bytes, self.held_bytes)
 
     def to_reclaim(self) -> list[Claim]:
-        if all(self._fits(claim) for claim in self.waiting):
+        if all(self._fits(claim) and self._is_within_share(claim) for claim in self.waiting):
             return []
         return [claim for claim in self.held + self.waiting if claim.silent_s() >= RECLAIM_S]
 
     def _fits(self, claim: Claim) -> bool:
         return self.held_bytes + claim.size_bytes <= self.budget_bytes
 
-    def _has_slot(self, now_s: float) -> bool:
+    def _is_within_share(self, claim: Claim) -> bool:
+        own_bytes = sum(each.size_bytes for each in self.held if each.hospital == claim.hospital)
+        return not own_bytes or own_bytes + claim.size_bytes <= self.site_share * self.budget_bytes
+
+    def _has_slot(self, claim: Claim, now_s: float) -> bool:
         counts_s = max(SLOT_S, 10 * self.computing_s)
-        young = (claim for claim in self.held if now_s - (claim.granted_s or 0) < counts_s)
-        busy = sum(claim.silent_s() < RECLAIM_S for claim in young)
+        young = (each for each in self.held if now_s - (each.granted_s or 0) < counts_s)
+        busy = sum(each.silent_s() < RECLAIM_S for each in young)
         strain = max(1.0, self.computing_s / self.easy_s)
         # The site with the most work left sets the length of the job, so it gets in more easily.
-        return busy < self.slots * (0.5 + self.waiting[0].urgency) / strain**2
+        return busy < self.slots * (0.5 + claim.urgency) / strain**2

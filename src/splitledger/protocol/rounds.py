@@ -1,11 +1,17 @@
 """How saved steps enter the trunk. The log alone determines it, so replay finds the same."""
 
 import math
+import statistics
+from collections.abc import Iterable
 
 from splitledger.protocol.entries import Saved
 from splitledger.protocol.models import RoundFacts
 
 CHECKPOINT_ROUNDS = 16  # any version can be remade from a checkpoint and fewer sums than this
+
+_FIRST_SIZE_BOUND = 100.0
+_LEAST_SIZE_BOUND = 1.0  # once a network fits, its gradients are tiny but for a rare hard batch
+_SIZE_LEEWAY = 8
 
 
 def checkpoint_of(version: int) -> int:
@@ -40,6 +46,23 @@ def by_summer(steps: list[Saved]) -> list[list[Saved]]:
     for step in steps:
         shares.setdefault(step.save.shard[:1], []).append(step)
     return list(shares.values())
+
+
+def size_bound(usual_sizes: Iterable[float | None]) -> float:
+    """Each site has one say however many steps it saves, so only half of them could move this."""
+    known = [size for size in usual_sizes if size is not None]
+    if not known:
+        return _FIRST_SIZE_BOUND
+    return max(_LEAST_SIZE_BOUND, _SIZE_LEEWAY * statistics.median_low(known))
+
+
+def size_weight(size: float, bound: float) -> float:
+    """No gradient enters the trunk larger than the bound, and an enormous one hardly at all."""
+    return 1.0 if size <= bound else (bound / size) * (bound / size)
+
+
+def usual_size(before: float | None, size: float) -> float:
+    return size if before is None else before + (size - before) / 8
 
 
 def round_facts(version: int, steps: list[Saved], bound: int) -> RoundFacts:

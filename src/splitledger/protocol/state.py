@@ -51,10 +51,17 @@ from splitledger.protocol.entries import (
     Round,
     Save,
     Saved,
+    Score,
     decode_entry,
 )
 from splitledger.protocol.roster import Place, Roster
-from splitledger.protocol.rounds import round_facts, step_weight
+from splitledger.protocol.rounds import (
+    round_facts,
+    size_bound,
+    size_weight,
+    step_weight,
+    usual_size,
+)
 from splitledger.protocol.steps import Blob, Step, StepId, first_link, next_link
 
 
@@ -91,6 +98,8 @@ class Account(msgspec.Struct):
     incarnation: int = 0  # 0 until it first joins
     sequence: int = 0
     heard: int = 0
+    usual_size: float | None = None  # of its trunk gradients
+    score: Score | None = None
 
 
 class Snapshot(msgspec.Struct):
@@ -177,6 +186,8 @@ class State(msgspec.Struct):
                 return self._mark(final=False) if is_next else []
             case Part():
                 return self._file(entry)
+            case Score():
+                return self._note(entry)
             case Retire():
                 return self._retire(entry.node)
             case Admit():
@@ -202,10 +213,13 @@ class State(msgspec.Struct):
         if save.version < self.pruned:
             return self._refuse(Refuse(save.step, "pruned"))
         weight = step_weight(self.saved - save.version_steps, self.staleness_steps)
+        bound = size_bound(each.usual_size for each in self.accounts.values())
+        weight *= size_weight(save.size, bound)
         saved = Saved(save, self.saved, weight, self.saved / (self.saved + self.steps_left))
         account = self.accounts[save.step.id.hospital]
         account.sequence += 1
         account.batches.add(save.step.batch)
+        account.usual_size = usual_size(account.usual_size, min(save.size, bound))
         account.heard = max(account.heard, save.heard)
         self.saved += 1
         self.steps_left -= 1
@@ -272,6 +286,13 @@ class State(msgspec.Struct):
         snapshot.awaited.remove(part.party)
         snapshot.parts[part.party] = part.digest
         return [Filed(part, snapshot.version)]
+
+    def _note(self, score: Score) -> list[Fact]:
+        """It decides nothing, so nobody need be told."""
+        account = self._active(score.hospital)
+        if account and (account.score is None or account.score.epochs <= score.epochs):
+            account.score = score
+        return []
 
     def _retire(self, node: str) -> list[Fact]:
         if node in self.retired:

@@ -35,6 +35,7 @@ class TlsChannel:
     def __init__(self, connection: TlsSocket, patience_s: float) -> None:
         self.peer = ""
         self.patience_s = patience_s
+        self.most_message_bytes = MAX_MESSAGE_BYTES
         self.payload_bytes_sent = 0
         self.payload_bytes_received = 0
         self._socket = connection
@@ -108,7 +109,7 @@ class TlsChannel:
             while not self._skip_ticks():
                 await self._wait(write=False)
             body_bytes, payload_bytes = _LENGTHS.unpack(await self._read(_LENGTHS.size))
-            if body_bytes > MAX_MESSAGE_BYTES or payload_bytes > MAX_PAYLOAD_BYTES:
+            if body_bytes > self.most_message_bytes or payload_bytes > MAX_PAYLOAD_BYTES:
                 raise LinkError(f"{self.peer} sent an oversized frame")
             message: Message = _decode(await self._read(body_bytes))
         self._payload_left, self._in_frame = payload_bytes, payload_bytes > 0

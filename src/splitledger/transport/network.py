@@ -18,6 +18,7 @@ from splitledger.protocol.ports import (
     LinkError,
 )
 from splitledger.transport.channel import TlsChannel
+from splitledger.transport.crowd import Crowd
 from splitledger.transport.identity import Credentials
 from splitledger.transport.tls import Tls
 
@@ -96,18 +97,20 @@ class TlsNetwork:
         return channel
 
     async def serve(self, handler: Handler) -> None:
-        tls = Tls(self._credentials, is_server=True)
+        tls, crowd = Tls(self._credentials, is_server=True), Crowd()
         with self._open_listener() as listener:
             async with asyncio.TaskGroup() as connections:
                 while True:
                     try:
-                        plain, _ = await asyncio.get_running_loop().sock_accept(listener)
+                        plain, caller = await asyncio.get_running_loop().sock_accept(listener)
                         secure = tls.secure(_prompt(plain))
                     except OSError as error:
                         log.warning("could not accept a connection: %s", error)
                         await asyncio.sleep(0.01)
                         continue
-                    connections.create_task(_answer(TlsChannel(secure, SERVER_SILENCE_S), handler))
+                    channel = TlsChannel(secure, SERVER_SILENCE_S)
+                    connections.create_task(_admit(channel, caller[0], crowd, handler))
+                    await asyncio.sleep(0)  # a flood of callers must not hold the event loop
 
     def _open_listener(self) -> socket.socket:
         try:
@@ -120,19 +123,25 @@ class TlsNetwork:
         return listener
 
 
+async def _admit(channel: TlsChannel, address: str, crowd: Crowd, handler: Handler) -> None:
+    with contextlib.closing(channel), contextlib.suppress(LinkError, TimeoutError):
+        async with crowd.stranger(address):
+            await channel.shake_hands()
+        with crowd.known(channel):
+            await _answer(channel, handler)
+
+
 async def _answer(channel: TlsChannel, handler: Handler) -> None:
     """Holds one conversation after another, until one of them fails."""
-    with contextlib.closing(channel), contextlib.suppress(LinkError, TimeoutError):
-        async with asyncio.timeout(SERVER_SILENCE_S):
-            await channel.shake_hands()
-        while True:
+    while True:
+        async with asyncio.timeout(SERVER_SILENCE_S):  # however slowly it drips
             opening = await channel.receive_any()
-            with channel.conversation():
-                try:
-                    await handler(channel, opening)
-                except DeclinedError as declined:
-                    await channel.send(Failure(declined.reason))
-                    return
+        with channel.conversation():
+            try:
+                await handler(channel, opening)
+            except DeclinedError as declined:
+                await channel.send(Failure(declined.reason))
+                return
 
 
 def _prompt(connection: socket.socket) -> socket.socket:

@@ -40,6 +40,7 @@ from splitledger.trunk.copies import Copies
 from splitledger.trunk.doorway import Doorway
 from splitledger.trunk.follower import Follower
 from splitledger.trunk.peers import Peers
+from splitledger.trunk.shares import Shares
 from splitledger.trunk.versions import Served, Versions
 
 
@@ -53,6 +54,7 @@ class Passes:
         copies: Copies,
         versions: Versions,
         doorway: Doorway,
+        shares: Shares,
         workers: Workers,
         spawn: Callable[[Coroutine[Any, Any, None]], object],
     ) -> None:
@@ -64,6 +66,7 @@ class Passes:
         self._copies = copies
         self._versions = versions
         self._doorway = doorway
+        self._shares = shares
         self._workers = workers
         self._spawn = spawn
         self._open: set[StepId] = set()
@@ -76,6 +79,7 @@ class Passes:
         step, state = ask.step, self._state
         if step.id.hospital != channel.peer:
             raise DeclinedError("forbidden")
+        await self._shares.entries.until_some_is_left(channel.peer)
         await self._require(lambda: state.position >= ask.position)
         if not state.may_grant(step) or step.id in self._open:
             raise DeclinedError("fenced")
@@ -84,6 +88,7 @@ class Passes:
             lease, save = await self._compute(channel, step)
         except LinkError as error:
             reason = error.reason if isinstance(error, DeclinedError) else "hospital-lost"
+            self._shares.entries.spend(channel.peer)
             self._spawn(self._decide(Lease(step, now_s()), Refuse(step, reason)))
             raise
         self._spawn(self._decide(lease, save))
@@ -94,7 +99,8 @@ class Passes:
 
     async def lend(self, channel: Channel, borrow: Borrow) -> None:
         await self._require(lambda: self._state.version >= borrow.version)
-        served = await self._versions.served_at(borrow.version)
+        async with self._shares.remaking[channel.peer]:
+            served = await self._versions.served_at(borrow.version)
         async with self._doorway.room_for(channel, self._model.held_bytes(borrow.studies)):
             await self._lend(channel, borrow, served)
 
@@ -115,7 +121,7 @@ class Passes:
         studies = batch_size(self._state.accounts[channel.peer].studies, step.batch)
         await self._doorway.until_due(channel.peer)
         async with self._doorway.room_for(channel, self._model.held_bytes(studies)) as expires_s:
-            served, blob, shard = await self._pass(channel, step, studies)
+            served, blob, size, shard = await self._pass(channel, step, studies)
         reach("trunk.recorded")
         try:
             async with asyncio.timeout_at(expires_s):
@@ -138,11 +144,12 @@ class Passes:
             heard=vote.heard,
             activation_bytes=channel.payload_bytes_received - features_bytes,
             gradient_bytes=channel.payload_bytes_sent - features_bytes,
+            size=size,
         )
 
     async def _pass(
         self, channel: Channel, step: Step, studies: int
-    ) -> tuple[Served, Blob, tuple[str, ...]]:
+    ) -> tuple[Served, Blob, float, tuple[str, ...]]:
         served, trunk_pass = await self._forward(channel, studies, None)
         activation_gradient, gradient = await self._backward(channel, studies, trunk_pass)
         blob = Blob.gradient(step.id, digest(gradient))
@@ -150,7 +157,7 @@ class Passes:
             channel.send(ActivationGradient(), activation_gradient),
             self._copies.keep_gradient(blob, gradient),
         )
-        return served, blob, shard
+        return served, blob, trunk_pass.size, shard
 
     async def _lend(self, channel: Channel, borrow: Borrow, served: Served) -> None:
         if borrow.backward:

@@ -32,6 +32,7 @@ from splitledger.trunk.passes import Passes
 from splitledger.trunk.peers import LIVE_S, Peers
 from splitledger.trunk.repair import Repair
 from splitledger.trunk.service import Service
+from splitledger.trunk.shares import Shares
 from splitledger.trunk.snapshots import Snapshots
 from splitledger.trunk.tally import Tally
 from splitledger.trunk.turns import Turns
@@ -78,7 +79,8 @@ class TrunkServer:
         self._snapshots = Snapshots(archive, follower, turns, copies, versions, ports.parts)
         pass_bytes, weights_bytes = model.held_bytes(job.largest_batch), versions.weights_bytes
         room_bytes = bytes_for_passes(job.trunk_memory_mib << 20, pass_bytes, weights_bytes)
-        self.room = Room(room_bytes, slots, easy_s=max(0.2, job.lease_s / 50))
+        easy_s, site_share = max(0.2, job.lease_s / 50), 0.5 if job.hospitals[1:] else 1.0
+        self.room = Room(room_bytes, slots, easy_s, site_share)
         self._tally = Tally(
             model, weights_bytes, peers, copies, ports.blobs, network, rounds, waits
         )
@@ -86,9 +88,10 @@ class TrunkServer:
         self._closer = Closer(
             name, job, model, archive, follower, turns, copies, versions, self._tally, rounds
         )
-        spawn = self._tasks.create_task
+        self._shares = shares = Shares(job.in_flight)
+        spawn, workers = self._tasks.create_task, ports.passes
         self._passes = Passes(
-            model, archive, peers, follower, copies, versions, doorway, ports.passes, spawn
+            model, archive, peers, follower, copies, versions, doorway, shares, workers, spawn
         )
         self._service = Service(
             archive, peers, follower, copies, ports.blobs, self._passes.has_open, waits
@@ -116,6 +119,7 @@ class TrunkServer:
         if not isinstance(opening, messages.OPENINGS.get(role, ())):
             raise DeclinedError("forbidden")
         if role == "hospital":
+            await self._shares.conversations.take(channel.peer)
             await self._require_admitted(channel.peer)
         match opening:
             case messages.Ask():
@@ -158,6 +162,8 @@ class TrunkServer:
         await archive.changed.until(lambda: lengths[hospital] > follow.heard, TICK_S)
         if not self._follower.ready:
             raise DeclinedError("not-ready")
+        if archive.state.position < follow.position:  # it takes an entry to see where the log ends
+            await self._shares.entries.take(hospital)
         if await self._follower.contradicts(follow.position, follow.link):
             raise DeclinedError("forked")
         if archive.state.position < follow.position:
@@ -180,6 +186,8 @@ class TrunkServer:
             if entry.node not in state.accounts and entry.node not in state.roster.places:
                 raise DeclinedError("not-found")
             self._follower.given_up[entry.node] = None
+        if self._follower.ready and role_of(channel.peer) == "hospital":
+            await self._shares.entries.take(channel.peer)
         if not self._follower.ready or not await self._follower.propose(entry):
             raise DeclinedError("not-ready")
         await channel.send(Done())
@@ -234,4 +242,9 @@ class TrunkServer:
             paused=state.paused,
             pruned=state.pruned,
             durable=self.archive.durable,
+            auroc_by_hospital={
+                name: account.score.auroc_thousandths / 1000
+                for name, account in state.accounts.items()
+                if account.score
+            },
         )

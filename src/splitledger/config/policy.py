@@ -1,0 +1,29 @@
+"""The `[policy]` table of a hospital's node file: the site's own terms for taking part.
+
+It is read from that file alone. Nothing in a job, in the log or in a message can loosen it.
+"""
+
+from splitledger.config.files import Section
+from splitledger.config.job import Job, Positive
+from splitledger.errors import BadInputError
+
+
+class Policy(Section, frozen=True, kw_only=True):
+    model_code: tuple[str, ...] = ("stand-in",)  # the digests of the networks that may run here
+    max_label_epsilon: Positive | None = None  # the weakest label protection that is accepted
+    share_scores: bool = False  # whether the alliance is told the mean held-out AUROC
+
+    def require(self, job: Job, code: str) -> None:
+        """To be called before any of `code` is imported, and before a study is read."""
+        if code not in self.model_code:
+            raise BadInputError(
+                f"The job's network, {job.network.build}, is code {code}, which is not in "
+                "`policy.model_code` of this hospital's node file. Review it, and add it there."
+            )
+        epsilon, weakest = job.privacy.label_epsilon, self.max_label_epsilon
+        if weakest is not None and (epsilon is None or epsilon > weakest):
+            offered = "does not protect labels" if epsilon is None else f"has epsilon {epsilon:g}"
+            raise BadInputError(
+                f"The job {offered}, but `policy.max_label_epsilon` of this hospital's node file "
+                f"is {weakest:g}. Ask for a job with `privacy.label_epsilon` of that or less."
+            )

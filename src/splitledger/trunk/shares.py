@@ -1,0 +1,40 @@
+"""How much of a server's attention, and of the log, one hospital may take.
+
+An honest site never comes near these rates. One that exceeds them is not refused but kept waiting,
+which costs nobody else anything. Its memory is rationed by `Room`, and its connections by `Crowd`.
+"""
+
+import asyncio
+import collections
+import math
+
+from splitledger.concurrency import now_s
+
+
+class Allowance:
+    """For each hospital: `burst` at once, and from then on `per_s`."""
+
+    def __init__(self, per_s: float, burst: int) -> None:
+        self._each_s = 1 / per_s
+        self._burst_s = burst / per_s
+        self._next_s: dict[str, float] = collections.defaultdict(lambda: -math.inf)
+
+    async def take(self, hospital: str) -> None:
+        await self.until_some_is_left(hospital)
+        self.spend(hospital)
+
+    async def until_some_is_left(self, hospital: str) -> None:
+        while (wait_s := self._next_s[hospital] - now_s()) > 0:
+            await asyncio.sleep(max(wait_s, 0.01))
+
+    def spend(self, hospital: str) -> None:
+        self._next_s[hospital] = max(self._next_s[hospital], now_s() - self._burst_s) + self._each_s
+
+
+class Shares:
+    def __init__(self, in_flight: int) -> None:
+        self.conversations = Allowance(per_s=200, burst=400)
+        # Of every kind but `Save`, of which the job itself allows only so many.
+        self.entries = Allowance(per_s=4, burst=64 + 2 * in_flight)
+        # An old version takes memory and the closer's threads to make, before any room is granted.
+        self.remaking: dict[str, asyncio.Lock] = collections.defaultdict(asyncio.Lock)
