@@ -9,6 +9,7 @@ from collections.abc import Callable
 from splitledger.concurrency import Waits, first_cause, now_s
 from splitledger.config.policy import Policy
 from splitledger.errors import FatalError
+from splitledger.hospital.errands import PrunedError
 from splitledger.hospital.node import Hospital, HospitalPorts
 from splitledger.protocol.entries import Begin
 from splitledger.protocol.models import Scores
@@ -34,6 +35,8 @@ class Alliance:
         self.wires = Wires(world, shape.latency_s, self.oracle.sent)
         self.log = Log(self.wires, self.oracle)
         self.overflows = Overflows(world, shape.overflows)
+        self.lost_disks: set[str] = set()  # hospitals that may have to rebuild
+        self.beyond_rebuilding: list[str] = []  # and could not, for the operator to retire
         self.processes: list[Process] = []
         self.servers = [Machine(self, name, name) for name in shape.job.servers]
         self.hospitals = [Machine(self, name, name) for name in shape.job.hospitals]
@@ -41,6 +44,24 @@ class Alliance:
     def spawn(self, name: str, host: str = "", clock_rate: float = 1.0) -> Process:
         self.processes.append(Process(self.world, name, host, clock_rate))
         return self.processes[-1]
+
+    def welcome(self, name: str) -> None:
+        """Starts a node that the run did not begin with."""
+        machines = self.servers if name.startswith("trunk") else self.hospitals
+        if all(machine.name != name for machine in machines):
+            machines.append(Machine(self, name, name))
+            machines[-1].start()
+
+    def renew_stale_files(self) -> None:
+        """What the operator must do for a node that knows of no server that is left."""
+        left = {each.name for each in self.in_the_run(self.servers)}
+        left &= set(self.oracle.replay.servers_at("serving"))
+        for machine in self.in_the_run(self.servers + self.hospitals):
+            if machine.process and machine.network and not left & set(machine.network.servers):
+                self.world.seen["node file renewed"] += 1
+                machine.file = self.oracle.replay.job.servers
+                machine.go_down(power=False)
+                machine.come_up()
 
     def in_the_run(self, machines: list["Machine"]) -> list["Machine"]:
         retired = self.oracle.replay.retired
@@ -53,6 +74,8 @@ class Machine:
         self.is_server = name.startswith("trunk")
         self.disk = Disk(alliance.world, alliance.shape.sync_s)
         self.process: Process | None = None
+        self.network: FakeNetwork | None = None
+        self.file = alliance.oracle.replay.job.servers  # those that its node file names
         self.slowness = 1.0  # of its processors
         self.is_gone = self.is_superseded = False
         self._alliance, self._world, self._oracle = alliance, alliance.world, alliance.oracle
@@ -111,27 +134,35 @@ class Machine:
             self._world.seen["damaged records set aside"] += 1
             self.disk.records.replace({})
             self.start()
-        elif excuse := isinstance(cause, FatalError) and self._excuse(str(cause)):
+        elif excuse := isinstance(cause, FatalError) and self._excuse(cause):
             self._world.seen[excuse] += 1
             self.is_gone = True
         else:
             story = "".join(traceback.format_exception(cause))
             self._world.require(False, f"crash: {self.host} stops with {cause!r}\n{story}")
 
-    def _excuse(self, words: str) -> str | None:
+    def _excuse(self, cause: FatalError) -> str | None:
+        words = str(cause)
         if "retired" in words and self.name in self._oracle.replay.retired:
             return "retired node stopped"
+        if isinstance(cause, PrunedError) and self.name in self._alliance.lost_disks:
+            self._alliance.beyond_rebuilding.append(self.name)
+            return "hospital could not rebuild after pruning"
         twins = [each for each in self._alliance.hospitals if each.name == self.name]
         if "Another process" in words and sum(not twin.is_superseded for twin in twins) > 1:
             self.is_superseded = True
             return "superseded hospital stopped"
         return None
 
+    def _connect(self, process: Process) -> FakeNetwork:
+        self.network = FakeNetwork(self._alliance.wires, process, self.file)
+        return self.network
+
     async def _serve(self, process: Process) -> None:
         alliance, disk, shape = self._alliance, self.disk, self._alliance.shape
         workers = FakeWorkers(process, self, shape.compute_s)
         ports = ServerPorts(
-            network=FakeNetwork(alliance.wires, process, alliance.shape.job.servers),
+            network=self._connect(process),
             ledger=FakeLedger(alliance.log, process),
             records=FakeRecords(process, disk),
             blobs=FakeBlobs(process, disk, self._oracle.dropped),
@@ -144,10 +175,10 @@ class Machine:
         await TrunkServer(self.name, RUN, shape.job, _TERMS, model, shape.slots, ports).run()
 
     async def _train(self, process: Process) -> None:
-        alliance, job = self._alliance, self._alliance.shape.job
+        alliance, job = self._alliance, self._oracle.replay.job
         workers = FakeWorkers(process, self, alliance.shape.compute_s)
         ports = HospitalPorts(
-            network=FakeNetwork(alliance.wires, process, alliance.shape.job.servers),
+            network=self._connect(process),
             records=FakeRecords(process, self.disk),
             parts=FakeParts(process, self.disk),
             diary=FakeDiary(process, self.disk, self._oracle),

@@ -30,6 +30,7 @@ class Nemesis:
         self._operator = operator
         self._armed: dict[Point, Fault] = {}
         self._unmended = 0
+        self._has_drained = False
         self._images: dict[Machine, list[list[Contents]]] = {}
         self._last_loss: tuple[Machine, list[Blob], int] | None = None
         self.victim: Machine | None = None  # of the last strike at a point
@@ -40,6 +41,7 @@ class Nemesis:
             *(self.cut_link, self.partition, self.slow_disk, self.slow_link, self.slow_processors),
             *(self.wipe, self.roll_back, self.damage, self.vanish, self.retire, self.twin),
             *(self.blackout, self.ledger_outage, self.flaky_ledger, self.snapshot, self.testimony),
+            *(self.admit, self.add_server, self.drain, self.pause_run, self.prune),
         ]
 
     async def rage(self) -> None:
@@ -159,6 +161,7 @@ class Nemesis:
             if self._chance.random() < 0.5:
                 twin.disk.restore(machine.disk.image())
             self._alliance.hospitals.append(twin)
+            self._alliance.lost_disks.add(machine.name)
             twin.forget()
             twin.start()
 
@@ -171,7 +174,7 @@ class Nemesis:
         if not machine.is_server:
             if self._alliance.shape.job.retire_after_s > 60:
                 self._later(lambda: self._operator.retire(machine.name))
-        elif len(self._alliance.in_the_run(servers)) == 1 or self._chance.random() < 0.5:
+        elif len(self._staying()) == 1 or self._has_drained or self._chance.random() < 0.5:
             for gone in [server for server in servers if server.is_gone]:
                 self._later(lambda name=gone.name: self._operator.retire(name))
 
@@ -216,7 +219,7 @@ class Nemesis:
         self._later(lambda: self._wires.cuts.subtract(links))
 
     def _servers(self) -> list[str]:
-        return self._alliance.shape.job.servers
+        return [server.name for server in self._alliance.servers]
 
     def _hosts(self) -> list[str]:
         return [ledger.HOST, *self._servers(), *(each.host for each in self._alliance.hospitals)]
@@ -234,6 +237,30 @@ class Nemesis:
 
     def snapshot(self, _: Machine) -> None:
         self._operator.snapshot()
+
+    def admit(self, _: Machine) -> None:
+        self._operator.admit(self._chance.randint(1, 200))
+
+    def add_server(self, _: Machine) -> None:
+        self._operator.add_server()
+
+    def drain(self, _: Machine) -> None:
+        """The servers that have vanished are given up, or too few might stay that answer."""
+        if len(staying := self._staying()) > 2:
+            self._has_drained = True
+            for gone in [server for server in self._alliance.servers if server.is_gone]:
+                self._operator.retire(gone.name)
+            self._operator.drain(self._chance.choice(staying).name)
+
+    def pause_run(self, _: Machine) -> None:
+        self._operator.pause(self._chance.choice([0, 1, 8]))
+
+    def prune(self, _: Machine) -> None:
+        self._operator.prune()
+
+    def _staying(self) -> list[Machine]:
+        serving = self._replay.servers_at("serving")
+        return [s for s in self._alliance.in_the_run(self._alliance.servers) if s.name in serving]
 
     # Disks.
 
@@ -259,6 +286,7 @@ class Nemesis:
         if self._may_lose(machine):
             machine.go_down(power=False)
             machine.disk.restore(image)
+            self._alliance.lost_disks.add(machine.name)
             machine.forget()
             self._later(machine.come_up)
 
@@ -266,8 +294,9 @@ class Nemesis:
         """Any hospital may lose its disk, and one trunk server between repairs."""
         if not machine.is_server:
             return True
-        others = [s for s in self._alliance.in_the_run(self._alliance.servers) if s is not machine]
-        if machine.is_gone or not others or not self._is_repaired():
+        others = [server for server in self._staying() if server is not machine]
+        was_alone = self._replay.fewest_servers == 1  # and so has things that are on one disk only
+        if machine.is_gone or not others or was_alone or not self._is_repaired():
             return False
         self._world.seen["second trunk disk lost"] += self._last_loss is not None
         self._last_loss = machine, list(machine.disk.blobs.visible), self._replay.position
@@ -278,7 +307,7 @@ class Nemesis:
         if self._last_loss is None:
             return True
         machine, blobs, position = self._last_loss
-        disks = [server.disk for server in self._alliance.in_the_run(self._alliance.servers)]
+        disks = [server.disk for server in self._staying()]
         return (
             not any(isinstance(value, Harm) for value in machine.disk.records.durable.values())
             and sum(disk.records.whole(("log", position)) for disk in disks) >= 2

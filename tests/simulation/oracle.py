@@ -10,6 +10,8 @@ from splitledger.config.job import Job
 from splitledger.protocol import messages
 from splitledger.protocol.entries import (
     TRUNK,
+    Enlist,
+    Leave,
     Part,
     Refused,
     Retire,
@@ -54,14 +56,17 @@ class Oracle:
     def __init__(self, world: World, job: Job) -> None:
         self.replay = Replay(world, job)
         self.disks: dict[str, list[Disk]] = collections.defaultdict(list)  # a twin has its own
-        self.histories = {name: History() for name in job.hospitals}
+        self.histories = collections.defaultdict(History, {n: History() for n in job.hospitals})
         self._world, self._require = world, world.require
-        self._job = job
         self._links = [first_link(RUN)]
         self._grants: dict[StepId, tuple[Process, float]] = {}
         self._dismissed: set[str] = set()  # by the operator
         self._votes: set[StepId] = set()
         self._held_bytes: dict[Process, dict[End, int]] = collections.defaultdict(dict)
+
+    @property
+    def _job(self) -> Job:
+        return self.replay.job
 
     # The wires.
 
@@ -71,7 +76,7 @@ class Oracle:
             return
         if self._world.trace is not None and not isinstance(message, _CHATTER):
             self._world.note(end.process.host, "to", end.peer, message)
-        if end.process.name in self.histories:
+        if end.process.name.startswith("hospital"):
             self._left_hospital(end.process.name, message, payload)
         match message:
             case messages.Heartbeat():
@@ -142,10 +147,9 @@ class Oracle:
     def _check_snapshots(self, status: Status) -> None:
         for number, snapshot in enumerate(status.snapshots):
             marker = self.replay.markers[number]
-            parties = {TRUNK, *self._job.hospitals} - self.replay.retired
             self._require(
                 snapshot.steps == marker.steps
-                and (not snapshot.complete or parties <= marker.parts.keys()),
+                and (not snapshot.complete or self.replay.is_complete(marker)),
                 f"snapshots: snapshot {number} is shown with parts that it does not have",
             )
 
@@ -182,6 +186,13 @@ class Oracle:
         if entry:
             self._world.note("ledger", replay.position + 1, entry)
         match entry:
+            case Enlist() if replay.stages[entry.server][0] == "added":
+                self._require(
+                    self._logged_on(replay.stages[entry.server][1]) >= self._enough(2),
+                    f"witness: {entry.server} enlists before the others could testify to it",
+                )
+            case Leave() if replay.stages[entry.server] == ("draining", entry.since):
+                self._check_handed_over(entry.server)
             case Save() if replay.is_next(entry.step.id):
                 self._check_records(entry)
             case Round() if entry.version == len(replay.versions):
@@ -212,19 +223,31 @@ class Oracle:
         self._world.seen["saved on two copies"] += len(save.shard) == 2 < self._enough(3)
 
     def _check_copies(self, blob: Blob) -> None:
-        copies = sum(self.disks[server][0].blobs.kept(blob) for server in self._job.servers)
+        servers = self.replay.servers_at("added", "serving", "draining", "retired")
+        copies = sum(disk.blobs.kept(blob) for disk in self._disks_of(servers))
         self._require(
             copies >= self._enough(2),
             f"durable: the log names {blob.kind} {blob.label}, which is on {copies} disks",
         )
 
     def _logged_on(self, position: int) -> int:
-        return sum(
-            self.disks[name][0].records.kept(("log", position)) for name in self._job.servers
-        )
+        servers = self.replay.servers_at("serving", "draining", "drained", "retired")
+        return sum(disk.records.kept(("log", position)) for disk in self._disks_of(servers))
+
+    def _disks_of(self, servers: list[str]) -> list[Disk]:
+        return [disk for server in servers for disk in self.disks[server]]
+
+    def _check_handed_over(self, server: str) -> None:
+        """Of what it holds now: anything that it has lost is for repair to make up."""
+        others = self._disks_of([name for name in self._job.servers if name != server])
+        for blob in filter(self.disks[server][0].blobs.whole, self.replay.needed):
+            self._require(
+                sum(disk.blobs.kept(blob) for disk in others) >= 2,
+                f"durable: {server} leaves with {blob.kind} {blob.label} on too few other disks",
+            )
 
     def _enough(self, copies: int) -> int:
-        return min(copies, len(set(self._job.servers) - self.replay.retired))
+        return min(copies, self.replay.fewest_servers)
 
     # Inside the nodes.
 
@@ -287,6 +310,7 @@ class Oracle:
         self._require(not short, f"repair: all are settled, but {short} lack copies")
         for number, marker in enumerate(replay.markers):
             holders = [(TRUNK, [disk]) for disk in disks] + [(h, self.disks[h]) for h in hospitals]
+            holders = [(party, own) for party, own in holders if party in {TRUNK, *marker.states}]
             for party, own in holders:
                 self._require(
                     replay.state_at(marker, party)

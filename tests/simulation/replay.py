@@ -4,23 +4,32 @@ It takes each entry as it lands, and computes the weights that every party ought
 that counts and names other weights, or that no honest node could have proposed, ends the run.
 """
 
+from collections import Counter
 from dataclasses import dataclass, field
 
 from splitledger.config.job import Job
 from splitledger.protocol.entries import (
     TRUNK,
+    Add,
+    Admit,
     Begin,
+    Drain,
+    Enlist,
     Entry,
     Join,
+    Leave,
     Mark,
     Part,
+    Pause,
+    Prune,
     Refuse,
+    Resume,
     Retire,
     Round,
     Save,
     Saved,
 )
-from splitledger.protocol.rounds import round_facts, step_weight
+from splitledger.protocol.rounds import checkpoint_of, round_facts, step_weight
 from splitledger.protocol.steps import Blob, Step, StepId, digest, private_digest
 from tests.simulation.model import HospitalHashes, Overflows, TrunkHashes
 from tests.simulation.world import World
@@ -41,6 +50,7 @@ class Site:
 @dataclass
 class Marker:
     steps: int
+    version: int  # the newest at the time
     states: dict[str, bytes]  # of the hospitals
     parts: dict[str, bytes] = field(default_factory=dict)  # that have been filed
 
@@ -56,9 +66,14 @@ class Replay:
     def __init__(self, world: World, job: Job) -> None:
         self.position = 0
         self.sites: dict[str, Site] = {}
+        self.job = job  # which grows
         for name in job.hospitals:
-            model = HospitalHashes(job, name, Overflows())
-            self.sites[name] = Site(model, [model.initial_state()], set(range(job.steps_of(name))))
+            self._open_site(name)
+        self.stages = dict.fromkeys(job.servers, ("serving", 0))  # and since which position
+        self.fewest_servers = len(job.servers)  # that the run has ever had
+        self.pauses = 0  # begun
+        self.saved_in_pause: Counter[str] | None = None  # None unless it is paused
+        self.pruned = 0
         self.outcomes: dict[StepId, Outcome] = {}
         self.steps: list[Saved] = []
         self.trunk = TrunkHashes(Overflows())
@@ -66,11 +81,11 @@ class Replay:
             (0, self.trunk.initial_state())
         ]  # how many steps are in each, and its state
         self.needed: set[Blob] = set()  # without which some version could not be made
+        self.freed: set[Blob] = set()  # by pruning
         self.markers: list[Marker] = []
         self.retired: set[str] = set()
         self.is_closing = False
         self._world, self._require = world, world.require
-        self._job = job
         self._gradients: list[bytes] = []
         self._has_begun = False
 
@@ -79,6 +94,9 @@ class Replay:
         self._has_begun |= isinstance(entry, Begin)
         match entry if self._has_begun else None:
             case Save() if self.is_next(entry.step.id) and entry.server in self.retired:
+                self._decide(entry.step, "refused")
+            case Save() if self.is_next(entry.step.id) and entry.version < self.pruned:
+                self._world.seen["refused: pruned"] += 1
                 self._decide(entry.step, "refused")
             case Save() if self.is_next(entry.step.id):
                 self._save(entry)
@@ -101,10 +119,73 @@ class Replay:
             case Part():
                 self._file(entry)
             case Retire():
-                self.retired.add(entry.node)
+                self._retire(entry.node)
+            case Admit() if entry.hospital not in self.sites and not self.is_closing:
+                self.job = self.job.grown(
+                    [*self.job.admitted, entry.studies], self.job.added_servers
+                )
+                self._open_site(entry.hospital)
+                self._world.seen["hospital admitted"] += 1
+            case Add() | Enlist() | Drain() | Leave():
+                self._rearrange(entry)
+            case Pause(number=self.pauses) if self.saved_in_pause is None:
+                self.pauses, self.saved_in_pause = self.pauses + 1, Counter()
+            case Resume() if entry.number == self.pauses - 1:
+                self.saved_in_pause = None
+            case Prune():
+                self._prune(entry.snapshot)
         if not self.is_closing and not self._steps_left():
             self.is_closing = True
             self._mark()
+
+    def servers_at(self, *stages: str) -> list[str]:
+        return [name for name, (stage, _) in self.stages.items() if stage in stages]
+
+    def is_complete(self, marker: Marker) -> bool:
+        return {TRUNK, *marker.states} - self.retired <= marker.parts.keys()
+
+    def _open_site(self, name: str) -> None:
+        model, steps = HospitalHashes(self.job, name, Overflows()), self.job.steps_of(name)
+        self.sites[name] = Site(model, [model.initial_state()], set(range(steps)))
+
+    def _retire(self, node: str, stage: str = "retired") -> None:
+        if node in self.retired:
+            return
+        self.retired.add(node)
+        if node in self.stages:
+            self.stages[node] = stage, self.position
+            if len(self.servers_at("serving")) < 2:
+                self.stages |= dict.fromkeys(
+                    self.servers_at("draining"), ("serving", self.position)
+                )
+            counting = self.servers_at("serving", "draining")
+            self.fewest_servers = min(self.fewest_servers, len(counting))
+
+    def _rearrange(self, entry: Add | Enlist | Drain | Leave) -> None:
+        match entry, self.stages.get(entry.server):
+            case Add(), None:
+                self.job = self.job.grown(self.job.admitted, self.job.added_servers + 1)
+                self.stages[entry.server] = "added", self.position
+            case Enlist(), ("added", _):
+                self._world.seen["server enlisted"] += 1
+                self.stages[entry.server] = "serving", self.position
+            case Drain(), ("serving", entry.since) if len(self.servers_at("serving")) > 2:
+                self.stages[entry.server] = "draining", self.position
+            case Leave(), ("draining", entry.since):
+                self._world.seen["server drained"] += 1
+                self._retire(entry.server, "drained")
+
+    def _prune(self, snapshot: int) -> None:
+        if all(map(self.is_complete, self.markers[: snapshot + 1])):
+            marker = self.markers[snapshot]
+            read = [saved.save.version for saved in self.steps[marker.steps :]]
+            self.pruned = max(self.pruned, min([marker.version, *read]))
+            first = checkpoint_of(self.pruned)
+            kept = {"sum": first + 1, "state": first}
+            freed = {b for b in self.needed if b.kind in kept and int(b.label) < kept[b.kind]}
+            self._world.seen["history pruned"] += bool(freed)
+            self.needed -= freed
+            self.freed |= freed
 
     def is_next(self, step: StepId) -> bool:
         at_cursor = self.sites[step.hospital].cursor == (step.incarnation, step.sequence)
@@ -145,8 +226,14 @@ class Replay:
             and save.version_steps == self.versions[save.version][0],
             f"replay: {save.step} has other gradients than its versions give",
         )
+        if self.saved_in_pause is not None:
+            self.saved_in_pause[name] += 1
+            self._require(
+                self.saved_in_pause[name] <= self.job.in_flight,
+                f"pausing: {name} has submitted {save.step} although it knew of the pause",
+            )
         progress = index / (index + self._steps_left())
-        weight = step_weight(index - save.version_steps, self._job.staleness_steps)
+        weight = step_weight(index - save.version_steps, self.job.staleness_steps)
         self._world.seen["late step weighed less"] += weight < 1
         self.steps.append(Saved(save, index, weight, progress))
         self._gradients.append(trunk_gradient)
@@ -180,7 +267,7 @@ class Replay:
             subtotals[summer] = self.trunk.add(subtotals.get(summer), [term])
         self._world.seen["round of several subtotals"] += len(subtotals) > 1
         total = self.trunk.add(None, [(1.0, subtotal) for subtotal in subtotals.values()])
-        facts = round_facts(closing.version, steps, self._job.staleness_steps)
+        facts = round_facts(closing.version, steps, self.job.staleness_steps)
         state = self.trunk.advance(before, total, facts)
         self._require(
             (closing.sum_digest, closing.served_digest)
@@ -194,7 +281,7 @@ class Replay:
 
     def _mark(self) -> None:
         states = {name: site.states[-1] for name, site in self.sites.items()}
-        self.markers.append(Marker(len(self.steps), states))
+        self.markers.append(Marker(len(self.steps), len(self.versions) - 1, states))
 
     def _file(self, part: Part) -> None:
         marker = self.markers[part.snapshot]

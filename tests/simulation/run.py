@@ -59,11 +59,16 @@ async def _story(alliance: Alliance, operator: Operator, nemesis: Nemesis) -> fl
     replay, calm_s = alliance.oracle.replay, world.now_s
     saved = len(replay.steps)
     while awaited := await _awaited(alliance, operator):
+        if operator.holds:
+            calm_s = world.now_s
         has_resumed = len(replay.steps) > saved or replay.is_closing
         world.require(
             world.now_s - calm_s < (FINISH_S if has_resumed else RESUME_S),
             f"progress: {world.now_s - calm_s:.0f} s after the faults, still waiting for {awaited}",
         )
+        alliance.renew_stale_files()
+        while alliance.beyond_rebuilding:
+            operator.retire(alliance.beyond_rebuilding.pop())
         await asyncio.sleep(0.25)
     alliance.oracle.check_end(
         [machine.name for machine in alliance.in_the_run(alliance.servers)],
@@ -73,8 +78,13 @@ async def _story(alliance: Alliance, operator: Operator, nemesis: Nemesis) -> fl
 
 
 async def _awaited(alliance: Alliance, operator: Operator) -> list[str]:
-    if not operator.is_idle:
+    if not operator.is_idle or alliance.beyond_rebuilding:
         return ["the operator's entries"]
+    changing = alliance.oracle.replay.servers_at("added", "draining")
+    if moving := [
+        each.name for each in alliance.in_the_run(alliance.servers) if each.name in changing
+    ]:
+        return moving
     hospitals = [each.host for each in alliance.in_the_run(alliance.hospitals) if each.process]
     if awaited := hospitals or await operator.unsettled():
         return awaited

@@ -27,8 +27,9 @@ class Attendance:
 
     def heard_of(self, memos: dict[str, Memo]) -> None:
         for hospital, memo in memos.items():
-            self._seen_s[hospital] = now_s()
-            self._memos[hospital] = memo.or_later(self.memo(hospital))
+            if hospital in self._state.accounts:  # or this server has yet to read of its admission
+                self._seen_s[hospital] = now_s()
+                self._memos[hospital] = memo.or_later(self.memo(hospital))
 
     def lately_here(self) -> dict[str, Memo]:
         here = (name for name, at_s in self._here_s.items() if now_s() - at_s < _LATELY_S)
