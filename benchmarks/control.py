@@ -32,6 +32,7 @@ from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import BATCH_STUDIES, Job
 from splitledger.config.policy import Policy
 from splitledger.hospital.diary import DiaryFiles
+from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.node import Hospital, HospitalPorts
 from splitledger.ledger.client import EtcdLedger
 from splitledger.ledger.etcd import dying_with_us
@@ -66,7 +67,7 @@ class Timetable:
 
     async def run(self, function, *args):
         match function.__name__:
-            case "begin":
+            case "begin_pass":
                 self._due_s = max(self._due_s + self._every_s, now_s() - self._every_s)
                 await asyncio.sleep(self._due_s - now_s())
             case "finish":
@@ -105,6 +106,7 @@ async def train(folder: RunFolder, name: str, rate: float) -> None:
         records=SqliteRecords(state, waits),
         parts=PartFiles(state, waits),
         diary=DiaryFiles(state, folder.history(name)),
+        egress=EgressFile(config.egress_path, credentials.secret(), waits),
         passes=workers,
         updates=workers,
         waits=waits,

@@ -40,8 +40,9 @@ def rewrite_saves(evidence: Evidence, how) -> None:
     """At every server, and with a hash chain to match."""
     link, forged = bytes.fromhex(digest(evidence.run.encode())), []
     for _, entry in max(evidence.logs.values(), key=len):
-        if entry and (fields := msgspec.msgpack.decode(entry))[0] == "Save":
-            how(fields)
+        if entry and (fields := msgspec.msgpack.decode(entry))[0] == "Bundle":
+            for save in fields[1]:
+                how(save)
             entry = msgspec.msgpack.encode(fields)
         link = bytes.fromhex(digest(link + entry))
         forged.append((link, entry))

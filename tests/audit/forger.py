@@ -16,7 +16,7 @@ from splitledger.config.folder import RunFolder
 from splitledger.data.hospital import open_hospital
 from splitledger.hospital.books import Standing
 from splitledger.learning.trunk import Trunk
-from splitledger.protocol.entries import Entry, Part, Save, Saved, decode_entry, encode
+from splitledger.protocol.entries import Bundle, Entry, Part, Save, Saved, decode_entry, encode
 from splitledger.protocol.steps import private_digest
 from splitledger.storage.files import part_path
 from splitledger.storage.records import SqliteRecords
@@ -32,7 +32,13 @@ class Forger:
         self.final = len(self.log.state.snapshots) - 1
         # Only the entries that counted, so that no retry stands in for one that is taken out.
         positions = dict.fromkeys(item.position for item in self.log.items)
-        self.entries: list[Entry] = [decode_entry(self.log.rows[at - 1].entry) for at in positions]
+        counted = {saved.save for saved in self.log.facts(Saved)}
+        self.entries: list[Entry] = []
+        for entry in (decode_entry(self.log.rows[at - 1].entry) for at in positions):
+            if isinstance(entry, Bundle):
+                self.entries += [s for s in entry.saves if s in counted and s not in self.entries]
+            else:
+                self.entries.append(entry)
 
     def saved(self, hospital: str) -> list[Saved]:
         return [each for each in self.log.facts(Saved) if each.save.step.id.hospital == hospital]

@@ -80,20 +80,46 @@ def payloads(evidence: Evidence, reading: Reading, retraining: Retraining):
             yield f"{step} carried other payloads than training again gives"
 
 
+def _proposals(life: Life) -> list[dict]:
+    """With a line for each Save in a bundle. To hand one to a scribe is to propose it."""
+    found = []
+    for line in life.of("proposed", "posted", "sent"):
+        kind, *fields = line.get("entry") or line["message"]
+        if kind == "Bundle":
+            found += [line | {"entry": save} for save in fields[0]]
+        elif kind == "HandIn":
+            found.append(line | {"what": "proposed", "entry": fields[0], "left_s": fields[1]})
+        elif line["what"] != "sent":
+            found.append(line)
+    return found
+
+
+def _handed_until_s(life: Life) -> dict[str, float]:
+    """The Saves that their granters gave to this scribe, and for how long it may pass each on."""
+    talks = (talk for talk in life.conversations() if talk.opening[0] == "HandIn")
+    return {
+        str(talk.opening[1]): talk.frames[0]["at_s"] + talk.opening[2]
+        for talk in talks
+        if talk.frames[0]["what"] == "got" and Save(*talk.opening[1][1:]).server == talk.peer
+    }
+
+
 def leases(evidence: Evidence, reading: Reading, _):
     asked, outcomes = _steps(evidence, "trunk"), {s.step_id: s.outcome for s in reading.decided}
     proposed = set()
     for life in evidence.lives_of("trunk"):
-        posted = set()
-        for line in life.of("proposed", "posted"):
+        posted, handed_until_s = set(), _handed_until_s(life)
+        for line in _proposals(life):
             if line["entry"][0] != "Save":
                 continue
             step = step_id(evidence.run, line["entry"][1])
             grants = [talk.frame("Grant") for own, talk in asked[step] if own is life]
-            if len(grants) != 1 or not grants[0]:
+            if len(grants) == 1 and grants[0]:
+                expires_s = grants[0]["at_s"] + evidence.job.lease_s
+            elif not (expires_s := handed_until_s.get(str(line["entry"]), 0)):
                 yield f"{life.node} proposed to save {step}, which it had not granted"
                 continue
-            late_s = line["at_s"] - grants[0]["at_s"] - evidence.job.lease_s
+            late_s = line["at_s"] + line.get("left_s", 0) - expires_s
             # A pause may fall between a proposal and its first post. Later ones are a choice.
             if late_s > LEASE_SLACK_S and (line["what"] == "proposed" or step in posted):
                 yield (
@@ -142,9 +168,10 @@ def durable_at_the_trunk(evidence: Evidence, reading: Reading, _):
                     yield f"{life.node} acknowledged {talk.opening[1]} before it was durable"
             elif vote := talk.frame("Vote"):
                 votes[step_id(evidence.run, vote["message"][1]), vote["message"][3]] = vote["at_s"]
-        for line in life.of("proposed"):
+        handed = _handed_until_s(life)  # which were checked at their granters
+        for line in (line for line in _proposals(life) if line["what"] == "proposed"):
             kind, *fields = line["entry"]
-            if kind not in ("Save", "Round"):
+            if kind not in ("Save", "Round") or str(line["entry"]) in handed:
                 continue
             vote = kind == "Save" and (step_id(evidence.run, fields[0]), fields[7])
             if vote and votes.get(vote, math.inf) > line["at_s"]:

@@ -18,7 +18,17 @@ from blake3 import blake3
 
 from splitledger.config.job import Job, load_job
 
-_OPENINGS = {"Ask", "Borrow", "Follow", "Propose", "Store", "Fetch", "FetchVersion", "Witness"}
+_OPENINGS = {
+    "HandIn",
+    "Ask",
+    "Borrow",
+    "Follow",
+    "Propose",
+    "Store",
+    "Fetch",
+    "FetchVersion",
+    "Witness",
+}
 
 
 def digest(data) -> str:

@@ -109,6 +109,10 @@ class Reading:
     def _save(self, *fields) -> None:
         self._decide(fields[0], Save(*fields))
 
+    def _bundle(self, saves: list) -> None:
+        for _, *fields in saves:
+            self._save(*fields)
+
     def _refuse(self, step: list, reason: str) -> None:
         self._decide(step, None)
 

@@ -10,7 +10,9 @@ from splitledger.config.job import Job
 from splitledger.protocol import messages
 from splitledger.protocol.entries import (
     TRUNK,
+    Bundle,
     Enlist,
+    Entry,
     Leave,
     Part,
     Refused,
@@ -60,6 +62,7 @@ class Oracle:
         self._world, self._require = world, world.require
         self._links = [first_link(RUN)]
         self._grants: dict[StepId, tuple[Process, float]] = {}
+        self._handed: dict[tuple[str, StepId], Save] = {}  # to a scribe
         self._dismissed: set[str] = set()  # by the operator
         self._votes: set[StepId] = set()
         self._held_bytes: dict[Process, dict[End, int]] = collections.defaultdict(dict)
@@ -87,6 +90,9 @@ class Oracle:
                 self._granted(end)
             case messages.ActivationGradient():
                 self._held_bytes[end.process].pop(end, None)
+            case messages.HandIn(save=save):
+                self._check_lease(end.process, save.step.id, message.lease_left_s)
+                self._handed[end.peer, save.step.id] = save
             case messages.Vote():
                 self._votes.add(message.step.id)
             case messages.Propose(entry=Retire(node=node)):
@@ -158,13 +164,21 @@ class Oracle:
     def proposed(self, process: Process, proposal: bytes) -> None:
         match decode_entry(proposal):
             case Save(step=step):
-                granter, expires_s = self._grants.get(step.id, (None, 0.0))
-                self._require(
-                    granter is process and process.time() < expires_s,
-                    f"leases: {process.name} proposes to save {step} without a lease",
-                )
+                self._check_lease(process, step.id)
+            case Bundle(saves=saves):
+                for save in saves:
+                    if self._handed.get((process.name, save.step.id)) != save:
+                        self._check_lease(process, save.step.id)
             case Retire(node=node) if node not in self._dismissed:
                 self._check_absence(node, process.name)
+
+    def _check_lease(self, process: Process, step: StepId, claimed_s: float = 0.0) -> None:
+        granter, expires_s = self._grants.get(step, (None, 0.0))
+        left_s = expires_s - process.time()
+        self._require(
+            granter is process and left_s > 0 and claimed_s <= left_s + 1e-6,
+            f"leases: {process.name} proposes to save {step} without a lease",
+        )
 
     def _check_absence(self, hospital: str, server: str) -> None:
         since_s = self._world.now_s - 0.7 * self._job.retire_after_s  # clocks may run fast
@@ -181,10 +195,18 @@ class Oracle:
         )
 
     def landed(self, data: bytes) -> None:
-        replay, entry = self.replay, decode_entry(data)
+        entry = decode_entry(data)
         self._links.append(next_link(self._links[-1], data))
+        self.replay.position += 1
+        if isinstance(entry, Bundle):
+            self._world.seen["several Saves in a bundle"] += len(entry.saves) > 1
+        for each in entry.saves if isinstance(entry, Bundle) else [entry]:
+            self._read(each)
+
+    def _read(self, entry: Entry | None) -> None:
+        replay = self.replay
         if entry:
-            self._world.note("ledger", replay.position + 1, entry)
+            self._world.note("ledger", replay.position, entry)
         match entry:
             case Enlist() if replay.stages[entry.server][0] == "added":
                 self._require(

@@ -90,7 +90,6 @@ class Replay:
         self._has_begun = False
 
     def read(self, entry: Entry | None) -> None:
-        self.position += 1
         self._has_begun |= isinstance(entry, Begin)
         match entry if self._has_begun else None:
             case Save() if self.is_next(entry.step.id) and entry.server in self.retired:

@@ -17,7 +17,8 @@ from splitledger.config.training import Training
 Role = Literal["hospital", "trunk"]
 
 _CONSTANTS: dict[tuple[str, ...], list[float]] = {
-    ("trunk.follower.TRIM_ENTRIES",): [1, 5, 2000],
+    ("trunk.follower.TRIM_ENTRIES",): [1, 5, 1000],
+    ("trunk.scribe.MOST_SAVES",): [2, 256],
     ("trunk.follower.MAX_UNWRITTEN",): [10, 5000],
     ("trunk.follower._PAGE_ENTRIES",): [3, 500],
     ("trunk.archive.CHECKPOINT_ENTRIES",): [1, 10, 1000],

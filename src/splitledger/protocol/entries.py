@@ -81,6 +81,12 @@ class Save(Tagged, frozen=True):
         return Blob.gradient(self.step.id, self.trunk_digest)
 
 
+class Bundle(Tagged, frozen=True):
+    """Saves that went to the ledger in one write. Each is read as if it were an entry itself."""
+
+    saves: tuple[Save, ...]
+
+
 class Refuse(Tagged, frozen=True):
     step: Step
     reason: Reason
@@ -189,7 +195,7 @@ class Prune(Tagged, frozen=True):
 
 # What only an operator may propose.
 Order = Mark | Retire | Admit | Add | Drain | Move | Pause | Resume | Prune
-Entry = Begin | Join | Save | Refuse | Round | Part | Score | Enlist | Leave | Order
+Entry = Begin | Join | Save | Bundle | Refuse | Round | Part | Score | Enlist | Leave | Order
 
 
 class Saved(Tagged, frozen=True):

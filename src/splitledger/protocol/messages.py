@@ -23,7 +23,18 @@ import msgspec
 
 from splitledger.config.job import BATCH_STUDIES
 from splitledger.config.node import Address
-from splitledger.protocol.entries import Fact, Join, Move, Order, Part, Refuse, Saved, Score, Tagged
+from splitledger.protocol.entries import (
+    Fact,
+    Join,
+    Move,
+    Order,
+    Part,
+    Refuse,
+    Save,
+    Saved,
+    Score,
+    Tagged,
+)
 from splitledger.protocol.roster import Roster
 from splitledger.protocol.state import Snapshot
 from splitledger.protocol.steps import Blob, Digest, Number, Reason, Step
@@ -141,6 +152,13 @@ class Witness(Tagged, frozen=True):
     position: int
 
 
+class HandIn(Tagged, frozen=True):
+    """Asks the scribe to put this in its next bundle. The only answer is in the log."""
+
+    save: Save
+    lease_left_s: float
+
+
 class Store(Tagged, frozen=True):
     """+ Answered with `Done` once the blob is durable."""
 
@@ -247,6 +265,7 @@ Message = (
     | News
     | Heartbeat
     | Witness
+    | HandIn
     | Store
     | Fetch
     | AddUp
@@ -264,7 +283,7 @@ Message = (
 # Which conversations each role may open.
 OPENINGS: dict[str, tuple[type[Message], ...]] = {
     "hospital": (Ask, Borrow, Follow, Propose),
-    "trunk": (Heartbeat, Witness, Store, Fetch, AddUp, FetchVersion, FetchLog),
+    "trunk": (Heartbeat, Witness, HandIn, Store, Fetch, AddUp, FetchVersion, FetchLog),
     "ledger": (Testify,),
     "operator": (Inspect, Propose, FetchLog),
 }

@@ -26,6 +26,7 @@ from splitledger.protocol.entries import (
     Admitted,
     Begin,
     Begun,
+    Bundle,
     Closed,
     Drain,
     Enlist,
@@ -175,6 +176,8 @@ class State(msgspec.Struct):
         match entry:
             case Save():
                 return self._save(entry)
+            case Bundle():
+                return [fact for save in entry.saves for fact in self._save(save)]
             case Refuse():
                 return self._refuse(entry)
             case Round():

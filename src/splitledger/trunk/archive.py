@@ -109,9 +109,9 @@ class Archive:
     def link_at(self, position: int) -> bytes:
         return self._get("log", position, Logged).link if position else first_link(self._run)
 
-    def entries(self, after: int, most: int) -> list[bytes]:
+    def entries(self, after: int, most: int) -> Iterator[bytes]:
         positions = range(after + 1, min(after + most, self.durable) + 1)
-        return [self._get("log", position, Logged).entry for position in positions]
+        return (self._get("log", position, Logged).entry for position in positions)
 
     def closed(self, version: int) -> Closed:
         return self._get("rounds", version, Closed)

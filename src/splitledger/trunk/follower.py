@@ -27,8 +27,9 @@ from splitledger.trunk.peers import Peers
 QUIET_S = 0.75  # when the log is quiet this long, a server writes to it to prove that it can
 OUT_OF_TOUCH_S = 2.5
 MAX_UNWRITTEN = 5000  # entries held in memory for a slow disk
-TRIM_ENTRIES = 2000  # the ledger keeps this many that are archived, for servers just behind
+TRIM_ENTRIES = 1000  # the ledger keeps this many that are archived, for servers just behind
 _PAGE_ENTRIES = 500
+_PAGE_BYTES = 1 << 19
 
 
 class Follower:
@@ -72,20 +73,26 @@ class Follower:
 
         False means unknown, never no: it may land at any later time.
         """
+        if (position := await self.append(entry)) is None:
+            return False
+        if reached:
+            reach(reached)
+        return await self._archive.changed.until(lambda: self._state.position >= position, 1.0)
+
+    async def append(self, entry: Entry | None) -> int | None:
+        """The entry's position, if the ledger has said."""
         known = self._state.position
         try:
             position = await self._ledger.append(encode(entry) if entry else NO_OP)
         except LedgerUnavailableError:
             await asyncio.sleep(0.1)
-            return False
-        if reached:
-            reach(reached)
+            return None
         if position <= known:
             raise FatalError(
                 f"The ledger is at position {position}, but this server has read {known} entries. "
                 "More of its disks were lost than it can survive: start a new run from a snapshot."
             )
-        return await self._archive.changed.until(lambda: self._state.position >= position, 1.0)
+        return position
 
     async def contradicts(self, position: int, link: bytes) -> bool:
         """Whether this is another log than someone saw: it differs there, or ends before."""
@@ -107,7 +114,12 @@ class Follower:
         )
 
     async def send_log(self, channel: Channel, request: FetchLog) -> None:
-        entries = self._archive.entries(request.after, _PAGE_ENTRIES)
+        entries: list[bytes] = []
+        size_bytes = 0
+        for entry in self._archive.entries(request.after, _PAGE_ENTRIES):
+            entries.append(entry)
+            if (size_bytes := size_bytes + len(entry)) >= _PAGE_BYTES:
+                break
         link = self._archive.link_at(request.after + len(entries)) if entries else b""
         await channel.send(Log(entries, link))
 

@@ -6,7 +6,6 @@ in `Refuse`, and the log decides between the two.
 """
 
 import asyncio
-import contextlib
 from collections.abc import Callable, Coroutine
 from typing import Any
 
@@ -40,6 +39,7 @@ from splitledger.trunk.copies import Copies
 from splitledger.trunk.doorway import Doorway
 from splitledger.trunk.follower import Follower
 from splitledger.trunk.peers import Peers
+from splitledger.trunk.scribe import Scribe
 from splitledger.trunk.shares import Shares
 from splitledger.trunk.versions import Served, Versions
 
@@ -51,6 +51,7 @@ class Passes:
         archive: Archive,
         peers: Peers,
         follower: Follower,
+        scribe: Scribe,
         copies: Copies,
         versions: Versions,
         doorway: Doorway,
@@ -63,6 +64,7 @@ class Passes:
         self._changed = archive.changed
         self._peers = peers
         self._follower = follower
+        self._scribe = scribe
         self._copies = copies
         self._versions = versions
         self._doorway = doorway
@@ -108,12 +110,10 @@ class Passes:
         state, step = self._state, lease.step.id
         await self._changed.until(lambda: state.at_cursor(step) or state.is_over(step))
         while proposal := lease.proposal(result, state, now_s()):
-            # The ledger's client tries one member after another, which must end with the lease.
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout_at(
-                    lease.expires_s if isinstance(proposal, Save) else None
-                ):
-                    await self._follower.propose(proposal, reached="trunk.proposed")
+            if isinstance(proposal, Save):
+                await self._scribe.propose(proposal, lease.expires_s)
+            else:
+                await self._follower.propose(proposal, reached="trunk.proposed")
         reach("trunk.decided")
         self._open.remove(step)
 

@@ -106,6 +106,12 @@ class Peers:
         said = ((name, self._peers[name].said) for name in self.others())
         return {name: heartbeat.load for name, heartbeat in said if heartbeat and heartbeat.ready}
 
+    @property
+    def ready(self) -> list[str]:
+        """This server and the others that are ready for steps, in the order of the ring."""
+        loads = self.loads()
+        return [server for server in self.ring(0) if server in loads or server == self.name]
+
     def archived_on(self, copies: int) -> int:
         """How much of the log is known to be on `copies` disks, or on all if there are fewer."""
         durable = dict.fromkeys(self.ring(0), 0) | {self.name: self._archive.durable}

@@ -31,6 +31,7 @@ from splitledger.trunk.follower import Follower
 from splitledger.trunk.passes import Passes
 from splitledger.trunk.peers import LIVE_S, Peers
 from splitledger.trunk.repair import Repair
+from splitledger.trunk.scribe import Scribe
 from splitledger.trunk.service import Service
 from splitledger.trunk.shares import Shares
 from splitledger.trunk.snapshots import Snapshots
@@ -72,6 +73,7 @@ class TrunkServer:
         self._attendance = attendance = Attendance(archive.state)
         self._peers = peers = Peers(name, archive, attendance, network, self._heartbeat)
         self._follower = follower = Follower(terms, archive, peers, ports.ledger, network, waits)
+        self._scribe = scribe = Scribe(archive, peers, follower, network)
         self._turns = turns = Turns(archive, peers, follower)
         self._copies = copies = Copies(peers, ports.blobs, network, waits)
         self._repair = Repair(archive, peers, copies, ports.blobs, waits)
@@ -91,7 +93,17 @@ class TrunkServer:
         self._shares = shares = Shares(job.in_flight)
         spawn, workers = self._tasks.create_task, ports.passes
         self._passes = Passes(
-            model, archive, peers, follower, copies, versions, doorway, shares, workers, spawn
+            model,
+            archive,
+            peers,
+            follower,
+            scribe,
+            copies,
+            versions,
+            doorway,
+            shares,
+            workers,
+            spawn,
         )
         self._service = Service(
             archive, peers, follower, copies, ports.blobs, self._passes.has_open, waits
@@ -104,6 +116,7 @@ class TrunkServer:
                 self._network.serve(self._answer),
                 self.archive.keep_writing(),
                 self._follower.run(),
+                self._scribe.run(),
                 self._peers.run(),
                 self._versions.run(),
                 self._doorway.run(),
@@ -132,6 +145,8 @@ class TrunkServer:
                 await self._propose_for(channel, opening)
             case messages.Heartbeat() | messages.Witness():
                 await self._peers.answer(channel, opening)
+            case messages.HandIn():
+                self._scribe.take(channel.peer, opening)
             case messages.Store() | messages.Fetch():
                 await self._copies.answer(channel, opening)
             case messages.AddUp():
