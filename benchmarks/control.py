@@ -41,7 +41,8 @@ from splitledger.protocol.entries import Begin
 from splitledger.storage.blobs import BlobFiles
 from splitledger.storage.files import PartFiles, make_folder
 from splitledger.storage.records import SqliteRecords
-from splitledger.transport.identity import Authorities, Credentials
+from splitledger.transport.authorities import Authorities
+from splitledger.transport.identity import Credentials
 from splitledger.transport.network import TlsNetwork
 from splitledger.trunk.server import ServerPorts, TrunkServer
 from tests.simulation.model import HospitalHashes, Overflows, TrunkHashes
@@ -129,7 +130,7 @@ async def run_nodes(folder: RunFolder, names: list[str], rate: float) -> None:
 def alliance(job: Job, folder: RunFolder, rate: float) -> Iterator[dict[str, list[int]]]:
     """Yields the IDs of its processes, by role."""
     write_toml(folder.job_file, job)
-    authorities = Authorities("control")
+    authorities = Authorities.found(folder.authorities)
     for name in (*job.nodes, OPERATOR):
         authorities.issue(name, folder.credentials(name), [HOST])
     with Links(job, folder) as links:

@@ -18,25 +18,34 @@ class Signal:
     """Wakes the tasks whose conditions have come true, and no others."""
 
     def __init__(self) -> None:
-        self._waiters: dict[asyncio.Future[None], Callable[[], object]] = {}
+        self._waiters: dict[asyncio.Future[bool], Callable[[], object]] = {}
 
     def notify(self) -> None:
         for waiter, condition in self._waiters.items():
             if not waiter.done() and condition():
-                waiter.set_result(None)
+                waiter.set_result(True)
 
     async def until(self, condition: Callable[[], object], timeout_s: float | None = None) -> bool:
         """Returns whether the condition holds, which it does unless time ran out."""
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(timeout_s):
-                while not condition():
-                    waiter = asyncio.get_running_loop().create_future()
-                    self._waiters[waiter] = condition
-                    try:
-                        await waiter
-                    finally:
-                        del self._waiters[waiter]
-        return bool(condition())
+        loop = asyncio.get_running_loop()
+        deadline_s = None if timeout_s is None else loop.time() + timeout_s
+        while not condition():
+            waiter = loop.create_future()
+            timer = None if deadline_s is None else loop.call_at(deadline_s, _end, waiter, False)
+            self._waiters[waiter] = condition
+            try:
+                if not await waiter:
+                    return bool(condition())
+            finally:
+                del self._waiters[waiter]
+                if timer:
+                    timer.cancel()
+        return True
+
+
+def _end(waiter: asyncio.Future[bool], is_in_time: bool) -> None:
+    if not waiter.done():
+        waiter.set_result(is_in_time)
 
 
 async def race(*coroutines: Coroutine[Any, Any, T]) -> T:

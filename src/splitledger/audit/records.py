@@ -72,7 +72,7 @@ def check_archives(folder: RunFolder, log: Log, findings: Findings) -> None:
         length = max((key for table, key in stored if table == "log"), default=0)
         if checkpoint := stored.pop(("checkpoint", 0), None):
             checkpoints[path] = checkpoint
-        if wrong := _unlike_archive(stored, length, expected, len(log.rows)):
+        if wrong := _unlike_archive(stored, length, expected, len(log.rows), _indexed(checkpoint)):
             findings.problems.append(f"{path}: {wrong}")
         elif length < max(last_marker, 1):
             findings.lag(
@@ -92,11 +92,24 @@ def _archive_of(log: Log) -> dict[Key, tuple[int, bytes]]:
     return records
 
 
+def _indexed(checkpoint: bytes | None) -> int:
+    """How much of the log a server's indexes cover: they are written with its checkpoints."""
+    try:
+        return msgspec.msgpack.decode(checkpoint or b"", type=Checkpoint).state.position
+    except msgspec.DecodeError:
+        return 0
+
+
 def _unlike_archive(
-    stored: dict[Key, bytes], length: int, expected: dict[Key, tuple[int, bytes]], known: int
+    stored: dict[Key, bytes],
+    length: int,
+    expected: dict[Key, tuple[int, bytes]],
+    known: int,
+    indexed: int,
 ) -> str | None:
     for (table, key), (position, value) in expected.items():
-        if position <= length and (found := stored.pop((table, key), None)) != value:
+        is_due = position <= (length if table == "log" or (table, key) in stored else indexed)
+        if is_due and (found := stored.pop((table, key), None)) != value:
             how = "is missing" if found is None else "disagrees with the longest intact log"
             return f"record {key} of {table} {how}"
     if stored and length <= known:  # a live server may have read on meanwhile

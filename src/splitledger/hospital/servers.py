@@ -48,7 +48,8 @@ class Servers:
         return best
 
     def _trusted(self) -> list[str]:
-        return [name for name in self._loads if now_s() - self._failed_s.get(name, -1e18) > SHUN_S]
+        since_s = now_s() - SHUN_S
+        return [name for name in self._loads if self._failed_s.get(name, -1e18) < since_s]
 
     def _expected_s(self, server: str) -> float:
         return (1 + self._loads[server]) * self._usual_s(server)

@@ -135,14 +135,21 @@ class News(Tagged, frozen=True):
 # Between trunk servers.
 
 
+class Health(msgspec.Struct, frozen=True, array_like=True):
+    durable: int
+    ready: bool
+    load: float
+
+
 class Heartbeat(Tagged, frozen=True):
-    """Answered with one of the same."""
+    """Answered with one of the same, in which a hub passes on what it has heard from all."""
 
     durable: int  # how much of the log is on the sender's disk
     link: bytes
     ready: bool
     load: float
-    hospitals: dict[str, Memo]  # that have lately followed the log through the sender
+    hospitals: dict[str, Memo] = {}  # that have lately followed the log
+    servers: dict[str, tuple[float, Health]] = {}  # how many seconds ago each said this
     address: str | None = None  # of the sender, if it was added to the run
 
 

@@ -17,28 +17,33 @@ LONGEST_WAIT_S = 2.5  # for a hospital of no size at all; the largest never wait
 
 class Pace:
     def __init__(self) -> None:
+        self.most_left = 0  # of any hospital
+        self._largest = 1
         self._training: dict[str, Batches] = {}
         self._saved: dict[str, int] = {}
         self._front = 1.0  # how far the foremost of those that are behind has come
         self._moved_s = -math.inf
 
     def observe(self, hospitals: dict[str, Batches], now_s: float) -> None:
-        self._training = {name: batches for name, batches in hospitals.items() if batches.left}
-        steps = BEHIND_SHARE * sum(batches.total for batches in self._training.values())
-        for name, batches in sorted(self._training.items(), key=lambda each: _done(each[1])):
-            if steps >= 0:
-                self._front = _done(batches)
-                if batches.saved > self._saved.get(name, 0):
-                    self._moved_s = now_s
-            steps -= batches.total
-            self._saved[name] = batches.saved
+        saved = {name: batches.saved for name, batches in hospitals.items()}
+        self._training = {name: of for name, of in hospitals.items() if saved[name] < of.total}
+        totals = {name: batches.total for name, batches in self._training.items()}
+        self._largest = max(totals.values(), default=1)
+        self.most_left = max([total - saved[name] for name, total in totals.items()], default=0)
+        steps = BEHIND_SHARE * sum(totals.values())
+        for done, name in sorted([(saved[name] / total, name) for name, total in totals.items()]):
+            self._front = done
+            if saved[name] > self._saved.get(name, 0):
+                self._moved_s = now_s
+            if (steps := steps - totals[name]) < 0:
+                break
+        self._saved = saved
 
     def holds_back(self, hospital: str, asked_s: float, now_s: float) -> bool:
         batches = self._training.get(hospital)
         if batches is None or _done(batches) <= self._front or now_s - self._moved_s >= MOVING_S:
             return False
-        largest = max(other.total for other in self._training.values())
-        return now_s - asked_s < LONGEST_WAIT_S * (1 - batches.total / largest)
+        return now_s - asked_s < LONGEST_WAIT_S * (1 - batches.total / self._largest)
 
 
 def _done(batches: Batches) -> float:

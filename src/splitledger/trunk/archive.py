@@ -2,8 +2,9 @@
 
 An entry is read into the state as soon as it arrives and written to disk soon after, with many
 others. Nothing that cannot be taken back may rest on it until it is *witnessed* (see `peers.py`).
-Beside the log are two indexes, written in the same transaction: the rounds, and each hospital's
-*feed* of the facts that concern it. A checkpoint of the state keeps a restart short.
+Beside the log are two indexes: the rounds, and each hospital's *feed* of the facts that concern it.
+They would touch a page for each hospital in each write, so they go to disk only with a checkpoint
+of the state. A restart reads the log on from there, which makes the rest of them again.
 """
 
 import asyncio
@@ -16,14 +17,14 @@ from splitledger.concurrency import Signal, now_s
 from splitledger.config.job import Job
 from splitledger.protocol.entries import Admitted, Closed, Fact, concerned, encode
 from splitledger.protocol.messages import Item
-from splitledger.protocol.ports import DamagedError, Records
+from splitledger.protocol.ports import DamagedError, Records, Row
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import first_link
 
 T = TypeVar("T")
 
-CHECKPOINT_ENTRIES = 1000
-FLUSH_S = 0.1  # the longest that an entry goes unwritten when nobody is waiting for it
+CHECKPOINT_RECORDS = 1000
+FLUSH_S = 0.5  # the longest that an entry goes unwritten when nobody is waiting for it
 
 
 class Logged(msgspec.Struct, frozen=True, array_like=True):
@@ -43,15 +44,15 @@ class Archive:
         self.changed = Signal()  # whenever the state, or what is durable or witnessed, moves on
         self._run = run
         self._records = records
-        self._unwritten: dict[tuple[str, int], bytes] = {}
+        self._recent: dict[tuple[str, int], bytes] = {}  # the records since the checkpoint
         self._writing_since_s: float | None = None
         self._hurry_through = 0
+        self._hurried = Signal()
         initial = State.initial(job, run)
         checkpoint = Checkpoint(initial, dict.fromkeys(initial.accounts, 0))
         if stored := records.read("checkpoint", 0):
             checkpoint = msgspec.msgpack.decode(stored, type=Checkpoint)
         self.state, self.feed_lengths = checkpoint.state, checkpoint.feed_lengths
-        self._checkpointed = self.state.position
         while stored := records.read("log", self.state.position + 1):
             logged = msgspec.msgpack.decode(stored, type=Logged)
             self.extend([logged.entry])
@@ -65,42 +66,51 @@ class Archive:
         for entry in new:
             for fact in state.read(entry):
                 self._index(fact)
-            self._unwritten["log", state.position] = encode(Logged(state.link, entry))
+            self._recent["log", state.position] = encode(Logged(state.link, entry))
         self.changed.notify()
 
     def _index(self, fact: Fact) -> None:
         if isinstance(fact, Closed):
-            self._unwritten["rounds", fact.round.version] = encode(fact)
+            self._recent["rounds", fact.round.version] = encode(fact)
         elif isinstance(fact, Admitted):
             self.feed_lengths[fact.hospital] = 0
         item = encode(Item(self.state.position, self.state.link, fact))
         told = concerned(fact)
         for hospital in self.feed_lengths if told is None else told:
             if hospital in self.feed_lengths:
-                self._unwritten[hospital, self.feed_lengths[hospital]] = item
+                self._recent[hospital, self.feed_lengths[hospital]] = item
                 self.feed_lengths[hospital] += 1
 
     def hurry(self, position: int) -> None:
         """Someone is waiting for the log to be durable this far."""
         self._hurry_through = max(self._hurry_through, position)
-        self.changed.notify()
+        self._hurried.notify()
 
     async def keep_writing(self) -> None:
         while True:
             await self.changed.until(lambda: self.state.position > self.durable)
-            await self.changed.until(lambda: self._hurry_through > self.durable, FLUSH_S)
-            position, batch = self.state.position, dict(self._unwritten)
-            rows = [(table, key, value) for (table, key), value in batch.items()]
-            if not self.durable or position - self._checkpointed >= CHECKPOINT_ENTRIES:
-                rows.append(("checkpoint", 0, encode(Checkpoint(self.state, self.feed_lengths))))
-                self._checkpointed = position
-            self._writing_since_s = now_s()
-            await self._records.write(rows)
-            self._writing_since_s = None
-            for key in batch:
-                del self._unwritten[key]
+            await self._hurried.until(lambda: self._hurry_through > self.durable, FLUSH_S)
+            position = self.state.position
+            if not self.durable or len(self._recent) >= CHECKPOINT_RECORDS:
+                await self._write_checkpoint()
+            else:
+                new = range(self.durable + 1, position + 1)
+                await self._write([("log", at, self._recent["log", at]) for at in new])
             self.durable = position
             self.changed.notify()
+
+    async def _write_checkpoint(self) -> None:
+        keys = list(self._recent)
+        new = (key for key in keys if key[0] != "log" or key[1] > self.durable)
+        checkpoint = ("checkpoint", 0, encode(Checkpoint(self.state, self.feed_lengths)))
+        await self._write([*((*key, self._recent[key]) for key in new), checkpoint])
+        for key in keys:
+            del self._recent[key]
+
+    async def _write(self, rows: list[Row]) -> None:
+        self._writing_since_s = now_s()
+        await self._records.write(rows)
+        self._writing_since_s = None
 
     @property
     def disk_stall_s(self) -> float:
@@ -137,7 +147,7 @@ class Archive:
         return msgspec.msgpack.decode(self._raw(table, key), type=kind)
 
     def _raw(self, table: str, key: int) -> bytes:
-        value = self._unwritten.get((table, key)) or self._records.read(table, key)
+        value = self._recent.get((table, key)) or self._records.read(table, key)
         if value is None:
             raise DamagedError(f"record {key} of {table} is missing")
         return value

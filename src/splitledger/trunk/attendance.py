@@ -19,21 +19,39 @@ class Attendance:
         self._state = state
         self._memos: dict[str, Memo] = {}
         self._seen_s: dict[str, float] = {}  # by any server
+        self._told_s: dict[str, float] = {}  # by this one, or by one that said so itself
         self._here_s: dict[str, float] = {}  # by this one
 
     def came(self, hospital: str, memo: Memo) -> None:
         self._here_s[hospital] = now_s()
-        self.heard_of({hospital: memo})
+        self.told_of({hospital: memo})
+
+    def told_of(self, memos: dict[str, Memo]) -> None:
+        """At first hand. A hub passes on nothing else, or a rumour could go round for ever."""
+        self._told_s |= dict.fromkeys(memos, now_s())
+        self.heard_of(memos)
 
     def heard_of(self, memos: dict[str, Memo]) -> None:
+        self._seen_s |= dict.fromkeys(memos, now_s())
         for hospital, memo in memos.items():
-            if hospital in self._state.accounts:  # or this server has yet to read of its admission
-                self._seen_s[hospital] = now_s()
-                self._memos[hospital] = memo.or_later(self.memo(hospital))
+            known = self._memos.get(hospital)
+            if known is None or memo.heard > known.heard:
+                self._memos[hospital] = memo
+            elif memo.heard == known.heard and memo != known:
+                self._memos[hospital] = memo.or_later(known)
+
+    def is_here(self, hospital: str) -> bool:
+        return now_s() - self._here_s.get(hospital, -math.inf) < _LATELY_S
 
     def lately_here(self) -> dict[str, Memo]:
-        here = (name for name, at_s in self._here_s.items() if now_s() - at_s < _LATELY_S)
-        return {name: self._memos[name] for name in here}
+        return self._lately(self._here_s)
+
+    def lately_told(self) -> dict[str, Memo]:
+        return self._lately(self._told_s)
+
+    def _lately(self, times_s: dict[str, float]) -> dict[str, Memo]:
+        since_s = now_s() - _LATELY_S
+        return {name: self._memos[name] for name, at_s in times_s.items() if at_s > since_s}
 
     def memo(self, hospital: str) -> Memo:
         """If every server has forgotten, the log still shows roughly how far it had come."""

@@ -47,7 +47,7 @@ class Doorway:
             if self._is_behind():
                 await self._archive.changed.until(lambda: not self._is_behind(), 0.1)
             else:
-                await asyncio.sleep(0.05)
+                await asyncio.sleep(0.1)
             self._pace.observe(self._archive.state.batches_by_hospital(), now_s())
             self._paced.notify()
             for claim in room.to_reclaim():
@@ -119,9 +119,8 @@ class Doorway:
         return state.saved - self._versions.newest.steps > state.staleness_steps
 
     def _urgency(self, hospital: str) -> float:
-        state = self._archive.state
-        most = max((batches.left for batches in state.batches_by_hospital().values()), default=0)
-        return min(1.0, (state.accounts[hospital].batches.left + 1) / (most + 1))
+        left = self._archive.state.accounts[hospital].batches.left
+        return min(1.0, (left + 1) / (self._pace.most_left + 1))
 
     def _why_put_out(self, claim: Claim) -> Reason:
         if claim in self._put_out_for:

@@ -8,7 +8,7 @@ from splitledger.config.job import Job
 from splitledger.config.node import role_of
 from splitledger.protocol import messages
 from splitledger.protocol.entries import Begin, Retire
-from splitledger.protocol.messages import Done, Follow, Heartbeat, Message, News, Propose, Status
+from splitledger.protocol.messages import Done, Follow, Health, Message, News, Propose, Status
 from splitledger.protocol.models import TrunkModel
 from splitledger.protocol.ports import (
     TICK_S,
@@ -40,6 +40,7 @@ from splitledger.trunk.turns import Turns
 from splitledger.trunk.versions import Versions
 
 _NEWS_ITEMS = 64
+_NO_NEWS_S = 1.0  # how long a hospital may wait to be told that nothing has happened
 
 
 @dataclass(frozen=True)
@@ -71,7 +72,7 @@ class TrunkServer:
         self._tasks = asyncio.TaskGroup()
         self.archive = archive = Archive(job, run, ports.records)
         self._attendance = attendance = Attendance(archive.state)
-        self._peers = peers = Peers(name, archive, attendance, network, self._heartbeat)
+        self._peers = peers = Peers(name, archive, attendance, network, self._health)
         self._follower = follower = Follower(terms, archive, peers, ports.ledger, network, waits)
         self._scribe = scribe = Scribe(archive, peers, follower, network)
         self._turns = turns = Turns(archive, peers, follower)
@@ -173,8 +174,13 @@ class TrunkServer:
         archive, lengths = self.archive, self.archive.feed_lengths
         if any(step.id.hospital != hospital for step in follow.memo.open):
             raise DeclinedError("forbidden")
+        is_settled = self._attendance.is_here(hospital) and self._follower.ready
         self._attendance.came(hospital, follow.memo)
-        await archive.changed.until(lambda: lengths[hospital] > follow.heard, TICK_S)
+        ready = self._peers.ready
+        await archive.changed.until(
+            lambda: lengths[hospital] > follow.heard or self._peers.ready is not ready,
+            _NO_NEWS_S if is_settled else TICK_S,
+        )
         if not self._follower.ready:
             raise DeclinedError("not-ready")
         if archive.state.position < follow.position:  # it takes an entry to see where the log ends
@@ -221,12 +227,8 @@ class TrunkServer:
         is_closer = newest is not None and newest.closer == self._peers.name
         return self.room.load + (len(self._peers.ring(0)) / 8) ** 2 * is_closer
 
-    def _heartbeat(self) -> Heartbeat:
-        durable = self.archive.durable
-        lately = self._attendance.lately_here()
-        link = self.archive.link_at(durable)
-        address = self.archive.state.roster.addresses.get(self._peers.name)
-        return Heartbeat(durable, link, self._follower.ready, self._load(), lately, address)
+    def _health(self) -> Health:
+        return Health(self.archive.durable, self._follower.ready, self._load())
 
     async def _status(self, request: messages.Inspect) -> Status:
         state, link_at = self.archive.state, self.archive.link_at
