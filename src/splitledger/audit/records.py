@@ -142,7 +142,7 @@ def check_blobs(folder: RunFolder, log: Log, findings: Findings) -> None:
         for path, found in zip(paths, threads.map(_digest_of, paths), strict=True):
             if (blob := blob_at(path)) and blob.digest == found:
                 copies[blob] += 1
-            elif found is not None:  # a live server may have dropped it meanwhile
+            elif found is not None and path.exists():  # a live server may have dropped it meanwhile
                 findings.problems.append(f"{path} does not have the digest in its name")
 
     needed = {each.round.sum_blob: "the sum of round" for each in log.facts(Closed)}

@@ -187,6 +187,8 @@ class Content(Tagged, frozen=True):
 
 
 class FetchVersion(Tagged, frozen=True):
+    """Answered as soon as there is one, which may be before the log has its round."""
+
     at_least: int
 
 

@@ -16,13 +16,16 @@ from splitledger.protocol.models import Buffer
 log = logging.getLogger(__name__)
 
 
-def write_durably(path: Path, data: Buffer) -> None:
-    """Replaces `path` whole or not at all."""
+def write_durably(path: Path, data: Buffer, spare: Path | None = None) -> None:
+    """Replaces `path` whole or not at all. A `spare` file that nobody needs is written over."""
     draft = path.with_suffix(".draft")
     try:
-        with draft.open("wb") as file:
+        if spare:
+            with contextlib.suppress(FileNotFoundError):
+                spare.rename(draft)
+        with os.fdopen(os.open(draft, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
             file.write(data)
-            file.flush()
+            file.truncate()
             os.fsync(file.fileno())
         draft.replace(path)
     except OSError:

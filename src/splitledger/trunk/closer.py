@@ -112,6 +112,7 @@ class Closer:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._copies.keep_for_good(sum_blob, total))
             trunk, served = await self._workers.run(self._advance, before, total, facts)
+            self._versions.offer(version, served)
             checkpoint = digest(trunk) if version % CHECKPOINT_ROUNDS == 0 else None
             if checkpoint:
                 await self._copies.keep_for_good(Blob("state", str(version), checkpoint), trunk)
@@ -120,7 +121,6 @@ class Closer:
         self._proposed = Round(
             version, through, self._name, sum_blob.digest, digest(served), checkpoint
         )
-        self._versions.offer(served)
         self._is_computing = False
         self._archive.changed.notify()
         while self._state.version < version:

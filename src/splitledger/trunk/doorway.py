@@ -10,11 +10,12 @@ from splitledger.config.job import Job
 from splitledger.protocol.pace import Pace
 from splitledger.protocol.ports import Channel, DeclinedError
 from splitledger.protocol.room import Claim, Room
-from splitledger.protocol.steps import Reason
+from splitledger.protocol.steps import Reason, StepId
+from splitledger.protocol.window import Window, places_for
 from splitledger.trunk.archive import Archive
 from splitledger.trunk.follower import Follower
 from splitledger.trunk.peers import Peers
-from splitledger.trunk.versions import Versions
+from splitledger.trunk.versions import Served, Versions
 
 _SHORTEST_WAIT_S = 5.0  # for room, however short the lease
 
@@ -36,6 +37,7 @@ class Doorway:
         self._follower = follower
         self._versions = versions
         self._pace = Pace()
+        self._window = Window(places_for(job))
         self._granted = Signal()
         self._paced = Signal()
         self._deadlines: dict[Claim, asyncio.Timeout] = {}  # of all but those put out early
@@ -90,6 +92,15 @@ class Doorway:
             self._room.release(claim)
             self._grant()
 
+    def newest_for(self, step: StepId) -> Served:
+        """The step grows stale from now until it is decided."""
+        self._window.enter(step, now_s())
+        return self._versions.newest
+
+    def decided(self, step: StepId, was_voted_for: bool) -> None:
+        self._window.leave(step, now_s(), was_voted_for)
+        self._grant()
+
     @contextlib.contextmanager
     def computing(self) -> Iterator[None]:
         began_s = now_s()
@@ -104,7 +115,7 @@ class Doorway:
             deadline.reschedule(now_s())
 
     def _grant(self) -> None:
-        if not self._is_behind():
+        if self._room.waiting and not self._is_behind() and not self._window.is_full(now_s()):
             self._room.grant(now_s())
             self._granted.notify()
 

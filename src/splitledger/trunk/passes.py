@@ -116,6 +116,7 @@ class Passes:
                 await self._follower.propose(proposal, reached="trunk.proposed")
         reach("trunk.decided")
         self._open.remove(step)
+        self._doorway.decided(step, was_voted_for=isinstance(result, Save))
 
     async def _compute(self, channel: Channel, step: Step) -> tuple[Lease, Save]:
         studies = batch_size(self._state.accounts[channel.peer].studies, step.batch)
@@ -150,7 +151,9 @@ class Passes:
     async def _pass(
         self, channel: Channel, step: Step, studies: int
     ) -> tuple[Served, Blob, float, tuple[str, ...]]:
-        served, trunk_pass = await self._forward(channel, studies, None)
+        served, trunk_pass = await self._forward(
+            channel, studies, lambda: self._doorway.newest_for(step.id)
+        )
         activation_gradient, gradient = await self._backward(channel, studies, trunk_pass)
         blob = Blob.gradient(step.id, digest(gradient))
         _, shard = await both(
@@ -161,7 +164,7 @@ class Passes:
 
     async def _lend(self, channel: Channel, borrow: Borrow, served: Served) -> None:
         if borrow.backward:
-            _, trunk_pass = await self._forward(channel, borrow.studies, served)
+            _, trunk_pass = await self._forward(channel, borrow.studies, lambda: served)
             activation_gradient, _ = await self._backward(channel, borrow.studies, trunk_pass)
             await channel.send(ActivationGradient(), activation_gradient)
         else:
@@ -179,10 +182,10 @@ class Passes:
         return activations
 
     async def _forward(
-        self, channel: Channel, studies: int, served: Served | None
+        self, channel: Channel, studies: int, read: Callable[[], Served]
     ) -> tuple[Served, TrunkPass]:
         activations = await self._receive(channel, studies)
-        served = served or self._versions.newest  # chosen as late as can be, to be the least stale
+        served = read()  # chosen as late as can be, to be the least stale
         with self._doorway.computing(), declined_if_non_finite():
             trunk_pass = await self._workers.run(self._model.forward, served.weights, activations)
         await channel.send(Features(), trunk_pass.features)

@@ -103,12 +103,18 @@ class Repair:
 
     async def _collect(self) -> None:
         while True:
-            await asyncio.sleep(REPAIR_S)
+            await asyncio.sleep(REPAIR_S / 2)
             unapplied = {saved.save.blob for saved in self._state.unapplied}
             held = (blob for blob in self._blobs.held() if blob not in self._logged)
             if garbage := [blob for blob in held if blob not in unapplied and self._is_over(blob)]:
-                await self._peers.until_witnessed(self._state.position)
+                await self._until_witnessed(self._state.position)
                 await self._blobs.drop(garbage)
+
+    async def _until_witnessed(self, position: int) -> None:
+        """Heartbeats soon show that it is. Asking would cost two servers a write each."""
+        peers = self._peers
+        if not await self._archive.changed.until(lambda: peers.witnessed >= position, 2 * REPAIR_S):
+            await peers.until_witnessed(position)
 
     def _is_over(self, blob: Blob) -> bool:
         """Of a blob that the log does not name: whether it never will."""

@@ -1,8 +1,9 @@
 """The versions of the trunk: the newest, which steps are run on, and any older one on demand.
 
-One server computes each version, and its weights spread from there down a tree. If they cannot be
-had that way, any server can compute them again from a checkpoint and the rounds' sums. Either way
-they are checked against the digest in the log, so all servers serve the same bits.
+One server computes each version, and its weights spread from there down a tree, while the ledger is
+still taking the round. If they cannot be had that way, any server can compute them again from a
+checkpoint and the rounds' sums. Either way they are served only once they match the digest in the
+log, so all servers serve the same bits.
 """
 
 import asyncio
@@ -11,7 +12,6 @@ from typing import NamedTuple
 
 from splitledger.concurrency import Waits, now_s, race
 from splitledger.errors import FatalError
-from splitledger.protocol.entries import Round
 from splitledger.protocol.messages import FetchVersion, Version
 from splitledger.protocol.models import TrunkModel
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Network, Workers
@@ -23,11 +23,19 @@ from splitledger.trunk.peers import Peers
 
 FAN_OUT = 4
 _STATES_KEPT = 4
+_AWAITED_S = 10.0  # how long a request for the next version is held, if no round closes
 
 
 class Served(NamedTuple):
     version: int
     steps: int
+    weights: bytes
+
+
+class _Offer(NamedTuple):
+    """Weights that the log has yet to vouch for."""
+
+    version: int
     weights: bytes
 
 
@@ -44,6 +52,7 @@ class Versions:
     ) -> None:
         self._model = model
         self._archive = archive
+        self._state = archive.state
         self._peers = peers
         self._copies = copies
         self._network = network
@@ -51,23 +60,23 @@ class Versions:
         self._waits = waits
         self._initial = model.initial_state()
         self._states: dict[int, bytes] = {}  # the latest used last
-        self._offered = b""
+        self._offered = _Offer(0, b"")
         self._seeking_since_s: float | None = None
         self.newest = Served(0, 0, model.served(self._initial))
         self.weights_bytes = len(self.newest.weights)
         self._patience_s = patience_s(FAN_OUT * self.weights_bytes)  # for one level of the tree
 
     async def run(self) -> None:
-        state = self._archive.state
         while True:
-            await self._archive.changed.until(lambda: state.version > self.newest.version)
-            assert state.newest is not None
-            self._seeking_since_s = now_s()
+            parent = self._parent()
+            await self._ask(parent)
+            had_its_chance = self._state.version > self.newest.version
+            await self._until_due()
             with (
                 self._waits.on("the newest version of the trunk"),
                 contextlib.suppress(DeclinedError),  # this server was behind, and it is pruned
             ):
-                self.newest = await self._obtain(state.newest)
+                self.newest = await self._obtain(but_from=parent if had_its_chance else None)
             self._seeking_since_s = None
             self._archive.changed.notify()
 
@@ -76,9 +85,9 @@ class Versions:
         since_s = self._seeking_since_s
         return since_s is not None and now_s() - since_s >= 2 * self._patience_s
 
-    def offer(self, weights: bytes) -> None:
-        """The weights of a version that this server is about to propose."""
-        self._offered = weights
+    def offer(self, version: int, weights: bytes) -> None:
+        self._offered = _Offer(version, weights)
+        self._archive.changed.notify()
 
     def remember(self, version: int, state: bytes) -> None:
         self._states.pop(version, None)
@@ -117,41 +126,73 @@ class Versions:
         return state
 
     async def send_newest(self, channel: Channel, request: FetchVersion) -> None:
-        changed, wait_s = self._archive.changed, self._patience_s / 2
-        if not await changed.until(lambda: self.newest.version >= request.at_least, wait_s):
+        def at_hand() -> Served | _Offer | None:
+            both = self.newest, self._offered
+            return next((each for each in both if each.version >= request.at_least), None)
+
+        await self._archive.changed.until(at_hand, _AWAITED_S)
+        if not (found := at_hand()):
             raise DeclinedError("not-found")
-        await channel.send(Version(self.newest.version), self.newest.weights)
+        await channel.send(Version(found.version), found.weights)
 
-    async def _obtain(self, closing: Round) -> Served:
-        if closing.closer == self._peers.name and digest(self._offered) == closing.served_digest:
-            return Served(closing.version, closing.steps, self._offered)
-        tree = [
-            server for server in self._peers.ring(closing.closer) if self._peers.is_live(server)
-        ]
-        parent = tree[max(0, tree.index(self._peers.name) - 1) // FAN_OUT]
-        for server in dict.fromkeys([parent, tree[0]]):
-            if server != self._peers.name:
-                with contextlib.suppress(LinkError, TimeoutError):
-                    return await race(self._fetch(server, closing.version), self._give_up(server))
-        return await self.served_at(closing.version)
+    def _tree(self) -> list[str]:
+        """Level by level, from the closer of the last round."""
+        closing = self._state.newest
+        return list(filter(self._peers.is_live, self._peers.ring(closing.closer if closing else 0)))
 
-    async def _fetch(self, server: str, at_least: int) -> Served:
-        async with asyncio.timeout(5 * self._patience_s):
-            async with self._network.dial(server) as channel:
-                await channel.send(FetchVersion(at_least))
-                version = (await channel.receive(Version)).version
-                weights = bytes(await channel.receive_payload())
-            await self._archive.changed.until(lambda: self._archive.state.version >= version)
-        closing = self._archive.closed(version).round
-        if digest(weights) != closing.served_digest:
-            raise LinkError(f"{server} sent weights that are not version {version}")
-        return Served(version, closing.steps, weights)
+    def _parent(self) -> str:
+        tree = self._tree()
+        return tree[max(0, tree.index(self._peers.name) - 1) // FAN_OUT]
 
-    async def _give_up(self, server: str) -> Served:
+    async def _until_due(self) -> None:
+        await self._archive.changed.until(lambda: self._state.version > self.newest.version)
+        if self._seeking_since_s is None:
+            self._seeking_since_s = now_s()
+
+    async def _obtain(self, but_from: str | None) -> Served:
+        for server in dict.fromkeys([self._parent(), self._tree()[0]]):
+            if served := await self._accept():
+                return served
+            if server != but_from:
+                await self._ask(server)
+        return await self._accept() or await self.served_at(self._state.version)
+
+    async def _accept(self) -> Served | None:
+        """What was offered, if the log says that it is a newer version."""
+        (version, weights), state = self._offered, self._state
+        if version <= self.newest.version:
+            return None
+        if await self._archive.changed.until(lambda: state.version >= version, self._patience_s):
+            closing = self._archive.closed(version).round
+            if digest(weights) == closing.served_digest:
+                return Served(version, closing.steps, weights)
+        if self._offered.weights is weights:
+            self._offered = _Offer(0, b"")
+        return None
+
+    async def _ask(self, server: str) -> None:
+        if server != self._peers.name:
+            with contextlib.suppress(LinkError, TimeoutError):
+                await race(self._fetch(server), self._until_hopeless(server))
+
+    async def _fetch(self, server: str) -> None:
+        async with self._network.dial(server) as channel:
+            await channel.send(FetchVersion(max(self._state.version, self.newest.version + 1)))
+            answer = await race(channel.receive(Version), self._time_out(server))
+            async with asyncio.timeout(5 * self._patience_s):
+                self.offer(answer.version, bytes(await channel.receive_payload()))
+
+    async def _time_out(self, server: str) -> Version:
+        """After a parent comes the closer, but after that only computing it all again."""
+        await self._until_due()
+        await asyncio.sleep(self._patience_s * (5 if server == self._tree()[0] else 0.5))
+        raise TimeoutError
+
+    async def _until_hopeless(self, server: str) -> None:
         """Heartbeats show a dead server sooner than its silence does, and all steps are waiting."""
-        while self._peers.is_live(server):
+        await self._until_due()
+        while self._peers.is_live(server) and server in (self._parent(), self._tree()[0]):
             await asyncio.sleep(0.1)
-        raise LinkError(f"{server} has stopped answering")
 
     async def _remake(self, version: int, before: bytes) -> bytes:
         closed = self._archive.closed(version)
