@@ -39,10 +39,10 @@ class Copies:
         """Returns its shard: if all is well the group's summer, this server and the next."""
         peers = self._peers
         group = group_of(peers.name, peers.ring(0))
-        summer = peers.live(reversed(group))[0]  # from the end, as closers begin at the other
-        onwards = sorted(peers.ring(peers.name), key=lambda server: server not in group)
-        staying = [name for name in (summer, *onwards) if not peers.is_draining(name)]
-        return await self._keep(blob, data, list(dict.fromkeys(staying)))
+        onwards = sorted(peers.keepers(peers.name), key=lambda server: server not in group)
+        # From the group's end, because closers begin at the other.
+        summer = peers.live(server for server in reversed(group) if server in onwards)[:1]
+        return await self._keep(blob, data, list(dict.fromkeys(summer + onwards)))
 
     async def keep_for_good(self, blob: Blob, data: bytes) -> None:
         """Stores a version's sum or state where `repair.py` will look for it."""
