@@ -4,6 +4,7 @@ import json
 import os
 import sys
 import tempfile
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -12,14 +13,21 @@ import typer
 from msgspec.structs import replace
 from typer import Argument, Option
 
-from benchmarks import product, table
-from benchmarks.heat import ROOT, Heat, Result
+from benchmarks import product, reference, table
+from benchmarks.heat import BUILD, ROOT, Heat, Result
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import BATCH_STUDIES, Job, load_job
 from splitledger.errors import FatalError
 
-BUILD = ROOT / "build"
-CONTESTANTS = {table.OURS: product.run}
+CONTESTANTS = {
+    table.OURS: product.run,
+    "bare": reference.run_bare,
+    "unsplit": reference.run_unsplit,
+    "torch-rpc": partial(reference.run_peer, "torch_rpc"),
+    "flower": partial(reference.run_peer, "flower"),
+    "flare": partial(reference.run_peer, "flare"),
+}
+USUAL = [*CONTESTANTS, "flower:tls", "unsplit:free", "splitledger:first-working"]
 
 
 def scaled_job(hospitals: int, servers: int, in_flight: int, steps: int) -> Job:
@@ -38,7 +46,7 @@ def scaled_job(hospitals: int, servers: int, in_flight: int, steps: int) -> Job:
 
 
 def main(
-    names: Annotated[list[str] | None, Argument(help=f"Of: {', '.join(CONTESTANTS)}.")] = None,
+    names: Annotated[list[str] | None, Argument(help=f"By default: {' '.join(USUAL)}")] = None,
     hospitals: Annotated[int, Option(min=1)] = 40,
     servers: Annotated[int, Option(min=1)] = 16,
     in_flight: Annotated[int, Option(min=1)] = 4,
@@ -48,8 +56,8 @@ def main(
     out: Annotated[Path, Option(help="Every figure of every run.")] = BUILD / "benchmarks.json",
 ) -> None:
     """Measure splitledger and its references side by side, on the cores that this may use."""
-    names = names or list(CONTESTANTS)
-    if unknown := set(names) - set(CONTESTANTS):
+    names = names or USUAL
+    if unknown := {name.partition(":")[0] for name in names} - set(CONTESTANTS):
         raise typer.BadParameter(f"{min(unknown)} is not one of {', '.join(CONTESTANTS)}.")
     job, cores = scaled_job(hospitals, servers, in_flight, steps), len(os.sched_getaffinity(0))
     print(f"{hospitals} hospitals, {servers} servers, {job.total_steps:,} steps, {cores} cores")
@@ -62,8 +70,9 @@ def main(
                 tempfile.TemporaryDirectory(dir=BUILD) as home,
                 Heat(job, RunFolder(Path(home, "run")), seconds) as heat,
             ):
-                results[name].append(result := CONTESTANTS[name](heat))
-            print(f"{name}: {result['steady_steps_per_s']:.1f} steps/s", flush=True)
+                contestant, *words = name.split(":")
+                results[name].append(result := CONTESTANTS[contestant](heat, words))
+            print(table.line(name, result), flush=True)
             record = {"job": msgspec.to_builtins(job), "cores": cores, "results": results}
             out.write_text(json.dumps(record, indent=1) + "\n")
     table.show(results, threads_of=names[:1])

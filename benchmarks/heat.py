@@ -13,14 +13,16 @@ from pathlib import Path
 from typing import Any
 
 import psutil
+import tomli_w
+from msgspec import to_builtins
 
 from benchmarks import meter
-from splitledger.config.files import write_toml
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.errors import FatalError
 
 ROOT = Path(__file__).parent.parent
+BUILD = ROOT / "build"
 STEADY_SHARES = 0.2, 0.8  # of a job's steps: between them, every hospital is at work
 _STALL_S = 180.0
 
@@ -38,7 +40,7 @@ class Heat:
 
     def __enter__(self) -> "Heat":
         self._probes.mkdir(parents=True)
-        write_toml(self.job_file, self.job)
+        self.write_job(self.job)
         return self
 
     def __exit__(self, *_: object) -> None:
@@ -55,6 +57,13 @@ class Heat:
     @property
     def log(self) -> Path:
         return self.folder.root.with_suffix(".log")
+
+    def write_job(self, job: Job) -> None:
+        """Without the defaults, among which are keys that an earlier commit does not know."""
+        self.job = job
+        self.job_file.write_text(
+            tomli_w.dumps(_unlike(to_builtins(job), to_builtins(Job(studies=(1,)))))
+        )
 
     def start(self, *command: object, **environment: str) -> subprocess.Popen[bytes]:
         path = os.pathsep.join(map(str, [self.source / "src", ROOT / "benchmarks/probe", ROOT]))
@@ -98,6 +107,10 @@ class Heat:
         self.until(lambda: sum(self.saved()) >= first)
         return self._time_until(lambda: sum(self.saved()) >= last)
 
+    def time_stretch(self) -> Result:
+        end_s = time.monotonic() + self.seconds
+        return self._time_until(lambda: time.monotonic() >= end_s)
+
     def _time_until(self, is_over: Callable[[], bool]) -> Result:
         began_s, steps, before = self._reading()
         self.until(is_over)
@@ -109,6 +122,7 @@ class Heat:
         return {
             "steady_steps_per_s": steps / (ended_s - began_s),
             "cpu_ms": sum(sum(modes.values()) for modes in threads.values()),
+            "loopback_mib": spent["loopback", "", ""] / 1000 / 2**20,
             "cpu_ms_by_thread": threads,
             "cpu_ms_by_stage": meter.by_stage(spent),
         }
@@ -123,3 +137,11 @@ class Heat:
     @property
     def _pids(self) -> list[int]:
         return [process.pid for process in self._processes if process.poll() is None]
+
+
+def _unlike(table: dict[str, Any], usual: dict[str, Any]) -> dict[str, Any]:
+    return {
+        key: _unlike(value, usual[key]) if isinstance(value, dict) else value
+        for key, value in table.items()
+        if value != usual[key]
+    }

@@ -10,6 +10,7 @@ from pathlib import Path
 import psutil
 
 # Seconds by ("thread", role, name, "user" or "system"), and by ("loop", role, stage).
+# The bytes that the whole machine has sent over loopback come along.
 Spent = collections.Counter[tuple[str, ...]]
 
 MAIN, ENDED = "main", "ended threads"
@@ -26,6 +27,7 @@ _THREAD_STAGES = {
 def read(pids: list[int], probes: Path) -> Spent:
     """What these processes and their descendants have spent since they began."""
     spent: Spent = collections.Counter()
+    spent["loopback", "", ""] = psutil.net_io_counters(pernic=True)["lo"].bytes_sent
     for process in family(pids):
         with contextlib.suppress(OSError, psutil.Error):
             role, home = _role(process.cmdline()), Path(f"/proc/{process.pid}")
@@ -68,7 +70,7 @@ def by_stage(spent: Spent) -> dict[str, float]:
             stages["other"] -= amount
         elif (role, name) == ("hospital", "records"):
             stages["replication"] += amount  # a hospital's gradients, made durable
-        else:
+        elif kind == "thread":
             stages[_THREAD_STAGES.get(name, "other")] += amount
     return dict(stages)
 

@@ -1,24 +1,41 @@
 """splitledger itself, through its public commands, so that any commit of it can take part."""
 
+import io
 import json
+import subprocess
 import sys
+import tarfile
+from pathlib import Path
 
-from benchmarks.heat import Heat, Result
+from benchmarks.heat import BUILD, ROOT, Heat, Result
 from splitledger.errors import FatalError
 
 STEP_BYTES = 16 << 20
 _REPORTED = ("refused_steps", "step_latency_s", "staleness_steps", "peak_trunk_rss_mib")
 
 
-def run(heat: Heat) -> Result:
+def run(heat: Heat, words: list[str]) -> Result:
+    """A word names another version of splitledger: a commit, or a folder that holds one."""
+    heat.source = source_of(*words) if words else ROOT
     command, root = (sys.executable, "-P", "-m", "splitledger"), heat.folder.root
     training = heat.start(*command, "run", heat.job_file, "--dir", root)
     result = heat.time_job()
     heat.finish(training)
     heat.finish(heat.start(*command, "verify", root))
     report = json.loads(heat.folder.report.read_text())
-    if {report["activation_bytes"], report["gradient_bytes"]} != {
-        heat.job.total_steps * STEP_BYTES
-    }:
+    moved_bytes = {report["activation_bytes"], report["gradient_bytes"]}
+    if moved_bytes != {heat.job.total_steps * STEP_BYTES}:
         raise FatalError(f"{heat.folder.report}: a step did not move 16 MiB each way.")
     return result | {"whole_steps_per_s": report["steps_per_s"]} | {k: report[k] for k in _REPORTED}
+
+
+def source_of(version: str) -> Path:
+    if Path(version, "src/splitledger").is_dir():
+        return Path(version).resolve()
+    git = subprocess.run(["git", "archive", version, "src"], cwd=ROOT, capture_output=True)
+    if git.returncode:
+        raise FatalError(f"{version} is neither a commit nor a folder that holds splitledger.")
+    folder = BUILD / "versions" / version
+    with tarfile.open(fileobj=io.BytesIO(git.stdout)) as archive:
+        archive.extractall(folder, filter="data")
+    return folder

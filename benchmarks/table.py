@@ -9,6 +9,14 @@ OURS = "splitledger"
 STAGES = ("arithmetic", "moving", "replication", "rounds", "ledger", "other")
 
 
+def line(name: str, run: Result) -> str:
+    words = f"{name}: {_steady(run):.1f} steps/s, {run['cpu_ms']:.0f} CPU ms"
+    words += f" and {run['loopback_mib']:.0f} MiB of loopback a step"
+    return words + (
+        ", loss {first:.3f} to {last:.3f}".format(**run["loss"]) if "loss" in run else ""
+    )
+
+
 def show(results: dict[str, list[Result]], threads_of: Iterable[str]) -> None:
     for name in threads_of:
         _show_threads(name, results[name])

@@ -10,6 +10,7 @@ import collections
 import itertools
 import json
 import os
+import re
 import sys
 import threading
 import time
@@ -37,7 +38,7 @@ _run = asyncio.Handle._run
 
 def _name_thread(*_: object) -> None:
     sys.setprofile(None)
-    name = threading.current_thread().name.rstrip("0123456789_-")
+    name = re.sub(r"[-_][0-9].*", "", threading.current_thread().name)
     Path("/proc/thread-self/comm").write_text(name[:15])
 
 

@@ -1,0 +1,167 @@
+"""splitledger's pipeline with durability and the ledger left out.
+
+The product sets up each process as it always does, and hands this module the ports that it would
+have handed its own nodes: the same sockets, TLS, threads, allocator and model. Steps wait for room
+and train one trunk, whose versions spread down a tree. But nothing is recorded, copied, digested,
+ordered or decided, and a server sends the sum of its share of a round instead of each gradient.
+"""
+
+import asyncio
+import collections
+import contextlib
+import itertools
+import math
+from pathlib import Path
+from typing import TypeVar
+
+from benchmarks.references import History, command_line, parties
+from splitledger.concurrency import Signal, now_s, race
+from splitledger.config.job import BATCH_STUDIES
+from splitledger.hospital import process as hospital_process
+from splitledger.hospital.node import HospitalPorts
+from splitledger.hospital.servers import Servers
+from splitledger.learning import hospital as learning
+from splitledger.protocol import messages
+from splitledger.protocol.ports import Channel, LinkError
+from splitledger.protocol.room import Claim, Room
+from splitledger.protocol.steps import Blob
+from splitledger.trunk import process as trunk_process
+from splitledger.trunk.server import ServerPorts
+from splitledger.trunk.versions import FAN_OUT
+
+T = TypeVar("T")
+role, config, job, _ = command_line()
+
+
+def _pick(handed: tuple[object, ...], kind: type[T]) -> T:
+    return next(each for each in handed if isinstance(each, kind))
+
+
+class Hospital:
+    def __init__(self, *handed: object) -> None:
+        self._model, self._ports = _pick(handed, learning.Hospital), _pick(handed, HospitalPorts)
+        self._servers = Servers(job.servers, self._ports.chance)
+        self._state = self._model.initial_state()
+        self._batches = itertools.count()
+        self._history = History(Path(config.history))
+
+    async def run(self) -> None:
+        await race(*(self._lane() for _ in range(job.in_flight)))
+
+    async def _lane(self) -> None:
+        while True:
+            with contextlib.suppress(LinkError):  # a server that is not up yet
+                gradient, loss = await self._step()
+                await self._ports.updates.run(self._apply, gradient, loss)
+
+    async def _step(self) -> tuple[bytes, float]:
+        run = self._ports.passes.run
+        own = await run(self._model.begin, self._state, next(self._batches))
+        self._servers.heard(dict.fromkeys(job.servers, 0.0))
+        server, began_s = self._servers.choose(), now_s()
+        async with self._ports.network.dial(server) as channel:
+            await channel.send(messages.Borrow(0, BATCH_STUDIES, backward=True))
+            await channel.receive(messages.Grant)
+            await channel.send(messages.Activations(), own.activations)
+            await channel.receive(messages.Features)
+            feature_gradient = await run(own.turn, await channel.receive_payload())
+            await channel.send(messages.FeatureGradient(), feature_gradient)
+            await channel.receive(messages.ActivationGradient)
+            activation_gradient = await channel.receive_payload(parties.CUT_BYTES)
+        self._servers.served(server, now_s() - began_s)
+        return await run(own.finish, activation_gradient), own.loss
+
+    def _apply(self, gradient: bytes, loss: float) -> None:
+        self._state = self._model.apply(self._state, gradient, 0.0)
+        self._history.saved(loss)
+
+
+class Server:
+    def __init__(self, *handed: object) -> None:
+        self._model, self._ports = _pick(handed, parties.Trunk), _pick(handed, ServerPorts)
+        self._place = job.servers.index(config.name)
+        self._room = Room(job.trunk_memory_mib << 20, slots=_pick(handed, int))
+        self._rounds = parties.Rounds(self._model, job)
+        self._version, self._served = 0, self._rounds.served
+        self._sums: collections.deque[tuple[int, bytes]] = collections.deque(maxlen=256)
+        self._changed = Signal()
+
+    async def run(self) -> None:
+        duties = [self._hand_in(), self._fetch_versions()] if self._place else [self._close()]
+        await race(self._ports.network.serve(self._answer), *duties)
+
+    async def _answer(self, channel: Channel, opening: messages.Message) -> None:
+        match opening:
+            case messages.Borrow():
+                await self._with_room(channel)
+            case messages.Store():
+                self._sums.append((int(opening.blob.label), bytes(await channel.receive_payload())))
+                self._changed.notify()
+                await channel.send(messages.Done())
+            case messages.FetchVersion():
+                await self._changed.until(lambda: self._version >= opening.at_least)
+                await channel.send(messages.Version(self._version), self._served)
+
+    async def _with_room(self, channel: Channel) -> None:
+        size_bytes = self._model.held_bytes(BATCH_STUDIES)
+        self._room.ask(claim := Claim(channel.peer, size_bytes, 1.0, now_s(), channel.silent_s))
+        try:
+            self._room.grant(now_s())
+            self._changed.notify()
+            await self._changed.until(lambda: claim.granted_s)
+            await self._pass(channel)
+        finally:
+            self._room.release(claim)
+            self._room.grant(now_s())
+            self._changed.notify()
+
+    async def _pass(self, channel: Channel) -> None:
+        run = self._ports.passes.run
+        await channel.send(messages.Grant())
+        await channel.receive(messages.Activations)
+        activations = await channel.receive_payload(parties.CUT_BYTES)
+        trunk_pass = await run(self._model.forward, self._served, activations)
+        await channel.send(messages.Features(), trunk_pass.features)
+        await channel.receive(messages.FeatureGradient)
+        answer, gradient = await run(trunk_pass.backward, await channel.receive_payload())
+        self._sums.append((1, gradient))
+        await channel.send(messages.ActivationGradient(), answer)
+
+    async def _take_sums(self, fewest: int) -> list[tuple[int, bytes]]:
+        await self._changed.until(lambda: len(self._sums) >= fewest)
+        return [self._sums.popleft() for _ in range(len(self._sums))]
+
+    async def _hand_in(self) -> None:
+        while True:
+            sums = await self._take_sums(math.ceil(job.round_steps / job.trunk_servers))
+            total = await self._ports.rounds.run(self._model.add, None, sums)
+            with contextlib.suppress(LinkError):
+                async with self._ports.network.dial(job.servers[0]) as channel:
+                    await channel.send(
+                        messages.Store(Blob("sum", str(len(sums)), bytes(16))), total
+                    )
+                    await channel.receive(messages.Done)
+
+    async def _close(self) -> None:
+        while True:
+            await self._ports.rounds.run(self._rounds.add, await self._take_sums(1))
+            self._version, self._served = self._rounds.version, self._rounds.served
+            self._changed.notify()
+
+    async def _fetch_versions(self) -> None:
+        parent = job.servers[(self._place - 1) // FAN_OUT]
+        while True:
+            try:
+                async with self._ports.network.dial(parent) as channel:
+                    await channel.send(messages.FetchVersion(self._version + 1))
+                    version = (await channel.receive(messages.Version)).version
+                    self._version, self._served = version, bytes(await channel.receive_payload())
+                self._changed.notify()
+            except LinkError:
+                await asyncio.sleep(0.1)
+
+
+if __name__ == "__main__":
+    hospital_process.Hospital, trunk_process.TrunkServer = Hospital, Server
+    run = trunk_process.run_server if role == "trunk" else hospital_process.run_hospital
+    asyncio.run(run(config))

@@ -1,0 +1,23 @@
+"""The benchmark's own contestants still run. Those on other frameworks need their environment."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+
+@pytest.mark.parametrize("name", ["splitledger", "bare"])
+def test_a_contestant_is_timed_and_its_cost_explained(name: str, tmp_path: Path) -> None:
+    out = tmp_path / "figures.json"
+    size = ["--hospitals=1", "--servers=2", "--steps=60", "--seconds=4", "--repeats=1"]
+    command = [sys.executable, "-m", "benchmarks", name, *size, f"--out={out}"]
+    subprocess.run(command, cwd=Path(__file__).parent.parent, check=True)
+
+    (run,) = json.loads(out.read_text())["results"][name]
+    assert run["steady_steps_per_s"] > 0
+    assert run["loopback_mib"] > 24  # 32, less what was in flight when the clock started
+    assert run["cpu_ms_by_stage"]["arithmetic"] > 0
+    assert run["cpu_ms_by_stage"]["moving"] > 0
+    assert sum(run["cpu_ms_by_stage"].values()) == pytest.approx(run["cpu_ms"])
