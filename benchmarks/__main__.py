@@ -53,6 +53,7 @@ def main(
     steps: Annotated[int, Option(min=1, help="In the epoch.")] = 8000,
     seconds: Annotated[float, Option(min=1, help="For those that train without end.")] = 30,
     repeats: Annotated[int, Option(min=1)] = 3,
+    replay: Annotated[bool, Option(help="Time `splitledger replay` after each run.")] = False,
     out: Annotated[Path, Option(help="Every figure of every run.")] = BUILD / "benchmarks.json",
 ) -> None:
     """Measure splitledger and its references side by side, on the cores that this may use."""
@@ -68,7 +69,7 @@ def main(
             # Not under /tmp, which may be in memory: an fsync must reach a disk.
             with (
                 tempfile.TemporaryDirectory(dir=BUILD) as home,
-                Heat(job, RunFolder(Path(home, "run")), seconds) as heat,
+                Heat(job, RunFolder(Path(home, "run")), seconds, replay) as heat,
             ):
                 contestant, *words = name.split(":")
                 results[name].append(result := CONTESTANTS[contestant](heat, words))

@@ -34,6 +34,7 @@ class Heat:
     job: Job
     folder: RunFolder
     seconds: float  # for a contestant that trains without end
+    replay: bool = False
     source: Path = ROOT
     _processes: list[subprocess.Popen[bytes]] = field(default_factory=list)
     _saved: dict[Path, tuple[int, int]] = field(default_factory=dict)  # bytes read, and steps

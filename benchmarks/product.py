@@ -5,6 +5,7 @@ import json
 import subprocess
 import sys
 import tarfile
+import time
 from pathlib import Path
 
 from benchmarks.heat import BUILD, ROOT, Heat, Result
@@ -26,6 +27,10 @@ def run(heat: Heat, words: list[str]) -> Result:
     moved_bytes = {report["activation_bytes"], report["gradient_bytes"]}
     if moved_bytes != {heat.job.total_steps * STEP_BYTES}:
         raise FatalError(f"{heat.folder.report}: a step did not move 16 MiB each way.")
+    if heat.replay:
+        began_s = time.monotonic()
+        heat.finish(heat.start(*command, "replay", root))
+        result["replay_steps_per_s"] = heat.job.total_steps / (time.monotonic() - began_s)
     return result | {"whole_steps_per_s": report["steps_per_s"]} | {k: report[k] for k in _REPORTED}
 
 

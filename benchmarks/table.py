@@ -26,7 +26,7 @@ def show(results: dict[str, list[Result]], threads_of: Iterable[str]) -> None:
             print(f"{name}, CPU ms:", ", ".join(f"{s} {ms:.1f}" for s, ms in costs.items()))
     _show_speeds(results)
     name = OURS if OURS in results else next(iter(results))
-    keys = "cpu_ms", "steady_steps_per_s", "whole_steps_per_s"
+    keys = "cpu_ms", "replay_steps_per_s", "steady_steps_per_s", "whole_steps_per_s"
     figures = {k: _median(run[k] for run in results[name]) for k in keys if k in results[name][0]}
     print(f"{name}:", *(f"{key}={value:.1f}" for key, value in figures.items()))
 

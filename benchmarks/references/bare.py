@@ -19,7 +19,6 @@ from splitledger.concurrency import Signal, now_s, race
 from splitledger.config.job import BATCH_STUDIES
 from splitledger.hospital import process as hospital_process
 from splitledger.hospital.node import HospitalPorts
-from splitledger.hospital.servers import Servers
 from splitledger.learning import hospital as learning
 from splitledger.protocol import messages
 from splitledger.protocol.ports import Channel, LinkError
@@ -40,7 +39,7 @@ def _pick(handed: tuple[object, ...], kind: type[T]) -> T:
 class Hospital:
     def __init__(self, *handed: object) -> None:
         self._model, self._ports = _pick(handed, learning.Hospital), _pick(handed, HospitalPorts)
-        self._servers = Servers(job.servers, self._ports.chance)
+        self._took_s = dict.fromkeys(job.servers, 0.0)
         self._state = self._model.initial_state()
         self._batches = itertools.count()
         self._history = History(Path(config.history))
@@ -57,8 +56,8 @@ class Hospital:
     async def _step(self) -> tuple[bytes, float]:
         run = self._ports.passes.run
         own = await run(self._model.begin, self._state, next(self._batches))
-        self._servers.heard(dict.fromkeys(job.servers, 0.0))
-        server, began_s = self._servers.choose(), now_s()
+        drawn = self._ports.chance.choices(job.servers, k=2)
+        server, began_s = min(drawn, key=self._took_s.get), now_s()
         async with self._ports.network.dial(server) as channel:
             await channel.send(messages.Borrow(0, BATCH_STUDIES, backward=True))
             await channel.receive(messages.Grant)
@@ -68,7 +67,7 @@ class Hospital:
             await channel.send(messages.FeatureGradient(), feature_gradient)
             await channel.receive(messages.ActivationGradient)
             activation_gradient = await channel.receive_payload(parties.CUT_BYTES)
-        self._servers.served(server, now_s() - began_s)
+        self._took_s[server] = now_s() - began_s
         return await run(own.finish, activation_gradient), own.loss
 
     def _apply(self, gradient: bytes, loss: float) -> None:
