@@ -59,7 +59,7 @@ def _check_initial_weights(network: Blueprint) -> None:
 
 
 def _check_short_batch(network: Blueprint, part: Part, inputs: Tensor) -> None:
-    problem = f"the {part.name} cannot train on {len(inputs)} studies, as a site's last batch has"
+    problem = f"the {part.name} cannot train on a batch of {len(inputs)}, as a site's last one is"
     with blamed(network.choice, problem, "Use GroupNorm there, or change `studies` by one."):
         part.train(part.initial, inputs.detach().clone())
 

@@ -1,0 +1,254 @@
+"""A network of the user's own: it trains as plain PyTorch would, repeats, and is checked first."""
+
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pytest
+import torch
+from msgspec.structs import replace
+
+from splitledger import Setting, loss_of_known_labels
+from splitledger.audit.baseline import evaluate, train_step
+from splitledger.config.job import Data, Job
+from splitledger.config.network import NetworkChoice
+from splitledger.config.training import Training
+from splitledger.data.hospital import open_hospital
+from splitledger.errors import BadInputError, FatalError
+from splitledger.learning import stand_in
+from splitledger.learning.blueprint import blueprint, build_network
+from splitledger.learning.chance import Keyed
+from splitledger.learning.check import check_network
+from splitledger.learning.code import code_digest
+from splitledger.learning.scores import auroc
+from splitledger.learning.tensors import decode
+from splitledger.learning.terms import own_terms
+from splitledger.learning.trunk import Trunk
+from splitledger.learning.wire import WIRES
+from splitledger.protocol.models import RoundFacts
+from tests.clusters import event, splitledger, train, write_job
+from tests.learning.plain import weights_in
+
+EXAMPLES = Path(__file__).parents[2] / "examples" / "networks"
+UNSTALE = Training(round_steps=1, staleness_steps=0, schedule="constant")
+
+
+def job_of(**options):
+    network = NetworkChoice(build="tests.learning.networks:build", options=options)
+    return Job(studies=(129,), network=network, training=UNSTALE, data=Data(held_out=40))
+
+
+def example(name, *lines):
+    return "\n".join(["[network]", f'build = "{name}:build"', f'path = "{EXAMPLES}"', *lines])
+
+
+def test_batch_norm_and_torch_optimisers_train_as_in_plain_pytorch():
+    job = job_of(dropout=0.0)
+    hospital, trunk = open_hospital(job, "hospital-0", b"secret"), Trunk(job)
+    private, shared = hospital.initial_state(), trunk.initial_state()
+    plain = build_network(job.network, Setting(14))
+    whole = torch.nn.ModuleDict({name: getattr(plain, name) for name in plain.optimisers})
+    whole.load_state_dict(weights_in(private, shared))
+    optimisers = [make(list(whole[name].parameters())) for name, make in plain.optimisers.items()]
+
+    for batch in range(4):
+        own, of_trunk = train_step(hospital, private, batch, trunk, trunk.served(shared))
+        private = hospital.apply(private, own, 0.5)
+        shared = trunk.advance(shared, of_trunk, RoundFacts(batch + 1, 1, 1.0, 0.0, 0.5))
+
+        scans, labels = hospital.read(batch)
+        whole.zero_grad()
+        logits = plain.head(plain.trunk(plain.bottom(blueprint(job).images(scans))))
+        plain.loss(logits, torch.tensor(labels)).backward()
+        for optimiser in optimisers:
+            optimiser.step()
+
+    ours = weights_in(private, shared)
+    assert {"bottom.1.running_var", "trunk.1.running_mean"} < ours.keys()
+    for name, weight in ours.items():
+        exactly = {} if "running" in name else {"rtol": 0, "atol": 0}
+        torch.testing.assert_close(weight, whole.state_dict()[name], **exactly)
+
+
+def test_dropout_repeats_in_any_thread_and_differs_from_batch_to_batch():
+    job = job_of()
+    hospital, trunk = open_hospital(job, "hospital-0", b"secret"), Trunk(job)
+    private, served = hospital.initial_state(), trunk.served(trunk.initial_state())
+
+    def step(batch):
+        torch.rand(1)  # others may use the shared generator meanwhile
+        return train_step(hospital, private, batch, trunk, served)
+
+    with ThreadPoolExecutor(4) as threads:
+        assert list(threads.map(step, [0, 1, 2] * 10)) == [step(0), step(1), step(2)] * 10
+
+    def dropped(batch):
+        outer = hospital.begin(private, batch)
+        inner = trunk.forward(served, outer.activations)
+        zeros = np.frombuffer(outer.activations, np.float32) == 0
+        return zeros, np.frombuffer(outer.turn(inner.features), np.float32) == 0
+
+    for first, second in zip(dropped(0), dropped(1), strict=True):
+        assert 0.3 < (first != second).mean() < 0.6
+
+
+def test_scoring_is_without_dropout_and_by_the_running_statistics():
+    def scores(dropout):
+        job = job_of(dropout=dropout)
+        hospital, trunk = open_hospital(job, "hospital-0", b"secret"), Trunk(job)
+        state, served = hospital.initial_state(), trunk.served(trunk.initial_state())
+        batch = hospital.held_out_activations(state, 0)
+        alone = trunk.infer(served, batch[: trunk.cut.activation_bytes])
+        together = trunk.infer(served, batch)[: len(alone)]
+        np.testing.assert_allclose(*(np.frombuffer(f, "f") for f in (alone, together)), atol=1e-6)
+        return evaluate(hospital, state, trunk, served)
+
+    assert scores(0.5) == scores(0.0)
+
+
+def test_only_the_bottom_depends_on_the_secret():
+    ours, theirs = (
+        decode(open_hospital(job_of(), "hospital-0", secret).initial_state())
+        for secret in (b"a", b"b")
+    )
+    assert not torch.equal(ours["bottom.0.weight"], theirs["bottom.0.weight"])
+    assert torch.equal(ours["head.1.weight"], theirs["head.1.weight"])
+    with Keyed("any key"):
+        drawn = torch.rand(10_000)
+    assert drawn.mean() == pytest.approx(0.5, abs=0.02) and len(drawn.unique()) > 9_900
+
+
+def test_missing_labels_count_in_neither_loss_nor_score():
+    logits = torch.tensor([[0.5, 9.0], [-1.0, 2.0]], requires_grad=True)
+    labels = torch.tensor([[1.0, np.nan], [0.0, np.nan]])
+    loss = loss_of_known_labels(logits, labels)
+    assert loss == torch.nn.BCEWithLogitsLoss()(logits[:, 0], labels[:, 0])
+    assert not torch.autograd.grad(loss, logits)[0][:, 1].any()
+    assert not torch.autograd.grad(loss_of_known_labels(logits, labels * np.nan), logits)[0].any()
+    assert auroc(np.array([9, 1, 2, 0.0]), np.array([np.nan, 0, 1, np.nan])) == 1
+
+
+def the_stand_in(setting):
+    return stand_in.build(setting)
+
+
+def test_sound_networks_pass_the_check(caplog):
+    check_network(job_of(), findings=14)
+    check_network(job_of(spoilt="fixed head"))
+    check_network(replace(job_of(), network=NetworkChoice(build=f"{__name__}:the_stand_in")))
+    assert not caplog.records
+
+
+@pytest.mark.parametrize(
+    ("spoilt", "complaint"),
+    [
+        ("narrow cut", "the trunk cannot take the bottom's output, which is 3×16×16 .* agree"),
+        ("wide head", "the head cannot take the trunk's output, which is 8 "),
+        ("colour", "the bottom cannot take `input_shape`"),
+        ("fixed head", "the head gives 5 values .* `setting.findings`"),
+        ("tuple", "the bottom's output is not one float32 tensor"),
+        ("double", "the head has other weights than float32"),
+        ("shared", "the trunk and the head share a weight"),
+        ("numpy", "the trunk is not deterministic"),
+        ("rarely", "the trunk is not deterministic"),
+        ("counter", "the trunk is not deterministic"),
+        ("weights", "the bottom's initial weights differ"),
+        ("one study", "the head cannot train on a batch of 1"),
+        ("closure", "the trunk's optimiser fails"),
+        ("loss", "the loss fails"),
+        ("unheard of", "the function fails .* `network.options`"),
+        *[
+            (how, "the bottom passes pixels on")
+            for how in ["identity", "shuffled", "rescaled", "standardised", "pointwise", "beside"]
+        ],
+    ],
+)
+def test_the_check_names_what_is_wrong(spoilt, complaint):
+    with pytest.raises(BadInputError, match=complaint):
+        check_network(job_of(spoilt=spoilt), findings=14)
+
+
+def test_run_refuses_a_wrong_cut_before_it_writes_anything(tmp_path):
+    network = f'build = "networks:build"\npath = "{Path(__file__).parent}"'
+    job = write_job(tmp_path, "studies = [64]\n[network]", network, 'options.spoilt = "narrow cut"')
+    said = splitledger("run", job, "--dir", tmp_path / "run", status=2).stderr
+    assert "job.toml" in said and "`network.build`" in said and "3×16×16" in said
+    assert not (tmp_path / "run").exists()
+
+
+def test_the_digest_covers_the_whole_package_and_runs_none_of_it(tmp_path):
+    (tmp_path / "theirs").mkdir()
+    (tmp_path / "theirs" / "__init__.py").write_text("raise SystemExit")
+    choice = NetworkChoice(build="theirs.models:build", path=str(tmp_path))
+    before = code_digest(choice)
+    (tmp_path / "theirs" / "layers.py").write_text("WIDTH = 1")
+    assert len({before, code_digest(choice), code_digest(replace(choice, options={"a": 1}))}) == 3
+    with pytest.raises(BadInputError, match="Install it"):
+        code_digest(NetworkChoice(build="nowhere:build"))
+
+    terms = own_terms(job_of())
+    with pytest.raises(FatalError, match="Install the same version of the package"):
+        terms.require(replace(terms, code=before))
+
+
+def test_the_package_imports_no_torch():
+    script = "import sys, splitledger; assert not {'torch', 'numpy'} & sys.modules.keys()"
+    subprocess.run([sys.executable, "-c", script], check=True)
+
+
+@pytest.mark.parametrize("shape", [(3, 5, 7), (9,), (4, 6)])
+@pytest.mark.parametrize(("cut", "error"), [("float32", 0), ("bfloat16", 2**-8), ("int8", 1 / 250)])
+def test_a_packed_cut_has_its_declared_size_and_small_errors(cut, error, shape):
+    wire = WIRES[cut](shape)
+    sizes = torch.tensor([1e-9, 1e3, 0]).view(3, *[1] * len(shape))  # each study has its own scale
+    sent = torch.randn((3, *shape), generator=torch.Generator().manual_seed(0)) * sizes
+    packed = wire.pack(sent)
+    assert len(packed) == 3 * wire.study_bytes
+    for study, received in zip(sent, wire.unpack(bytes(packed)), strict=True):
+        assert (received - study).abs().max() <= error * study.abs().max()
+    for poison in (np.nan, np.inf):
+        sent.view(-1)[0] = poison
+        assert not wire.unpack(wire.pack(sent)).isfinite().all()
+
+
+def test_held_bytes_bound_what_a_pass_really_takes():
+    job = Job(studies=(32,), network=NetworkChoice(build="small:build", path=str(EXAMPLES)))
+    hospital, trunk = open_hospital(job, "hospital-0", b"secret"), Trunk(job)
+    activations = bytes(hospital.begin(hospital.initial_state(), 0).activations)
+    served = trunk.served(trunk.initial_state())
+    with torch.autograd.profiler.profile(profile_memory=True) as profile:
+        inner = trunk.forward(served, activations)
+        inner.backward(inner.features)
+    changes = [each for each in profile.kineto_results.events() if each.name() == "[memory]"]
+    peak = np.cumsum([each.nbytes() for each in sorted(changes, key=lambda e: e.start_ns())]).max()
+    assert peak <= trunk.held_bytes(32) <= 1.5 * peak
+
+
+def test_a_cluster_replays_dropout_and_a_compressed_cut_through_a_lost_disk(tmp_path):
+    run = train(
+        tmp_path,
+        "studies = [1280, 650]",
+        example("small", 'cut = "int8"'),
+        event(0.3, "kill", "trunk-0", for_s=1),
+        event(0.5, "wipe", "hospital-0", for_s=1),
+    )
+    run.assert_promises_kept()
+    assert run.report["events_fired"] == 2
+    assert run.report["activation_bytes"] == 1930 * (8 * 32 * 32 + 4 * 32)
+
+
+def test_a_cluster_trains_and_replays_densenet(tmp_path):
+    job = "studies = [100]\nlease_s = 120\ntrunk_servers = 1"
+    train(tmp_path, job, example("densenet", "options.side = 32")).assert_promises_kept()
+
+
+def test_threads_change_no_bit_of_a_large_round():
+    network = NetworkChoice(build="densenet:build", path=str(EXAMPLES), options={"side": 32})
+    job = Job(studies=(64,), network=network)
+    state = Trunk(job).initial_state()
+    facts = RoundFacts(1, 2, 2.0, 1.0, 0.0)
+    assert Trunk(job, threads=3).advance(state, state, facts) == Trunk(job).advance(
+        state, state, facts
+    )
