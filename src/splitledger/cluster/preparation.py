@@ -56,7 +56,10 @@ def _check_job(job: Job, job_file: Path) -> None:
     from splitledger.learning.check import check_network
     from splitledger.trunk.process import check_budget
 
-    check_network(job)
+    try:
+        check_network(job)
+    except BadInputError as error:
+        raise BadInputError(f"{job_file}: {error}") from None
     check_budget(job, job_file)
     _check_links(job, job_file)
 

@@ -13,11 +13,12 @@ same way; Muon gives them no more than the weak ones.
 import math
 from collections.abc import Callable, Iterable, Mapping
 from functools import partial
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
 from torch import Tensor, nn
+from torch.overrides import TorchFunctionMode
 
 from splitledger.config.training import Optimiser
 from splitledger.errors import BadInputError
@@ -113,7 +114,7 @@ def orthogonalise(matrix: Tensor) -> Tensor:
 
 def square_root(tensor: Tensor) -> Tensor:
     """Correctly rounded. PyTorch's own starts from an estimate that differs between processors."""
-    return torch.from_numpy(np.asarray(np.sqrt(tensor.numpy())))
+    return torch.from_numpy(np.asarray(np.sqrt(tensor.detach().numpy())))
 
 
 def _step(state: Tensors, name: str, gradient: Tensor, rule: Rule, number: int) -> None:
@@ -142,12 +143,26 @@ def step_with(factory: OptimiserFactory, state: Tensors, gradients: Tensors, sha
             optimiser.state[parameters[name]][what] = tensor
     for name, parameter in parameters.items():
         parameter.grad = gradients[name]
-    optimiser.step()
+    with _ExactRoots():
+        optimiser.step()
     for name, parameter in parameters.items():
         for what, value in optimiser.state[parameter].items():
             if not isinstance(value, Tensor):
                 raise TypeError(f"it keeps `{what}`, which is not a tensor")
             state[f"{_KEPT}{what}.{name}"] = value
+
+
+class _ExactRoots(TorchFunctionMode):
+    """Without this, `torch.optim.Adam` would keep Intel and AMD processors out of one alliance."""
+
+    def __torch_function__(
+        self, func: Any, types: Any, args: tuple[Any, ...] = (), kwargs: Any = None
+    ) -> Any:
+        if func in (torch.sqrt, Tensor.sqrt) and not kwargs:
+            return square_root(args[0])
+        if func is Tensor.sqrt_:
+            return args[0].copy_(square_root(args[0]))
+        return func(*args, **(kwargs or {}))
 
 
 def _sgd(state: Tensors, name: str, gradient: Tensor, rule: Rule) -> None:

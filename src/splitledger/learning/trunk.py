@@ -110,5 +110,7 @@ class _Pass:
         pulled = from_wire(feature_gradient, self._network.feature_shape)
         gradients = forward.gradients(forward.output, pulled, activations=received)
         activation_gradient = gradients.pop("activations")
-        self.size = require_finite("the trunk's gradient is", gradients.values())
+        trunk = self._network.trunk
+        require_finite("the trunk's statistics are", [gradients[name] for name in trunk.momenta])
+        self.size = require_finite("the trunk's gradient is", [gradients[n] for n in trunk.trained])
         return self._network.wire.pack(activation_gradient), encode(gradients)
