@@ -20,6 +20,7 @@ from splitledger.protocol.entries import (
 )
 from splitledger.protocol.models import Cut
 from splitledger.protocol.steps import StepId
+from splitledger.trunk.copies import FEWEST_COPIES
 
 
 def broken_promises(log: Log, cut: Cut) -> Iterator[str]:
@@ -117,5 +118,5 @@ def _sent_and_recorded_whole(log: Log, save: Save, cut: Cut, servers: int) -> It
             f"step {step.id.text(log.run)} sent {save.activation_bytes} bytes and got "
             f"{save.gradient_bytes} back, but its activations weigh {real_bytes}"
         )
-    if len(set(save.shard)) < min(1, servers):
+    if len(set(save.shard)) < min(FEWEST_COPIES, servers):
         yield f"step {step.id.text(log.run)} was saved with its gradient on too few disks"

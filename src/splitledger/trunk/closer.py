@@ -61,7 +61,10 @@ class Closer:
                 await race(self._lead(), changed.until(self._is_overtaken))
 
     def _is_due(self) -> bool:
-        return bool(self._state.unapplied)
+        state = self._state
+        return state.saved >= min(
+            state.applied + self._job.round_steps, state.marker_after(state.applied)
+        )
 
     def _is_overtaken(self) -> bool:
         return self._state.newest not in (self._built_on, self._proposed)
@@ -96,10 +99,8 @@ class Closer:
             lambda: (
                 state.applied <= start
                 and state.saved >= end_at(most if self._is_computing else fewest)
-            ),
-            0.5,  # hospitals wait for this round, and may have too few steps in flight to fill it
+            )
         )
-        await self._archive.changed.until(lambda: state.applied <= start < state.saved)
         steps = state.unapplied[start - state.applied : end_at(most) - state.applied]
         return steps, await self._tally.total(steps)
 

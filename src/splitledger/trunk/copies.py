@@ -14,6 +14,7 @@ from splitledger.concurrency import Waits, stop
 from splitledger.protocol.messages import Content, Done, Fetch, Store
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.ports import Blobs, Channel, DeclinedError, LinkError, Network
+from splitledger.protocol.rounds import group_of
 from splitledger.protocol.steps import Blob, digest
 from splitledger.trunk.peers import SLOW_S, Peers
 
@@ -35,8 +36,13 @@ class Copies:
         self._waits = waits
 
     async def keep_gradient(self, blob: Blob, data: bytes) -> tuple[str, ...]:
-        """Only here. The step is not reported until its round's sum is on three servers."""
-        return await self._keep(blob, data, [self._peers.name])
+        """Returns its shard: if all is well the group's summer, this server and the next."""
+        peers = self._peers
+        group = group_of(peers.name, peers.ring(0))
+        onwards = sorted(peers.keepers(peers.name), key=lambda server: server not in group)
+        # From the group's end, because closers begin at the other.
+        summer = peers.live(server for server in reversed(group) if server in onwards)[:1]
+        return await self._keep(blob, data, list(dict.fromkeys(summer + onwards)))
 
     async def keep_for_good(self, blob: Blob, data: bytes) -> None:
         """Stores a version's sum or state where `repair.py` will look for it."""

@@ -7,7 +7,7 @@ from splitledger.concurrency import Waits, race
 from splitledger.config.job import Job
 from splitledger.config.node import role_of
 from splitledger.protocol import messages
-from splitledger.protocol.entries import Begin, Retire, Saved
+from splitledger.protocol.entries import Begin, Retire
 from splitledger.protocol.messages import Done, Follow, Health, Message, News, Propose, Status
 from splitledger.protocol.models import TrunkModel
 from splitledger.protocol.ports import (
@@ -190,12 +190,8 @@ class TrunkServer:
         if archive.state.position < follow.position:
             raise DeclinedError("not-ready")
         items = archive.feed(hospital, follow.heard, _NEWS_ITEMS)
-        indexes = [each.fact.index if isinstance(each.fact, Saved) else -1 for each in items]
-        await archive.changed.until(lambda: archive.state.applied > min(indexes, default=-1), 1.0)
-        unsummed = (at for at, index in enumerate(indexes) if index >= archive.state.applied)
-        items = items[: next(unsummed, len(items))]
         patience_s = TICK_S if self._peers.is_cut_off else LIVE_S
-        if items and not await self._peers.until_witnessed(archive.state.position, patience_s):
+        if items and not await self._peers.until_witnessed(items[-1].position, patience_s):
             raise DeclinedError("not-ready")
         more = lengths[hospital] > follow.heard + len(items)
         loads = self._peers.loads() | {self._peers.name: self._load()}
