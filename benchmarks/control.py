@@ -207,6 +207,8 @@ def main() -> None:
     ):
         notes = [folder.state(name) / "latencies" for name in job.hospitals]
         while not all(path.exists() and path.stat().st_size for path in notes):
+            if any(child.status() == psutil.STATUS_ZOMBIE for child in psutil.Process().children()):
+                sys.exit("A node has stopped.")
             time.sleep(0.5)
         time.sleep(WARM_UP_S)
         for _ in range(options.repeats):

@@ -1,8 +1,6 @@
 """How saved steps enter the trunk. The log alone determines it, so replay finds the same."""
 
 import math
-import statistics
-from collections.abc import Iterable
 
 from splitledger.protocol.entries import Saved
 from splitledger.protocol.models import RoundFacts
@@ -48,12 +46,14 @@ def by_summer(steps: list[Saved]) -> list[list[Saved]]:
     return list(shares.values())
 
 
-def size_bound(usual_sizes: Iterable[float | None]) -> float:
-    """Each site has one say however many steps it saves, so only half of them could move this."""
-    known = [size for size in usual_sizes if size is not None]
-    if not known:
+def size_bound(usual_sizes: list[float]) -> float:
+    """Each site has one say however many steps it saves, so only half of them could move this.
+
+    The sizes must be in order.
+    """
+    if not usual_sizes:
         return _FIRST_SIZE_BOUND
-    return max(_LEAST_SIZE_BOUND, _SIZE_LEEWAY * statistics.median_low(known))
+    return max(_LEAST_SIZE_BOUND, _SIZE_LEEWAY * usual_sizes[(len(usual_sizes) - 1) // 2])
 
 
 def size_weight(size: float, bound: float) -> float:

@@ -13,6 +13,7 @@ Each hospital has a *cursor*: its incarnation, and the sequence number of its ol
 Apart from that, a batch that has been saved cannot be saved again under another ID.
 """
 
+import bisect
 import math
 from typing import assert_never
 
@@ -135,6 +136,7 @@ class State(msgspec.Struct):
     refused: int = 0
     newest: Round | None = None
     unapplied: list[Saved] = []  # saved steps that are in no round yet
+    usual_sizes: list[float] = []  # those of the accounts, in order, so that a step sorts nothing
     snapshots: list[Snapshot] = []
     retired: list[str] = []  # hospitals and servers, the drained among them
     moves: dict[str, Move] = {}  # the latest of each ledger member that has been replaced
@@ -216,13 +218,13 @@ class State(msgspec.Struct):
         if save.version < self.pruned:
             return self._refuse(Refuse(save.step, "pruned"))
         weight = step_weight(self.saved - save.version_steps, self.staleness_steps)
-        bound = size_bound(each.usual_size for each in self.accounts.values())
+        bound = size_bound(self.usual_sizes)
         weight *= size_weight(save.size, bound)
         saved = Saved(save, self.saved, weight, self.saved / (self.saved + self.steps_left))
         account = self.accounts[save.step.id.hospital]
         account.sequence += 1
         account.batches.add(save.step.batch)
-        account.usual_size = usual_size(account.usual_size, min(save.size, bound))
+        self._note_size(account, min(save.size, bound))
         account.heard = max(account.heard, save.heard)
         self.saved += 1
         self.steps_left -= 1
@@ -230,6 +232,12 @@ class State(msgspec.Struct):
         for snapshot in self.snapshots:
             snapshot.oldest_read = min(snapshot.oldest_read, save.version)
         return [saved]
+
+    def _note_size(self, account: Account, size: float) -> None:
+        if account.usual_size is not None:
+            del self.usual_sizes[bisect.bisect_left(self.usual_sizes, account.usual_size)]
+        account.usual_size = usual_size(account.usual_size, size)
+        bisect.insort(self.usual_sizes, account.usual_size)
 
     def _can_apply(self, save: Save) -> bool:
         """The batch is still to be trained, and the step read weights that replay can name."""
