@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from splitledger.concurrency import Waits, first_cause, race
+from splitledger.learning.heap import Heap
 from splitledger.protocol.ports import Args, DamagedError, R
 from splitledger.storage.files import exclusive
 from splitledger.storage.records import set_aside
@@ -33,6 +34,21 @@ class ThreadWorkers:
             while not work.cancel() and not work.done():
                 await asyncio.sleep(0.005)
             raise
+
+
+class PassWorkers(ThreadWorkers):
+    """Passes are what allocates, so each first sees that the heap is within its allowance."""
+
+    def __init__(self, threads: int, allowance_bytes: int) -> None:
+        super().__init__(threads, "passes", PASS_NICENESS)
+        self._heap = Heap(allowance_bytes)
+
+    async def run(self, function: Callable[[*Args], R], *args: *Args) -> R:
+        def compute() -> R:
+            self._heap.trim_if_large()
+            return function(*args)
+
+        return await super().run(compute)
 
 
 def _yield_by(niceness: int) -> None:

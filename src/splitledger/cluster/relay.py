@@ -25,7 +25,7 @@ from splitledger.cluster.processes import group_of
 from splitledger.concurrency import Signal, both, now_s, race
 from splitledger.config.job import Pace
 from splitledger.config.node import split_address
-from splitledger.learning.numerics import reuse_large_buffers
+from splitledger.learning.heap import keep_freed_memory
 
 _TURN_S = 0.004
 _SLACK_S = 0.01  # a timer that fires this late costs no bandwidth
@@ -208,5 +208,5 @@ async def _main() -> None:
 
 
 if __name__ == "__main__":
-    reuse_large_buffers()
+    keep_freed_memory()
     asyncio.run(_main())

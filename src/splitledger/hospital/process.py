@@ -13,11 +13,10 @@ from splitledger.data.hospital import open_hospital
 from splitledger.hospital.diary import DiaryFiles
 from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.node import Hospital, HospitalPorts
-from splitledger.learning import numerics
 from splitledger.learning.check import check_network
 from splitledger.learning.code import code_digest
 from splitledger.learning.terms import own_terms
-from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in
+from splitledger.process import PassWorkers, ThreadWorkers, live_in
 from splitledger.storage.files import PartFiles
 from splitledger.storage.records import SqliteRecords
 from splitledger.transport.identity import Credentials
@@ -25,9 +24,11 @@ from splitledger.transport.network import TlsNetwork
 
 log = logging.getLogger(__name__)
 
+# The activations, their gradient, that of the layer before, and as much again for holes.
+_TENSORS_A_STEP = 6
+
 
 async def run_hospital(config: NodeConfig) -> None:
-    numerics.return_large_buffers()
     job = load_job(Path(config.job)).grown(config.admitted)
     policy = config.policy or Policy()
     policy.require(job, code_digest(job.network))
@@ -40,7 +41,8 @@ async def run_hospital(config: NodeConfig) -> None:
     model = open_hospital(job, config.name, secret, credentials.starting_weights())
     check_network(job, len(model.findings))
     terms = own_terms(job)
-    passes = ThreadWorkers(config.threads, "passes", PASS_NICENESS)
+    step_bytes = job.largest_batch * model.cut.activation_bytes
+    passes = PassWorkers(config.threads, _TENSORS_A_STEP * job.in_flight * step_bytes)
     updates = ThreadWorkers(1, "updates")
 
     async def train(waits: Waits) -> None:

@@ -5,7 +5,6 @@ bits. `pin` takes those choices away. No library promises that this is enough, s
 proves it with `fingerprint`. This module imports torch only when asked for a fingerprint.
 """
 
-import ctypes
 import os
 import sys
 from importlib.metadata import version
@@ -13,6 +12,7 @@ from importlib.metadata import version
 from blake3 import blake3
 
 from splitledger.config.network import NetworkChoice
+from splitledger.learning.heap import keep_freed_memory
 
 _ENVIRONMENT = {
     "ONEDNN_MAX_CPU_ISA": "AVX2",
@@ -24,38 +24,13 @@ _ENVIRONMENT = {
     "OPENBLAS_NUM_THREADS": "1",
 }
 
-# Options of glibc's `mallopt`, from <malloc.h>.
-_M_TRIM_THRESHOLD = -1
-_M_MMAP_THRESHOLD = -3
-_M_ARENA_MAX = -8
-
 
 def pin() -> None:
     """Fixes this process's numerics. Call it before torch is imported and before threads start."""
     if "torch" in sys.modules and not _ENVIRONMENT.items() <= os.environ.items():
         raise RuntimeError("The numerics must be pinned before torch is imported.")
     os.environ.update(_ENVIRONMENT, THP_MEM_ALLOC_ENABLE="1")  # huge pages change no bit
-    reuse_large_buffers()
-
-
-def reuse_large_buffers() -> None:
-    """Keeps freed 16 MiB tensors for the next step, which would otherwise fault them in again."""
-    _tune_malloc(map_from_bytes=32 << 20, keep_bytes=1 << 30)  # 32 MiB is the most that it accepts
-
-
-def return_large_buffers() -> None:
-    """The opposite, for a node: its heap would grow to several times what it holds.
-
-    Small blocks split the holes that large ones leave. Huge pages make mapping afresh cheap.
-    """
-    _tune_malloc(map_from_bytes=4 << 20, keep_bytes=8 << 20)
-
-
-def _tune_malloc(map_from_bytes: int, keep_bytes: int) -> None:
-    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
-        mallopt(_M_ARENA_MAX, 1)
-        mallopt(_M_MMAP_THRESHOLD, map_from_bytes)
-        mallopt(_M_TRIM_THRESHOLD, keep_bytes)
+    keep_freed_memory()
 
 
 def fingerprint(network: NetworkChoice | None = None) -> str:

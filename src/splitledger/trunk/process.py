@@ -10,12 +10,11 @@ from splitledger.concurrency import Waits
 from splitledger.config.job import Job, load_job
 from splitledger.config.node import NodeConfig
 from splitledger.errors import BadInputError, DrainedError
-from splitledger.learning import numerics
 from splitledger.learning.check import check_network
 from splitledger.learning.terms import own_terms
 from splitledger.learning.trunk import Trunk
 from splitledger.ledger.client import EtcdLedger
-from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in
+from splitledger.process import PassWorkers, ThreadWorkers, live_in
 from splitledger.protocol.steps import digest
 from splitledger.storage.blobs import BlobFiles
 from splitledger.storage.files import PartFiles
@@ -37,7 +36,6 @@ def check_budget(job: Job, path: Path) -> None:
 
 
 async def run_server(config: NodeConfig) -> None:
-    numerics.return_large_buffers()
     job = load_job(Path(config.job))
     check_network(job)
     check_budget(job, Path(config.job))
@@ -46,7 +44,7 @@ async def run_server(config: NodeConfig) -> None:
     terms = own_terms(job, digest(model.initial_state()))
     members = [member.client for member in config.members.values()]
     random.shuffle(members)  # so that the servers spread over them
-    passes = ThreadWorkers(config.threads, "passes", PASS_NICENESS)
+    passes = PassWorkers(config.threads, (job.trunk_memory_mib << 20) * 3 // 4)
     rounds = ThreadWorkers(2, "rounds")
 
     async def serve(waits: Waits) -> None:
