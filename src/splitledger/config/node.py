@@ -9,7 +9,7 @@ from msgspec import Meta
 from splitledger.config.files import Section, read_toml
 from splitledger.config.policy import Policy
 
-Address = Annotated[str, Meta(pattern=r"^.+:[0-9]{1,5}$")]
+Address = Annotated[str, Meta(pattern=r"^.+:[0-9]{1,5}$", max_length=300)]
 
 
 class Member(Section, frozen=True, kw_only=True):

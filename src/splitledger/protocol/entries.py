@@ -17,8 +17,11 @@ from splitledger.protocol.steps import Blob, Digest, Number, Reason, Step
 TRUNK = "trunk"  # the trunk's name as a party to a snapshot
 
 
-class Tagged(msgspec.Struct, frozen=True, array_like=True, tag=True):
-    """Anything that is sent or stored. It is written as its class's name and then its fields."""
+class Tagged(msgspec.Struct, frozen=True, array_like=True, tag=True, forbid_unknown_fields=True):
+    """Anything that is sent or stored. It is written as its class's name and then its fields.
+
+    A field too many is an error. Skipping it takes stack, which some readers have and some not.
+    """
 
 
 class Begin(Tagged, frozen=True):

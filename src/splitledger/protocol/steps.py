@@ -28,7 +28,7 @@ Reason = Literal[
 ]
 
 
-class StepId(msgspec.Struct, frozen=True, array_like=True, order=True):
+class StepId(msgspec.Struct, frozen=True, array_like=True, order=True, forbid_unknown_fields=True):
     """Used for one attempt only: a refused batch is trained again under a new ID."""
 
     hospital: str
@@ -43,7 +43,7 @@ class StepId(msgspec.Struct, frozen=True, array_like=True, order=True):
         return f"{run}/{self.local_text}"
 
 
-class Step(msgspec.Struct, frozen=True, array_like=True):
+class Step(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     id: StepId
     batch: Number  # numbered on from one epoch into the next
 

@@ -210,7 +210,7 @@ async def _take_turns(done_bytes: int, last_bytes: int) -> None:
 def _as_link_error() -> Iterator[None]:
     try:
         yield
-    except (OSError, msgspec.DecodeError, UnicodeDecodeError) as error:
+    except (OSError, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise LinkError(str(error)) from None
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import re
 import socket
 from collections.abc import AsyncIterator, Mapping
 
@@ -44,8 +45,9 @@ class TlsNetwork:
 
     def learn(self, addresses: Mapping[str, str]) -> None:
         for server, address in addresses.items():
-            self._servers.setdefault(server, address)
-            self._idle.setdefault(server, [])
+            if re.fullmatch("trunk-[0-9]{1,3}", server):  # so no liar can make these grow for ever
+                self._servers.setdefault(server, address)
+                self._idle.setdefault(server, [])
 
     @contextlib.asynccontextmanager
     async def dial(self, peer: str) -> AsyncIterator[TlsChannel]:
@@ -88,7 +90,7 @@ class TlsNetwork:
                 async with asyncio.timeout(SILENCE_S):
                     address = split_address(self._servers[peer])
                     await asyncio.get_running_loop().sock_connect(plain, address)
-            except OSError as error:
+            except (OSError, ValueError, OverflowError) as error:  # the last two: no address at all
                 raise LinkError(f"cannot reach {peer}: {error or 'no answer'}") from None
             channel = TlsChannel(self._tls.secure(plain), SILENCE_S)
             if (await channel.shake_hands()).name != peer:

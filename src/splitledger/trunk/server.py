@@ -165,6 +165,7 @@ class TrunkServer:
         """It may have been admitted by an entry that this server has yet to read."""
         accounts = self.archive.state.accounts
         if hospital not in accounts:
+            await self._shares.entries.take(hospital)
             has_read_all = self._follower.ready and await self._follower.propose(None)
             if hospital not in accounts:
                 raise DeclinedError("forbidden" if has_read_all else "not-ready")

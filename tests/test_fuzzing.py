@@ -1,0 +1,13 @@
+import subprocess
+import sys
+
+import pytest
+
+
+@pytest.mark.parametrize(
+    "cases", [10_000, pytest.param(1_000_000, marks=[pytest.mark.drill, pytest.mark.timeout(7200)])]
+)
+def test_spoilt_frames_and_records_cause_no_crash_hang_or_growth(cases: int) -> None:
+    command = [sys.executable, "-m", "tests.fuzzing", "--cases", str(cases)]
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert done.returncode == 0, done.stderr
