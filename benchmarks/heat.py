@@ -142,7 +142,7 @@ class Heat:
 
 def _unlike(table: dict[str, Any], usual: dict[str, Any]) -> dict[str, Any]:
     return {
-        key: _unlike(value, usual[key]) if isinstance(value, dict) else value
+        key: _unlike(value, usual.get(key, {})) if isinstance(value, dict) else value
         for key, value in table.items()
-        if value != usual[key]
+        if value != usual.get(key)
     }
