@@ -84,27 +84,29 @@ def resident_mib() -> dict[str, int]:
 
 
 def tap_tls(notebook: Notebook) -> None:
+    from splitledger.transport import tls
+
     lines = itertools.count()
 
-    class Tapped(ssl.SSLSocket):
+    class Tapped(tls.TlsSocket):
         _line = None
 
-        def do_handshake(self, *arguments):
-            super().do_handshake(*arguments)
-            self._line = line = next(lines)
-            self._out, self._in = Stream(notebook, "sent", line), Stream(notebook, "got", line)
-            peer = dict(field for part in self.getpeercert()["subject"] for field in part)
-            notebook.note("opened", line=line, peer=peer["commonName"])
+        def shake_hands(self):
+            if certificate := super().shake_hands():
+                self._line = line = next(lines)
+                self._out, self._in = Stream(notebook, "sent", line), Stream(notebook, "got", line)
+                notebook.note("opened", line=line, peer=certificate.name)
+            return certificate
 
         def write(self, data):
             count = super().write(data)
-            self._out.feed(memoryview(data)[:count])
+            self._out.feed(data[:count])
             return count
 
-        def read(self, size=1024, buffer=None):
-            result = super().read(size, buffer)
-            self._in.feed(memoryview(result) if buffer is None else memoryview(buffer)[:result])
-            return result
+        def read_into(self, buffer):
+            count = super().read_into(buffer)
+            self._in.feed(buffer[:count])
+            return count
 
         def close(self):
             if self._line is not None:
@@ -113,16 +115,19 @@ def tap_tls(notebook: Notebook) -> None:
 
     def untapped(send):
         def noted(self, *arguments):
-            if self.family != socket.AF_UNIX:  # the event loop wakes itself through a pair of these
+            is_records = sys._getframe(1).f_code is Tapped.flush.__code__  # of what `write` took
+            # The event loop wakes itself through a pair of Unix sockets.
+            if self.family != socket.AF_UNIX and not is_records:
                 notebook.note("stray", call=send.__name__)
             return send(self, *arguments)
 
         return noted
 
-    ssl.SSLContext.sslsocket_class = Tapped
+    tls.TlsSocket = Tapped
     if sys.argv[1] == "hospital":
-        for kind, name in itertools.product((Tapped, socket.socket), ("send", "sendall")):
+        for kind, name in itertools.product((ssl.SSLSocket, socket.socket), ("send", "sendall")):
             setattr(kind, name, untapped(getattr(kind, name)))
+        ssl.SSLSocket.write = untapped(ssl.SSLSocket.write)
 
 
 def tap_interpreter(notebook: Notebook) -> None:
