@@ -105,6 +105,9 @@ class Run:
         """`verify` is clean, and replay gives the weights of every party still in the run."""
         splitledger("verify", self.folder.root)
         parties = json.loads(splitledger("replay", self.folder.root, "--json").stdout)
-        job = self.folder.job()
-        assert parties.keys() == {*job.hospitals, *job.servers} - set(self.report["retired"])
+        job, later = self.folder.job(), self.report["admitted"] + self.report["added_servers"]
+        assert parties.keys() == {*job.hospitals, *job.servers, *later} - {
+            *self.report["retired"],
+            *self.report["drained"],
+        }
         assert all(each["live"] == each["replayed"] for each in parties.values()), parties

@@ -28,8 +28,15 @@ class Kits(contextlib.ExitStack):
         listeners = self.job.servers + self.job.members
         self.hosts = {name: f"{subnet}.{n + 1}" for n, name in enumerate(listeners)}
 
-    def provision(self, *options: str, others: tuple[str, ...] = ()) -> str:
-        lines = ['job = "job.toml"', f"others = {list(others)}", "[hosts]"]
+    def provision(
+        self, *options: str, others: tuple[str, ...] = (), admitted: tuple[int, ...] = ()
+    ) -> str:
+        lines = [
+            'job = "job.toml"',
+            f"others = {list(others)}",
+            f"admitted = {list(admitted)}",
+            "[hosts]",
+        ]
         self.file.write_text("\n".join(lines + [f'{n} = "{at}"' for n, at in self.hosts.items()]))
         said = splitledger("provision", self.file, "--dir", self.root, *options).stdout
         for kit in (self.root / "kits").iterdir():

@@ -16,7 +16,8 @@ import msgspec
 
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
-from splitledger.protocol.entries import TRUNK, Admitted, Refused, Saved, concerned
+from splitledger.config.node import role_of
+from splitledger.protocol.entries import TRUNK, Admitted, Marked, Refused, Saved, concerned
 from splitledger.protocol.messages import Item
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.state import State
@@ -41,6 +42,17 @@ class Log:
 
     def facts(self, kind: type[F]) -> list[F]:
         return [item.fact for item in self.items if isinstance(item.fact, kind)]
+
+    def hospitals_at(self, snapshot: int) -> list[str]:
+        """Those that had been admitted by its marker. All, if there is no such snapshot."""
+        hospitals = self.job.grown(()).hospitals
+        for item in self.items:
+            match item.fact:
+                case Admitted(hospital=hospital):
+                    hospitals.append(hospital)
+                case Marked(snapshot=number) if number == snapshot:
+                    break
+        return hospitals
 
     def updates_at(self, snapshot: int, party: str) -> int | None:
         """How many of a hospital's steps a snapshot holds, or how many of the trunk's rounds."""
@@ -68,16 +80,28 @@ class Log:
         return feeds
 
     def remaining(self, nodes: list[str]) -> list[str]:
-        return [node for node in nodes if node not in self.state.retired]
+        """Without the retired, and the servers that were added and never came."""
+        absent = {*self.state.retired, *self.state.roster.at("added")}
+        return [node for node in nodes if node not in absent]
 
 
 def read_facts(folder: RunFolder) -> Log:
     job, run, is_reported = folder.job(), folder.run_id(), folder.report.exists()
-    rows, state = longest_copy(folder, run), State.initial(job, run)
+    return decide(job, run, longest_copy(folder, run), is_reported)
+
+
+def decide(job: Job, run: str, rows: list[Logged], is_reported: bool = False) -> Log:
+    state = State.initial(job, run)
     items = [
         Item(state.position, state.link, fact) for row in rows for fact in state.read(row.entry)
     ]
     return Log(state.grown(job), run, rows, items, state, state.finished and is_reported)
+
+
+def hospitals_in(folder: RunFolder) -> list[str]:
+    """Without reading the log: those that the run began with, and any others with a node file."""
+    later = (path.stem for path in folder.node_files() if role_of(path.stem) == "hospital")
+    return list(dict.fromkeys([*folder.job().hospitals, *later]))
 
 
 def longest_copy(folder: RunFolder, run: str) -> list[Logged]:

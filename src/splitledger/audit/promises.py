@@ -11,8 +11,11 @@ from collections.abc import Iterator
 from splitledger.audit.log import Log
 from splitledger.protocol.entries import (
     Closed,
+    Enlist,
     Joined,
     Marked,
+    Paused,
+    Rearranged,
     Refused,
     Retired,
     Save,
@@ -30,13 +33,43 @@ def broken_promises(log: Log, cut: Cut) -> Iterator[str]:
     yield from _each_batch_saved_once(log)
     yield from _read_only_what_was_saved(log)
     yield from _rounds_cover_the_steps(log)
-    servers = set(log.job.servers)
+    yield from _pauses_are_heeded(log)
+    servers = set(log.job.grown(()).servers)
+    fewest = len(servers)  # a step may have been recorded before a new server was known of
     for item in log.items:
         match item.fact:
+            case Rearranged(entry=Enlist(server=server)):
+                servers.add(server)
             case Retired(node=node):
                 servers.discard(node)
+                fewest = min(fewest, len(servers))
             case Saved(save=save):
-                yield from _sent_and_recorded_whole(log, save, cut, len(servers))
+                yield from _sent_and_recorded_whole(log, save, cut, fewest)
+
+
+def changes(log: Log) -> Iterator[str]:
+    """What has been done to the run, within the promises."""
+    state, job = log.state, log.job
+    yield from (f"{name} was admitted" for name in job.hospitals[len(job.studies) :])
+    yield from (f"{name} was added" for name in job.servers[job.trunk_servers :])
+    yield from (f"{node} is {state.roster.stage_of(node) or 'retired'}" for node in state.retired)
+    if state.paused:
+        yield "the run is paused"
+    if state.pruned:
+        yield f"versions of the trunk before {state.pruned} are pruned"
+
+
+def _pauses_are_heeded(log: Log) -> Iterator[str]:
+    """A hospital hears of a pause before any outcome that would let it submit another step."""
+    since_pause: collections.Counter[str] | None = None
+    for item in log.items:
+        match item.fact:
+            case Paused(paused=paused):
+                since_pause = collections.Counter() if paused else None
+            case Saved(save=Save(step=step)) if since_pause is not None:
+                since_pause[step.id.hospital] += 1
+                if since_pause[step.id.hospital] > log.job.in_flight:
+                    yield f"step {step.id.text(log.run)} was submitted during a pause"
 
 
 def _decided_once_and_in_order(log: Log) -> Iterator[str]:

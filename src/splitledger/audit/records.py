@@ -13,6 +13,7 @@ from splitledger.config.folder import RunFolder
 from splitledger.hospital.books import Standing
 from splitledger.protocol.entries import Closed, Marked, Saved, encode
 from splitledger.protocol.ports import DamagedError
+from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import Blob, digest, private_digest
 from splitledger.storage.blobs import blob_at
@@ -145,8 +146,10 @@ def check_blobs(folder: RunFolder, log: Log, findings: Findings) -> None:
             elif found is not None and path.exists():  # a live server may have dropped it meanwhile
                 findings.problems.append(f"{path} does not have the digest in its name")
 
-    needed = {each.round.sum_blob: "the sum of round" for each in log.facts(Closed)}
-    states = (each.round.state_blob for each in log.facts(Closed))
+    first = checkpoint_of(log.state.pruned)
+    rounds = [each.round for each in log.facts(Closed) if each.round.version >= first]
+    needed = {each.sum_blob: "the sum of round" for each in rounds if each.version > first}
+    states = (each.state_blob for each in rounds)
     needed |= dict.fromkeys(filter(None, states), "the checkpoint of round")
     wanted = min(COPIES, len(servers))
     scarce = [f"{what} {blob.label}" for blob, what in needed.items() if 0 < copies[blob] < wanted]

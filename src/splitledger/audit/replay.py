@@ -12,17 +12,18 @@ from typing import NamedTuple
 
 from splitledger.audit import disks, tasks
 from splitledger.audit.dataflow import run_tasks
-from splitledger.audit.log import Log, read_facts
+from splitledger.audit.log import Log, hospitals_in, read_facts
 from splitledger.audit.tasks import gradients_of, served_at, state_of, sum_through
 from splitledger.config.folder import RunFolder
 from splitledger.data.hospital import open_hospital
-from splitledger.errors import BadInputError
+from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.books import Standing
 from splitledger.learning.terms import own_terms
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.entries import TRUNK, Closed, Filed, Saved, encode
 from splitledger.protocol.models import HospitalModel
 from splitledger.protocol.ports import DamagedError
+from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.steps import digest, private_digest
 from splitledger.storage.blobs import blob_path
 from splitledger.storage.files import part_path
@@ -47,15 +48,18 @@ class Replayed:
 def replay(folder: RunFolder, workers: int, on_step: Callable[[int, int], None]) -> Replayed:
     """The numerics must have been pinned. `on_step` is told the steps done, and their total."""
     # The disks before the log, so that in a live run they hold nothing that is not in it.
-    standings = {name: disks.read_standing(folder.state(name)) for name in folder.job().hospitals}
+    standings = {name: disks.read_standing(folder.state(name)) for name in hospitals_in(folder)}
     parts = {name: disks.parts_held(folder.state(name)) for name in standings}
     log = read_facts(folder)
     if log.state.terms:
         log.state.terms.require(own_terms(log.job))
     models, secrets = _open_hospitals(folder, log)
     gone = set(log.job.hospitals) - models.keys()
+    _require_sums(log, gone)
     held = {
-        name: list(_on_hospital(folder, log, name, secrets[name], standings[name], parts[name]))
+        name: list(
+            _on_hospital(folder, log, name, secrets[name], standings.get(name), parts.get(name, []))
+        )
         for name in log.remaining(log.job.hospitals)
     }
     held |= {name: list(_on_server(folder, log, name)) for name in log.remaining(log.job.servers)}
@@ -71,6 +75,17 @@ def replay(folder: RunFolder, workers: int, on_step: Callable[[int, int], None])
     if not log.rows:
         result.differences.append(f"no trunk server under {folder.root} has a log to replay")
     return result
+
+
+def _require_sums(log: Log, gone: set[str]) -> None:
+    """The rounds that a hospital which is gone took part in must be taken from their sums."""
+    freed = log.facts(Closed)[: checkpoint_of(log.state.pruned)]
+    steps = log.facts(Saved)[: freed[-1].round.steps if freed else 0]
+    if needed := gone & {saved.save.step.id.hospital for saved in steps}:
+        raise FatalError(
+            f"The run cannot be replayed from the seed: the secret or the studies of {min(needed)} "
+            "are gone, and its rounds are pruned. Restore them, or replay from kits."
+        )
 
 
 def _recompute(
@@ -147,7 +162,8 @@ def _on_hospital(
 ) -> Iterator[Claim]:
     """The last claim is of its newest weights."""
     state = folder.state(name)
-    for snapshot in range(len(log.state.snapshots)) if log.is_settled else parts:
+    due = [number for number, each in enumerate(log.state.snapshots) if name in each.parts]
+    for snapshot in due if log.is_settled else parts:
         data = disks.read_file(path := part_path(state, snapshot))
         found = None if data is None else private_digest(secret, data)
         yield Claim(_part_of(log, snapshot, name), found, f"{name}: {path}")

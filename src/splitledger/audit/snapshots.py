@@ -16,7 +16,7 @@ from splitledger.storage.files import part_path
 
 def load_snapshot(folder: RunFolder, log: Log, number: int) -> dict[str, bytes]:
     """The trunk's part, and that of every hospital still in the run."""
-    parties = [TRUNK, *log.remaining(log.job.hospitals)]
+    parties = [TRUNK, *log.remaining(log.hospitals_at(number))]
     return {party: load_part(folder, log, number, party) for party in parties}
 
 
@@ -44,7 +44,7 @@ def load_part(folder: RunFolder, log: Log, number: int, party: str) -> bytes:
 
 def check_snapshots(folder: RunFolder, log: Log, findings: Findings) -> None:
     for number, snapshot in enumerate(log.state.snapshots):
-        left_out = [name for name in log.job.hospitals if name not in snapshot.parts]
+        left_out = [name for name in log.hospitals_at(number) if name not in snapshot.parts]
         if not snapshot.complete:
             findings.notes.append(_pending(log, number))
         elif left_out != (retired := [name for name in left_out if name in log.state.retired]):

@@ -8,8 +8,8 @@ Whether the weights are the *right* ones is for `replay` to say.
 from splitledger.audit import disks
 from splitledger.audit.findings import Findings
 from splitledger.audit.histories import check_history
-from splitledger.audit.log import Log, read_facts
-from splitledger.audit.promises import broken_promises
+from splitledger.audit.log import Log, hospitals_in, read_facts
+from splitledger.audit.promises import broken_promises, changes
 from splitledger.audit.records import check_archives, check_blobs, check_standing
 from splitledger.audit.snapshots import check_snapshots
 from splitledger.config.folder import RunFolder
@@ -18,7 +18,7 @@ from splitledger.protocol.ports import DamagedError
 
 
 def verify(folder: RunFolder) -> tuple[Log, Findings]:
-    findings, hospitals = Findings(), folder.job().hospitals
+    findings, hospitals = Findings(), hospitals_in(folder)
     # The hospitals before the log, so that in a live run they know of nothing that is not in it.
     histories = {name: disks.read_file(folder.history(name)) or b"" for name in hospitals}
     standings = {name: disks.read_standing(folder.state(name)) for name in hospitals}
@@ -28,12 +28,12 @@ def verify(folder: RunFolder) -> tuple[Log, Findings]:
         findings.problems.append(f"no trunk server under {folder.root} has a log")
     elif not log.state.finished:
         findings.notes.append(f"the run is unfinished, with {log.state.steps_left} steps to train")
-    findings.notes += [f"{node} is retired" for node in log.state.retired]
+    findings.notes += changes(log)
     findings.problems += broken_promises(log, Trunk(log.job).cut)
-    for name in hospitals:
-        check_history(log, name, folder.history(name), histories[name], findings)
-    for name in log.remaining(hospitals):
-        if isinstance(standing := standings[name], DamagedError):
+    for name in log.job.hospitals:
+        check_history(log, name, folder.history(name), histories.get(name, b""), findings)
+    for name in log.remaining(log.job.hospitals):
+        if isinstance(standing := standings.get(name), DamagedError):
             findings.problems.append(str(standing))
         else:
             check_standing(folder, log, name, standing, findings)

@@ -8,7 +8,7 @@ import sys
 
 import typer
 
-from splitledger.cli import alliance, audit, egress, nodes, operate, run
+from splitledger.cli import alliance, audit, change, egress, nodes, operate, run
 from splitledger.errors import BadInputError, FatalError
 
 app = typer.Typer(
@@ -22,6 +22,7 @@ app.add_typer(egress.app)
 app.add_typer(run.app)
 app.add_typer(alliance.app)
 app.add_typer(operate.app)
+app.add_typer(change.app)
 app.add_typer(nodes.app)
 
 

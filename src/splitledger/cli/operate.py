@@ -11,7 +11,6 @@ import typer
 
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.errors import BadInputError, FatalError
-from splitledger.protocol.messages import Status
 
 if TYPE_CHECKING:
     from splitledger.cluster.operator import Operator
@@ -33,7 +32,7 @@ def status(
     from splitledger.console.status import describe
 
     folder = RunFolder(root)
-    statuses = _as_operator(folder, lambda operator: _survey(operator, folder))
+    statuses = as_operator(folder, lambda operator: operator.survey())
     if as_json:
         named = {name: each and msgspec.structs.asdict(each) for name, each in statuses.items()}
         print(msgspec.json.encode(named).decode())
@@ -50,7 +49,6 @@ def snapshot(
     from splitledger.console.status import describe_snapshot
 
     async def take(operator: "Operator") -> str:
-        await _survey(operator, folder)
         try:
             number = await asyncio.wait_for(operator.snapshot(), max(wait_s, 10))
         except TimeoutError:
@@ -58,40 +56,39 @@ def snapshot(
         return describe_snapshot(number, await operator.until_complete(number, wait_s))
 
     folder = RunFolder(root)
-    print(_as_operator(folder, take))
+    print(as_operator(folder, take))
 
 
 @app.command(rich_help_panel=_PANEL)
 def retire(root: Root, node: Annotated[str, typer.Argument(metavar="NODE")]) -> None:
     """Go on without a hospital or a trunk server that will never return. This cannot be undone."""
     folder = RunFolder(root)
-    job = folder.job()
-    if node not in job.hospitals + job.servers:
-        raise BadInputError(f"{folder.job_file} has no hospital or trunk server {node}. Name one.")
 
     async def give_up(operator: "Operator") -> None:
-        statuses = await _survey(operator, folder)
+        statuses = await operator.survey()
+        known = filter(None, statuses.values())
+        if not any(node in (*each.saved_by_hospital, *each.roster.places) for each in known):
+            raise BadInputError(f"The run in {root} has no hospital or trunk server {node}.")
         if not any(status for server, status in statuses.items() if server != node):
             raise FatalError(f"No trunk server but {node} answers, so it is still needed.")
         await operator.retire(node)
 
-    _as_operator(folder, give_up)
+    as_operator(folder, give_up)
     print(f"{node} is retired.")
 
 
-async def _survey(operator: "Operator", folder: RunFolder) -> dict[str, Status | None]:
-    statuses = await operator.survey()
-    if not any(statuses.values()):
+async def _require_answer(operator: "Operator", folder: RunFolder) -> None:
+    if not await operator.finds_a_server():
         mend = f"It is over: see {folder.report}." if folder.report.exists() else "Is it running?"
         raise FatalError(f"No trunk server of the run in {folder.root} answers. {mend}")
-    return statuses
 
 
-def _as_operator(folder: RunFolder, errand: Callable[["Operator"], Awaitable[T]]) -> T:
+def as_operator(folder: RunFolder, errand: Callable[["Operator"], Awaitable[T]]) -> T:
     from splitledger.cluster.operator import Operator
 
     async def run() -> T:
         with contextlib.closing(Operator(folder.node(OPERATOR))) as operator:
+            await _require_answer(operator, folder)
             return await errand(operator)
 
     return asyncio.run(run())

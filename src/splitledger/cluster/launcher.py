@@ -18,13 +18,15 @@ from splitledger.cluster.drill import Drill
 from splitledger.cluster.links import Links
 from splitledger.cluster.lookout import Lookout
 from splitledger.cluster.machine import allow_many_sockets
-from splitledger.cluster.memory import Memory, Stretch
+from splitledger.cluster.memory import EVERY_NODE, Memory, Stretch
+from splitledger.cluster.newcomers import grown, set_up
 from splitledger.cluster.operator import Operator
 from splitledger.cluster.preparation import prepared, write_node_files
 from splitledger.cluster.processes import Command, NodeProcess, node_command
 from splitledger.concurrency import Signal, first_cause, stop
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Job
+from splitledger.protocol.messages import Status
 
 log = logging.getLogger(__name__)
 
@@ -59,7 +61,7 @@ class Cluster:
         self.changed = changed = Signal()
         self.nodes = {n: NodeProcess(n, folder, memory, command, changed) for n in job.nodes}
         self.lookout = Lookout([self.nodes[n] for n in job.servers], operator, memory, changed)
-        self._links = links
+        self._links, self._command = links, command
         self._drill = Drill(job, folder, memory, self.nodes, links, operator, self.lookout, changed)
         self._is_drilled = False
 
@@ -80,6 +82,7 @@ class Cluster:
         work = [node.run() for node in self.nodes.values()]
         work += [self.lookout.run(), self._rehearse(), self._keep_books(stretch)]
         work += [self._links.watch_relays(), self._introduce_members()]
+        work += [self._welcome(), self._note_pauses()]
         try:
             async with asyncio.TaskGroup() as group:
                 tasks = [group.create_task(each) for each in work]
@@ -93,13 +96,21 @@ class Cluster:
 
     def awaited(self) -> Iterator[str]:
         """The hospitals and trunk servers that are still in the run, and not yet done with it."""
-        retired = self.lookout.newest.retired if self.lookout.newest else []
-        for name in (*self.job.hospitals, *self.job.servers):
-            node = self.nodes[name]
-            status = self.lookout.status_of(node)
-            is_settled = status is not None and status.settled and status.retired == retired
-            if not (node.is_done or is_settled or node.is_gone or name in retired):
+        newest = self.lookout.newest
+        job = grown(self.job, newest) if newest else self.job
+        for name in (*job.hospitals, *job.servers):
+            node = self.nodes.get(name)
+            if node is None or not (node.is_done or node.is_gone or self._is_settled(node)):
                 yield name
+
+    def _is_settled(self, node: NodeProcess) -> bool:
+        newest, status = self.lookout.newest, self.lookout.status_of(node)
+        if newest is None or node.name in newest.retired:
+            return newest is not None
+        if status is None or newest.roster.stage_of(node.name) != "serving":
+            return False
+        outlook = (status.retired, status.roster, status.pruned)
+        return status.settled and outlook == (newest.retired, newest.roster, newest.pruned)
 
     def _has_settled(self) -> bool:
         return self._is_drilled and self.memory.completed is not None and not any(self.awaited())
@@ -108,6 +119,34 @@ class Cluster:
         await self._drill.run()
         self._is_drilled = True
         self.changed.notify()
+
+    async def _welcome(self) -> None:
+        def has_grown(status: Status | None) -> bool:
+            return status is not None and grown(self.job, status) != self.job
+
+        async with asyncio.TaskGroup() as group:
+            while True:
+                await self.changed.until(lambda: has_grown(self.lookout.newest))
+                status = await self.operator.until_final(has_grown)
+                self.job = grown(self.job, status)
+                set_up(self.job, status, self.folder, self.memory, self._links)
+                for name in [name for name in self.job.nodes if name not in self.nodes]:
+                    node = NodeProcess(name, self.folder, self.memory, self._command, self.changed)
+                    self.nodes[name] = node
+                    group.create_task(node.run())
+                    if name in self.job.servers:
+                        group.create_task(self.lookout.watch(node))
+
+    async def _note_pauses(self) -> None:
+        """So that the report does not take a pause for a gap at a healthy hospital."""
+
+        def is_paused() -> bool:
+            return self.lookout.newest is not None and self.lookout.newest.paused
+
+        while True:
+            await self.changed.until(is_paused)
+            with self.memory.outage(EVERY_NODE, restarts=False):
+                await self.changed.until(lambda: not is_paused())
 
     async def _keep_books(self, stretch: Stretch) -> None:
         """Saves as it goes, so that little is forgotten if the launcher is killed."""

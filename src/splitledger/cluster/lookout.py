@@ -44,9 +44,11 @@ class Lookout:
         return any(status.ready for status in statuses)
 
     async def run(self) -> None:
-        await asyncio.gather(*map(self._watch, self._servers))
+        await asyncio.gather(*map(self.watch, self._servers))
 
-    async def _watch(self, server: NodeProcess) -> None:
+    async def watch(self, server: NodeProcess) -> None:
+        if server not in self._servers:
+            self._servers.append(server)
         while True:
             await self._changed.until(lambda: server.pid and not server.is_paused)
             pid = server.pid

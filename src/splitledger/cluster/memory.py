@@ -12,6 +12,8 @@ from splitledger.config.job import Event
 from splitledger.errors import BadInputError
 from splitledger.storage.files import write_durably
 
+EVERY_NODE = "*"  # whose outage a pause of the run is
+
 
 class Fired(msgspec.Struct):
     event: Event
@@ -53,6 +55,8 @@ class Memory(msgspec.Struct):
     stretches: list[Stretch] = []
     fired: list[Fired] = []
     usage: dict[str, Usage] = {}
+    admitted: tuple[int, ...] = ()  # with the next, the nodes that it has set up since the start
+    added_servers: int = 0
     witnessed: tuple[int, bytes] | None = None  # if every node forgets, only we can notice
     completed: float | None = None  # when the final snapshot was first seen to be complete
     is_over: bool = False  # and every node has caught up with that

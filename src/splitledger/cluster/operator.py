@@ -5,10 +5,10 @@ import contextlib
 from collections.abc import Callable
 from pathlib import Path
 
-from splitledger.concurrency import now_s, race
+from splitledger.concurrency import now_s, race, stop
 from splitledger.config.node import NodeConfig
 from splitledger.errors import FatalError
-from splitledger.protocol.entries import Mark, Retire
+from splitledger.protocol.entries import Mark, Order, Retire
 from splitledger.protocol.messages import Done, Inspect, Propose, Status
 from splitledger.protocol.ports import DeclinedError, LinkError
 from splitledger.protocol.state import Snapshot
@@ -20,19 +20,18 @@ _RETRY_S = 0.1
 
 class Operator:
     def __init__(self, config: NodeConfig) -> None:
-        self._servers = list(config.servers)
-        self._network = TlsNetwork(Credentials(Path(config.credentials)), config.servers)
+        self.network = TlsNetwork(Credentials(Path(config.credentials)), config.servers)
         self._marking = asyncio.Lock()
         self._marked = 0  # the log has at least this many snapshots, even if a server lags
 
     def close(self) -> None:
-        self._network.close()
+        self.network.close()
 
     async def inspect(self, server: str, seen: tuple[int, bytes] | None = None) -> Status | None:
         try:
-            async with self._network.dial(server) as channel:
+            async with self.network.dial(server) as channel:
                 await channel.send(Inspect(seen))
-                return await channel.receive(Status)
+                status = await channel.receive(Status)
         except LinkError as error:
             if isinstance(error, DeclinedError) and error.reason == "forked":
                 raise FatalError(
@@ -40,10 +39,39 @@ class Operator:
                     "More disks were lost at once than it can survive: start a new run."
                 ) from None
             return None
+        self.network.learn(status.roster.addresses)
+        return status
 
     async def survey(self) -> dict[str, Status | None]:
-        statuses = await asyncio.gather(*map(self.inspect, self._servers))
-        return dict(zip(self._servers, statuses, strict=True))
+        """Of every server in the node file, and of those that they know of."""
+        statuses: dict[str, Status | None] = {}
+        while unasked := [name for name in self.network.servers if name not in statuses]:
+            statuses |= zip(unasked, await asyncio.gather(*map(self.inspect, unasked)), strict=True)
+        return statuses
+
+    async def finds_a_server(self) -> bool:
+        """As soon as one answers: a server that is down costs a timeout."""
+        asking = [asyncio.create_task(self.inspect(name)) for name in self.network.servers]
+        try:
+            for answer in asyncio.as_completed(asking):
+                if await answer:
+                    return True
+            return False
+        finally:
+            await stop(*asking)
+
+    async def newest(self) -> Status:
+        """Of the ready server that has read the furthest. It waits for one."""
+        while True:
+            if ready := [each for each in (await self.survey()).values() if each and each.ready]:
+                return max(ready, key=lambda status: status.position)
+            await asyncio.sleep(_RETRY_S)
+
+    async def until_final(self, condition: Callable[[Status], bool]) -> Status:
+        """A status that meets the condition, once all that it rests on is witnessed."""
+        _, status = await self._until(condition)
+        await self._until(lambda now: now.witnessed[0] >= status.position and condition(now))
+        return status
 
     async def _until(self, condition: Callable[[Status], bool]) -> tuple[str, Status]:
         """The first server that is ready and meets the condition, and what it said."""
@@ -55,7 +83,7 @@ class Operator:
                     return server, status
                 await asyncio.sleep(_RETRY_S)
 
-        return await race(*map(ask, self._servers))
+        return await race(*map(ask, self.network.servers))
 
     async def snapshot(self) -> int:
         """Marks a snapshot, and returns its number. Once all is trained, that is the final one."""
@@ -64,7 +92,7 @@ class Operator:
             number = len(status.snapshots)
             if number and status.snapshots[-1].final:
                 return number - 1
-            await self._propose(Mark(number), lambda status: len(status.snapshots) > number)
+            await self.propose(Mark(number), lambda status: len(status.snapshots) > number)
             self._marked = number + 1
             return number
 
@@ -80,25 +108,28 @@ class Operator:
     async def retire(self, node: str) -> None:
         """Servers that are not ready are told too: the ledger may be waiting for `node`."""
 
-        async def keep_telling(server: str) -> None:
+        async def keep_telling(server: str) -> Status:
             while True:
                 await asyncio.sleep(1)
                 await self._send(server, Retire(node))
 
-        landing = self._propose(Retire(node), lambda status: node in status.retired)
-        await race(landing, *map(keep_telling, self._servers))
+        landing = self.propose(Retire(node), lambda status: node in status.retired)
+        await race(landing, *map(keep_telling, self.network.servers))
 
-    async def _propose(self, entry: Mark | Retire, has_landed: Callable[[Status], bool]) -> None:
-        """A timeout means unknown, so this asks again until the log shows the entry."""
-        while True:
-            server, status = await self._until(lambda _: True)
-            if has_landed(status):
-                return
-            await self._send(server, entry)
-            await asyncio.sleep(_RETRY_S)
+    async def propose(self, entry: Order, is_settled: Callable[[Status], bool]) -> Status:
+        """A timeout means unknown, so this asks again until the log shows how it ended."""
 
-    async def _send(self, server: str, entry: Mark | Retire) -> None:
+        async def insist() -> Status:
+            while True:
+                server, status = await self._until(lambda _: True)
+                if not is_settled(status):
+                    await self._send(server, entry)
+                await asyncio.sleep(_RETRY_S)
+
+        return await race(self.until_final(is_settled), insist())
+
+    async def _send(self, server: str, entry: Order) -> None:
         with contextlib.suppress(LinkError):
-            async with self._network.dial(server) as channel:
+            async with self.network.dial(server) as channel:
                 await channel.send(Propose(entry))
                 await channel.receive(Done)

@@ -46,7 +46,7 @@ def prepared(job_file: Path, folder: RunFolder) -> Iterator[tuple[Job, Memory]]:
             raise BadInputError(
                 f"{folder.root}: {error.strerror}. Give `--dir` a folder that you can write to."
             ) from None
-        yield job, memory
+        yield job.grown(memory.admitted, memory.added_servers), memory
 
 
 def _check_job(job: Job, job_file: Path) -> None:

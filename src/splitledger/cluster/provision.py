@@ -29,14 +29,15 @@ def provision(alliance_file: Path, folder: RunFolder, is_trial: bool) -> list[st
     """Returns the names of the new kits. For a trial, all keys and secrets are made here."""
     alliance, job = load_alliance(alliance_file)
     _check_folder(folder, job, alliance)
-    names = dict.fromkeys([*job.nodes, *alliance.hosts, *alliance.others])
+    grown = job.grown(alliance.admitted)
+    names = dict.fromkeys([*grown.nodes, *alliance.hosts, *alliance.others])
     new = [name for name in names if not folder.kit(name).job_file.exists()]
     try:
         authorities = Authorities.found(folder.authorities)
         for name, kit in {OPERATOR: folder, **{name: folder.kit(name) for name in names}}.items():
             _give_credentials(name, kit, alliance, authorities, is_trial)
             kit.node_file(name).parent.mkdir(exist_ok=True)
-            write_node_file(kit, _placed(name, authorities.run, alliance), job, is_trial)
+            write_node_file(kit, _placed(name, authorities.run, alliance), grown, is_trial)
             _give_job(name, kit, job, is_trial)
     except OSError as error:
         raise BadInputError(f"{error.filename}: {error.strerror}. Check the path.") from None
@@ -72,6 +73,8 @@ def node_config(
 
 def write_node_file(folder: RunFolder, config: NodeConfig, job: Job, is_trial: bool) -> None:
     """A site's policy stays as it was written. Only in a trial do we speak for the site."""
+    if config.name not in job.grown(()).nodes and role_of(config.name) != "trunk":
+        config = replace(config, admitted=job.admitted)
     path, policy = folder.node_file(config.name), None
     if role_of(config.name) == "hospital":
         if path.exists() and path.stat().st_size:
@@ -92,7 +95,7 @@ def _check_folder(folder: RunFolder, job: Job, alliance: Alliance) -> None:
     elif folder.job_file.exists() and folder.job().identity() != job.identity():
         raise BadInputError(
             f"{folder.root} was provisioned for another job than {alliance.job}. Name a new "
-            "folder. To add a node to this run, name it in `hosts` or `others` and leave the job."
+            "folder. To add a node to this run, put it in `hosts` or `admitted` and leave the job."
         )
 
 
@@ -126,7 +129,7 @@ def _placed(name: str, run: str, alliance: Alliance) -> NodeConfig:
         name,
         run,
         servers=alliance.servers,
-        members=alliance.members if role in CORE_ROLES else {},
+        members=alliance.members if role != "hospital" else {},
         listen=_on_every_interface(own.client if own else alliance.servers.get(name)),
         listen_peer=_on_every_interface(own.peer if own else None),
         threads=alliance.threads.trunk if role == "trunk" else alliance.threads.hospital,

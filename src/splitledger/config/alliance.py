@@ -20,7 +20,7 @@ from splitledger.errors import BadInputError
 Port = Annotated[int, Meta(ge=1, le=65_000)]
 _HOST = re.compile(r"[A-Za-z0-9]([A-Za-z0-9.-]*[A-Za-z0-9])?")
 _LISTENER = re.compile(r"(trunk|ledger)-(0|[1-9][0-9]*)")
-_OTHER = re.compile(r"hospital-(0|[1-9][0-9]*)|operator-[a-z0-9]{1,32}")
+_OTHER = re.compile(r"operator-[a-z0-9]{1,32}")
 
 
 class Threads(Section, frozen=True, kw_only=True):
@@ -31,7 +31,8 @@ class Threads(Section, frozen=True, kw_only=True):
 class Alliance(Section, frozen=True, kw_only=True):
     job: str
     hosts: dict[str, str]  # of each trunk server and ledger member. Hospitals listen nowhere.
-    others: tuple[str, ...] = ()  # more operators, and hospitals that join a run under way
+    admitted: tuple[Count, ...] = ()  # the studies of each hospital that joins a run under way
+    others: tuple[str, ...] = ()  # more operators
     port: Port = 7443
     ledger_port: Port = 7380  # for trunk servers; the one after it is for other members
     threads: Threads = Threads()
@@ -46,7 +47,7 @@ class Alliance(Section, frozen=True, kw_only=True):
                 )
         for name in self.others:
             if not _OTHER.fullmatch(name):
-                raise ValueError(f"`others` cannot hold {name!r}. Use hospital-N or operator-NAME.")
+                raise ValueError(f"`others` cannot hold {name!r}. Use operator-NAME.")
         addresses = [*self.servers.values()]
         addresses += [each for at in self.members.values() for each in (at.client, at.peer)]
         if len(set(addresses)) < len(addresses):

@@ -31,7 +31,7 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     listen_peer: Address | None = None  # ledger members only
     history: str | None = None  # hospitals only
     egress: str | None = None  # hospitals only: the record of all that leaves
-    admitted: tuple[int, ...] = ()  # a later hospital only: the studies of each, up to its own
+    admitted: tuple[int, ...] = ()  # the studies of the hospitals that the job did not begin with
     threads: Annotated[int, Meta(ge=1)] = 2  # how many passes are computed at once
     policy: Policy | None = None  # hospitals only
 

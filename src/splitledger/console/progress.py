@@ -72,8 +72,8 @@ class _Meter:
 
 
 def tally(status: Status) -> str:
-    total = status.saved + status.steps_left
-    return f"saved {status.saved:,} of {total:,} steps, refused {status.refused:,}"
+    total, paused = status.saved + status.steps_left, ", paused" if status.paused else ""
+    return f"saved {status.saved:,} of {total:,} steps, refused {status.refused:,}{paused}"
 
 
 def waits(folder: RunFolder, names: list[str]) -> Iterator[str]:

@@ -13,7 +13,7 @@ import msgspec
 import numpy
 
 from splitledger.audit.log import Log, read_facts
-from splitledger.cluster.memory import Memory
+from splitledger.cluster.memory import EVERY_NODE, Memory
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.node import role_of
@@ -27,6 +27,7 @@ Report = dict[str, Any]
 def write_report(folder: RunFolder) -> Report:
     log, memory = read_facts(folder), Memory.load(folder)
     notes = scores.read_notes(folder, log.remaining(log.job.hospitals))
+    drained = log.state.roster.at("drained")
     report = {
         "run": log.run,
         "saved_steps": log.state.saved,
@@ -36,7 +37,12 @@ def write_report(folder: RunFolder) -> Report:
         "label_epsilon": log.job.privacy.label_epsilon,
         **_steps(log),
         **_resources(folder, log.job, memory),
-        "retired": log.state.retired,
+        "retired": [name for name in log.state.retired if name not in drained],
+        "drained": drained,
+        "admitted": log.job.hospitals[len(log.job.studies) :],
+        "added_servers": log.job.servers[log.job.trunk_servers :],
+        "pauses": log.state.pauses + log.state.paused,
+        "oldest_version": log.state.pruned,
         "snapshots": [{"steps": s.steps, "complete": s.complete} for s in log.state.snapshots],
         "events_fired": len(memory.fired),
         "events": [
@@ -76,7 +82,9 @@ def _times(folder: RunFolder, log: Log, memory: Memory) -> Report:
     ]
     gaps_s = {
         name: max(
-            timing.longest_healthy_gap_s(part, (o for o in stretch.outages if o.node == name))
+            timing.longest_healthy_gap_s(
+                part, (o for o in stretch.outages if o.node in (name, EVERY_NODE))
+            )
             for stretch, part in zip(stretches, timing.by_stretch(lines, stretches), strict=True)
         )
         for name, lines in histories.items()

@@ -2,28 +2,37 @@
 
 from collections.abc import Iterator
 
+from splitledger.cluster.newcomers import grown
 from splitledger.config.folder import RunFolder
 from splitledger.console.progress import tally, waits
 from splitledger.protocol.messages import Status
+from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.state import Snapshot
 
 
 def describe(folder: RunFolder, statuses: dict[str, Status | None]) -> Iterator[str]:
-    job = folder.job()
     newest = max(filter(None, statuses.values()), key=lambda status: status.position)
+    job = grown(folder.job(), newest)
     yield f"run {folder.run_id()}: {tally(newest)}, trunk version {newest.version:,}"
+    if newest.pruned:
+        yield f"history is pruned: the oldest version of the trunk is {newest.pruned:,}"
     for name, saved in newest.saved_by_hospital.items():
         retired = ", retired" if name in newest.retired else ""
         auroc = newest.auroc_by_hospital.get(name)
         score = "" if auroc is None else f", held-out AUROC {auroc:.3f}"
         yield f"{name}: saved {saved:,} of {job.steps_of(name):,} steps{score}{retired}"
-    for name, status in statuses.items():
-        if status is None:
-            yield f"{name}: {'retired' if name in newest.retired else 'does not answer'}"
+    for name, place in newest.roster.places.items():
+        stage = "" if place.stage == "serving" else f"{place.stage}, "
+        if name in newest.retired:
+            yield f"{name}: {place.stage}"
+        elif (status := statuses.get(name)) is None:
+            yield f"{name}: {stage}does not answer"
         else:
             state = "ready" if status.ready else "not ready"
             held = f"{status.held_bytes >> 20} of {job.trunk_memory_mib} MiB"
-            yield f"{name}: {state}, at position {status.position:,}, holds {held}"
+            yield f"{name}: {stage}{state}, at position {status.position:,}, holds {held}"
+    for name, move in newest.moves.items():
+        yield f"{name}: replaced, now at {move.client}"
     for number, snapshot in enumerate(newest.snapshots):
         yield describe_snapshot(number, snapshot)
     yield from waits(folder, job.nodes)
@@ -32,3 +41,25 @@ def describe(folder: RunFolder, statuses: dict[str, Status | None]) -> Iterator[
 def describe_snapshot(number: int, snapshot: Snapshot) -> str:
     how = "complete" if snapshot.complete else f"pending, without {', '.join(snapshot.awaited)}"
     return f"snapshot {number}, at step {snapshot.steps:,}: {how}"
+
+
+def describe_pruning(status: Status, number: int) -> Iterator[str]:
+    """What pruning to a snapshot frees, and what could not be had again."""
+    snapshot = status.snapshots[number]
+    rounds = checkpoint_of(snapshot.oldest_read) - checkpoint_of(status.pruned)
+    yield (
+        f"Pruning to snapshot {number} (step {snapshot.steps:,}) frees the sums and checkpoints of "
+        f"{rounds:,} of the run's {status.version:,} rounds. The log and every snapshot stay."
+    )
+    if exposed := [name for name in snapshot.parts if name in status.saved_by_hospital]:
+        yield (
+            f"- These could no longer rebuild from an empty disk: {', '.join(exposed)}. "
+            "Each should first copy its state folder. Any copy made since the snapshot will do."
+        )
+    yield f"- No scan could be scored by a version of the trunk before {snapshot.oldest_read:,}."
+    yield (
+        "- Replay from kits would begin at the snapshot, taking the weights there on trust. "
+        "Replay of a folder with every hospital's studies and secret would still begin at the seed."
+    )
+    if retired := [name for name in status.saved_by_hospital if name in status.retired]:
+        yield f"- That would need {', '.join(retired)} too, although retired."

@@ -1,0 +1,34 @@
+"""Sets up, on this machine, the hospitals and servers that an operator has let into the run.
+
+The launcher hears of them as everyone does, from the log. So a newcomer gets its process even if
+the command that let it in, or the launcher itself, was killed on the way.
+"""
+
+from splitledger.cluster.links import Links
+from splitledger.cluster.memory import Memory
+from splitledger.cluster.preparation import write_node_files
+from splitledger.config.folder import RunFolder
+from splitledger.config.job import Job
+from splitledger.protocol.messages import Status
+from splitledger.transport.authorities import Authorities
+from splitledger.transport.identity import Credentials
+
+
+def grown(job: Job, status: Status) -> Job:
+    """Never smaller than `job`, as a server may be catching up."""
+    admitted = tuple(status.studies_by_hospital.values())[len(job.studies) :]
+    added_servers = max(job.added_servers, len(status.roster.places) - job.trunk_servers)
+    return job.grown(max(job.admitted, admitted), added_servers)
+
+
+def set_up(job: Job, status: Status, folder: RunFolder, memory: Memory, links: Links) -> None:
+    """Until the run is next resumed, a new node's links are direct: neither paced nor cut."""
+    for name in job.nodes:
+        if not Credentials(folder.credentials(name)).certificate.exists():
+            Authorities(folder.authorities).issue(name, folder.credentials(name))
+    for server, place in status.roster.places.items():
+        if place.address:
+            links.listens.setdefault(server, place.address)
+    write_node_files(job, memory.run, folder, links)
+    memory.admitted, memory.added_servers = job.admitted, job.added_servers
+    memory.save(folder)
