@@ -53,7 +53,7 @@ def build(setting, spoilt=None, dropout=0.5):
             nn.Dropout(dropout),
             nn.Linear(64, 8),
         ),
-        "head": nn.Sequential(nn.Dropout(dropout), nn.Linear(8, setting.findings)),
+        "head": nn.Sequential(nn.Dropout(dropout, inplace=True), nn.Linear(8, setting.findings)),
         "input_shape": (1, 16, 16),
         "optimisers": {
             "bottom": lambda weights: torch.optim.SGD(weights, lr=0.1, momentum=0.9),
@@ -68,6 +68,9 @@ def build(setting, spoilt=None, dropout=0.5):
     def bottom_of(function):
         return {"bottom": Apply(lambda scans: function(scans).expand(-1, 4, -1, -1))}
 
+    idle = Apply(lambda features: features)
+    idle.owned = parts["trunk"]  # a copy of `idle` has a copy of this, which a closure does not see
+
     changes = {
         None: {},
         "narrow cut": {"bottom": nn.Conv2d(1, 3, 3, padding=1)},
@@ -77,12 +80,14 @@ def build(setting, spoilt=None, dropout=0.5):
         "tuple": {"bottom": Apply(lambda scans: (scans, scans))},
         "double": {"head": nn.Linear(8, setting.findings).double()},
         "shared": {"head": parts["trunk"][-1]},
+        "lazy": before_trunk(nn.LazyConv2d(4, 1)),
+        "closure": {"trunk": nn.Sequential(Apply(lambda maps: parts["trunk"](maps)), idle)},
         "numpy": before_trunk(Apply(lambda maps: maps * np.random.rand())),
         "rarely": before_trunk(Apply(lambda maps: maps * (random.random() > 1e-9))),
         "counter": before_trunk(Counter()),
         "weights": {"bottom": from_numpy()},
         "one study": {"head": nn.Sequential(nn.BatchNorm1d(8), parts["head"])},
-        "closure": {"optimisers": {"trunk": torch.optim.LBFGS}},
+        "line search": {"optimisers": {"trunk": torch.optim.LBFGS}},
         "loss": {"loss": lambda logits, labels: (logits - labels) ** 2},
         "identity": bottom_of(lambda scans: scans),
         "shuffled": bottom_of(lambda scans: scans.flatten(1).flip(1).view_as(scans).mT),

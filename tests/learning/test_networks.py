@@ -101,6 +101,27 @@ def test_dropout_repeats_in_any_thread_and_differs_from_batch_to_batch():
         assert (first != second).mean() > 0.15
 
 
+def test_every_way_of_drawing_is_keyed_and_leaves_the_shared_generator_alone():
+    def draw(key):
+        ones = torch.ones(50)
+        with Keyed(key):
+            made = [torch.rand(50), torch.randn(50), torch.randint(9, (50,)), torch.randperm(50)]
+            alike = [torch.rand_like(ones), torch.randn_like(ones), torch.randint_like(ones, 2, 9)]
+            of_values = [torch.bernoulli(ones / 2), torch.bernoulli(ones, 0.5), torch.poisson(ones)]
+            shaped = [
+                torch.normal(ones),
+                torch.multinomial(ones, 9),
+                torch.rrelu(-ones, training=True),
+            ]
+            layers = [torch.nn.Linear(9, 9).weight, torch.nn.init.trunc_normal_(ones.clone())]
+            return made + alike + of_values + shaped + layers
+
+    shared = torch.get_rng_state()
+    for first, again, other in zip(draw("a"), draw("a"), draw("b"), strict=True):
+        assert torch.equal(first, again) and not torch.equal(first, other)
+    assert torch.equal(shared, torch.get_rng_state())
+
+
 def test_scoring_is_without_dropout_and_by_the_running_statistics():
     def scores(dropout):
         job = job_of(dropout=dropout)
@@ -163,7 +184,9 @@ def test_sound_networks_pass_the_check(caplog):
         ("counter", "the trunk is not deterministic"),
         ("weights", "the bottom's initial weights differ"),
         ("one study", "the head cannot train on a batch of 1"),
-        ("closure", "the trunk's optimiser fails"),
+        ("lazy", "the trunk has a lazy layer"),
+        ("closure", "the trunk cannot take .* docs/networks.md"),
+        ("line search", "the trunk's optimiser fails"),
         ("loss", "the loss fails"),
         ("unheard of", "the function fails .* `network.options`"),
         *[

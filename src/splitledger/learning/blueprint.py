@@ -48,6 +48,8 @@ def build_network(choice: NetworkChoice, setting: Setting) -> SplitNetwork:
         if any((p.dtype, p.device.type) != (torch.float32, "cpu") for p in module.parameters()):
             raise fault(choice, f"the {name} has other weights than float32 ones. Convert them.")
         for weight in module.parameters():
+            if nn.parameter.is_lazy(weight):
+                raise fault(choice, f"the {name} has a lazy layer. Give every layer its sizes.")
             if (owner := owners.setdefault(id(weight), name)) != name:
                 raise fault(
                     choice, f"the {owner} and the {name} share a weight. Give each its own."
@@ -121,14 +123,15 @@ class Blueprint:
 
         shape = _spelt(inputs.shape[1:])
         problem = f"the {part.name} cannot take {source}, which is {shape} for each study"
-        part.is_random = False
+        mend = f"Make {source} and the {part.name}'s layers agree: see docs/networks.md."
+        part.is_random, given = False, inputs.clone()
         with (
-            blamed(self.choice, problem, f"Make {source} and the {part.name}'s layers agree."),
+            blamed(self.choice, problem, mend),
             torch.autograd.graph.saved_tensors_hooks(keep, lambda tensor: tensor),
             Keyed() as chance,
         ):
-            output = part.train(part.initial, inputs).output
-        part.is_random = chance.has_drawn
+            output = part.train(part.initial, given).output
+        part.is_random, part.overwrites_input = chance.has_drawn, given._version > 0
         is_batch = isinstance(output, Tensor) and output.dim() > 1 and len(output) == len(inputs)
         if not is_batch or output.dtype != torch.float32:
             raise fault(
@@ -136,7 +139,7 @@ class Blueprint:
                 f"the {part.name}'s output is not one float32 tensor with a row for each study. "
                 "Return one whose first dimension is the batch.",
             )
-        for counted in (inputs, *part.initial.values()):
+        for counted in (inputs if part.overwrites_input else given, *part.initial.values()):
             kept.pop(counted.untyped_storage().data_ptr(), None)
         return output.detach(), list(kept.values())
 

@@ -1,21 +1,19 @@
 """Makes torch's random numbers a pure function of a key, in any number of threads at once.
 
 Dropout and `nn.init` draw from one generator that the whole process shares. Under `Keyed`, each
-random operation borrows that generator, with this thread's own state in it, and hands it back.
+random operation of this thread is handed a generator of its own instead.
 """
 
-import threading
+import functools
 from typing import Any
 
 import numpy as np
 import torch
-from torch import Tensor
 from torch.utils._python_dispatch import TorchDispatchMode
 
 from splitledger.learning import draws
 
 _TWISTER_WORDS = slice(3, 3 + 624)  # within a generator's state, read as 64-bit numbers
-_borrowing = threading.Lock()
 
 
 class Keyed(TorchDispatchMode):
@@ -23,7 +21,7 @@ class Keyed(TorchDispatchMode):
 
     def __init__(self, *key: draws.Key) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
-        self._state = _generator_state(key)
+        self._generator = _generator(key)
         self.has_drawn = False
 
     @classmethod
@@ -33,21 +31,35 @@ class Keyed(TorchDispatchMode):
     def __torch_dispatch__(
         self, func: Any, types: Any, args: tuple[Any, ...] = (), kwargs: Any = None
     ) -> Any:
-        if torch.Tag.nondeterministic_seeded not in func.tags:
-            return func(*args, **(kwargs or {}))
+        kwargs = kwargs or {}
+        given = [*args, kwargs.get("generator")]
+        variant = _taking_generator(func)
+        if variant is None or any(isinstance(each, torch.Generator) for each in given):
+            return func(*args, **kwargs)
         self.has_drawn = True
-        with _borrowing:
-            shared = torch.get_rng_state()
-            torch.set_rng_state(self._state)
-            try:
-                return func(*args, **(kwargs or {}))
-            finally:
-                self._state = torch.get_rng_state()
-                torch.set_rng_state(shared)
+        return variant(*args, **kwargs | {"generator": self._generator})
 
 
-def _generator_state(key: tuple[draws.Key, ...]) -> Tensor:
+@functools.cache
+def _taking_generator(operation: Any) -> Any:
+    """The variant of a random operation that takes a generator beside the same arguments."""
+
+    def names(variant: Any) -> set[str]:
+        return {argument.name for argument in variant._schema.arguments}
+
+    if torch.Tag.nondeterministic_seeded not in operation.tags:
+        return None
+    family = operation.overloadpacket
+    variants = [operation, *(getattr(family, name) for name in family.overloads())]
+    return next(
+        (each for each in variants if names(each) == names(operation) | {"generator"}), None
+    )
+
+
+def _generator(key: tuple[draws.Key, ...]) -> torch.Generator:
     """`manual_seed` keeps 32 bits of its seed, and a trunk could try them all for a bottom's."""
-    state = torch.Generator().manual_seed(0).get_state()
+    generator = torch.Generator().manual_seed(0)
+    state = generator.get_state()
     state.numpy().view(np.uint64)[_TWISTER_WORDS] = draws.words(624, "generator", *key)
-    return state
+    generator.set_state(state)
+    return generator

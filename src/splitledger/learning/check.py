@@ -77,7 +77,8 @@ def _check_pure(network: Blueprint, part: Part, inputs: Tensor) -> Tensor:
 
     def surroundings() -> object:
         buffers = {name: b.tolist() for name, b in part.own_module(training=True).named_buffers()}
-        return random.getstate(), repr(np.random.get_state()), encode(part.initial), buffers
+        generators = random.getstate(), repr(np.random.get_state()), torch.get_rng_state().tolist()
+        return generators, encode(part.initial), buffers
 
     before = surroundings()
     with blamed(network.choice, f"the {part.name} fails in a step", "Mend its `forward`."):

@@ -11,7 +11,6 @@ applied, so a refused step leaves no trace in them.
 import contextlib
 import copy
 import threading
-from typing import Any
 
 import torch
 from torch import Tensor, nn
@@ -37,8 +36,11 @@ class Part:
         weights = parameters | {each: buffers[each] for each in self.momenta}
         self.initial = {each: weight.detach() for each, weight in weights.items()}
         self.is_random = True  # until a pass has shown otherwise
-        hollows: dict[int, Any] = {id(p): nn.Parameter(torch.empty(0)) for p in parameters.values()}
-        self._hollow = copy.deepcopy(module, hollows)
+        self.overwrites_input = False  # as a first layer with `inplace=True` does
+        # Code that reaches round its thread's copy must fail, and not compute with old weights.
+        for weight in parameters.values():
+            weight.data = torch.empty(0)
+        self._hollow = module
         self._threads = threading.local()
 
     def train(self, weights: Tensors, inputs: Tensor, *key: draws.Key) -> "PartPass":
@@ -67,6 +69,8 @@ class Part:
         return modules[training]
 
     def _call(self, weights: Tensors, inputs: Tensor, training: bool) -> Tensor:
+        if self.overwrites_input:
+            inputs = inputs.clone()
         lent = {each.partition(".")[2]: weights[each] for each in self.initial}
         output: Tensor = torch.func.functional_call(self.own_module(training), lent, (inputs,))
         return output

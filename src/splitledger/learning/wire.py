@@ -49,7 +49,7 @@ class _Bfloat16(Wire):
 class _Int8(Wire):
     """A float32 scale for each row of each study's maps, and then a byte for each value.
 
-    A gradient is concentrated where the finding is. One scale a study would round the rest to zero.
+    A gradient is uneven over the scan, and one scale for all of it is half as wrong again.
     """
 
     @property
