@@ -75,10 +75,10 @@ class TrunkServer:
         self._peers = peers = Peers(name, archive, attendance, network, self._health)
         self._follower = follower = Follower(terms, archive, peers, ports.ledger, network, waits)
         self._scribe = scribe = Scribe(archive, peers, follower, network)
-        self._turns = turns = Turns(archive, peers, follower)
         self._copies = copies = Copies(peers, ports.blobs, network, waits)
         self._repair = Repair(archive, peers, copies, ports.blobs, waits)
         self._versions = versions = Versions(model, archive, peers, copies, network, rounds, waits)
+        self._turns = turns = Turns(archive, peers, follower, versions.weights_bytes)
         self._snapshots = Snapshots(archive, follower, turns, copies, versions, ports.parts)
         pass_bytes, weights_bytes = model.held_bytes(job.largest_batch), versions.weights_bytes
         room_bytes = bytes_for_passes(job.trunk_memory_mib << 20, pass_bytes, weights_bytes)

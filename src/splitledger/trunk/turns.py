@@ -3,24 +3,30 @@
 Closing a round or filing a snapshot is a pure function of the log, so it needs no election: if two
 servers do it, the first entry to land counts and the other's work is wasted, nothing worse. To
 waste little they take turns. Whoever closed the last round goes on at once, and each server after
-it in the ring waits a little longer than the one before.
+it in the ring waits a little longer than the one before. A server that is gone has no place in the
+line, so a turn need only outlast one that is alive and at work, however large the trunk.
 """
 
 from collections.abc import Callable
 
 from splitledger.concurrency import now_s
 from splitledger.trunk.archive import Archive
+from splitledger.trunk.copies import patience_s
 from splitledger.trunk.follower import Follower
-from splitledger.trunk.peers import Peers
+from splitledger.trunk.peers import SLOW_S, Peers
 
 TURN_S = 1.5
 
 
 class Turns:
-    def __init__(self, archive: Archive, peers: Peers, follower: Follower) -> None:
+    def __init__(
+        self, archive: Archive, peers: Peers, follower: Follower, weights_bytes: int
+    ) -> None:
         self._archive = archive
         self._peers = peers
         self._follower = follower
+        self._shortest_s = TURN_S * patience_s(2 * weights_bytes) / SLOW_S
+        self._took_s = 0.0  # another server, the last time
 
     def place(self) -> int:
         newest = self._archive.state.newest
@@ -30,9 +36,10 @@ class Turns:
 
     async def mine(self, done_by_another: Callable[[], object]) -> bool:
         """Waits until the work falls to this server, or is done."""
-        since_s = now_s()
-        while not (self._follower.ready and now_s() - since_s >= TURN_S * self.place()):
+        since_s, turn_s = now_s(), max(self._shortest_s, 2 * self._took_s)
+        while not (self._follower.ready and now_s() - since_s >= turn_s * self.place()):
             if await self._archive.changed.until(done_by_another, 0.1):
+                self._took_s = now_s() - since_s
                 return False
             if not self._follower.ready:
                 since_s = now_s()

@@ -140,6 +140,9 @@ class Versions:
         closing = self._state.newest
         return list(filter(self._peers.is_live, self._peers.ring(closing.closer if closing else 0)))
 
+    def _root(self) -> str:
+        return self._tree()[0]
+
     def _parent(self) -> str:
         tree = self._tree()
         return tree[max(0, tree.index(self._peers.name) - 1) // FAN_OUT]
@@ -150,10 +153,10 @@ class Versions:
             self._seeking_since_s = now_s()
 
     async def _obtain(self, but_from: str | None) -> Served:
-        for server in dict.fromkeys([self._parent(), self._tree()[0]]):
+        for choose in (self._parent, self._root):
             if served := await self._accept():
                 return served
-            if server != but_from:
+            if (server := choose()) != but_from:
                 await self._ask(server)
         return await self._accept() or await self.served_at(self._state.version)
 
@@ -173,7 +176,7 @@ class Versions:
     async def _ask(self, server: str) -> None:
         if server != self._peers.name:
             with contextlib.suppress(LinkError, TimeoutError):
-                await race(self._fetch(server), self._until_hopeless(server))
+                await race(self._fetch(server), self._until_gone(server))
 
     async def _fetch(self, server: str) -> None:
         async with self._network.dial(server) as channel:
@@ -185,13 +188,16 @@ class Versions:
     async def _time_out(self, server: str) -> Version:
         """After a parent comes the closer, but after that only computing it all again."""
         await self._until_due()
-        await asyncio.sleep(self._patience_s * (5 if server == self._tree()[0] else 0.5))
+        if server == self._root():
+            await asyncio.sleep(5 * self._patience_s)
+        elif server == self._parent():  # or else another server has closed the round
+            await asyncio.sleep(self._patience_s / 2)
         raise TimeoutError
 
-    async def _until_hopeless(self, server: str) -> None:
+    async def _until_gone(self, server: str) -> None:
         """Heartbeats show a dead server sooner than its silence does, and all steps are waiting."""
         await self._until_due()
-        while self._peers.is_live(server) and server in (self._parent(), self._tree()[0]):
+        while self._peers.is_live(server):
             await asyncio.sleep(0.1)
 
     async def _remake(self, version: int, before: bytes) -> bytes:
