@@ -23,6 +23,7 @@ versions are measured against it.
 | [pace](pace.md) | keeping the sites together |
 | [synthetic studies](synthetic-studies.md) | how hard they are, and why |
 | [numerics](numerics.md) | the same bits everywhere |
+| [plain modules](plain-modules.md) | a user's network as pure functions: weights, dropout and BatchNorm |
 
 | running and checking | |
 |---|---|

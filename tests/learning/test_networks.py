@@ -1,5 +1,6 @@
 """A network of the user's own: it trains as plain PyTorch would, repeats, and is checked first."""
 
+import re
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -12,7 +13,7 @@ from msgspec.structs import replace
 
 from splitledger import Setting, loss_of_known_labels
 from splitledger.audit.baseline import evaluate, train_step
-from splitledger.config.job import Data, Job
+from splitledger.config.job import Data, Job, load_job
 from splitledger.config.network import NetworkChoice
 from splitledger.config.training import Training
 from splitledger.data.hospital import open_hospital
@@ -267,6 +268,15 @@ def test_a_cluster_replays_dropout_and_a_compressed_cut_through_a_lost_disk(tmp_
     run.assert_promises_kept()
     assert run.report["events_fired"] == 2
     assert run.report["activation_bytes"] == 1930 * (8 * 32 * 32 + 4 * 32)
+
+
+def test_the_guides_example_passes_the_check(tmp_path):
+    guide = (EXAMPLES.parents[1] / "docs" / "networks.md").read_text()
+    for name, text in re.findall(r"```\w+\n# (\S+)\n(.*?)```", guide, re.DOTALL):
+        (tmp_path / name).write_text(text)
+    job = load_job(tmp_path / "job.toml")
+    check_network(job, findings=14)
+    assert blueprint(job).activation_shape == (8, 30, 30)
 
 
 def test_a_cluster_trains_and_replays_densenet(tmp_path):
