@@ -134,6 +134,10 @@ def test_retiring_fences_a_hospital_and_lets_the_job_end(state: State) -> None:
     assert kinds(state, save(step(0)), Join(A, 2, DIGEST, ()), Mark(1)) == []
 
 
+def test_a_step_of_a_hospital_that_is_yet_to_be_admitted_is_not_over(state: State) -> None:
+    assert not state.is_over(step(0, hospital="hospital-9").id)
+
+
 def test_nonsense_takes_a_position_and_decides_nothing(state: State) -> None:
     before = state.position, state.link
     assert state.read(b"\xc1 nonsense") == state.read(b"") == []

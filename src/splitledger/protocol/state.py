@@ -388,10 +388,11 @@ class State(msgspec.Struct):
         )
 
     def is_over(self, step: StepId) -> bool:
-        """Decided or fenced. A step of an incarnation that is yet to be read of is neither."""
-        account = self._active(step.hospital)
-        return account is None or (
-            (step.incarnation, step.sequence) < (account.incarnation, account.sequence)
+        """Decided or fenced. Not so, if its hospital or its incarnation is yet to be read of."""
+        account = self.accounts.get(step.hospital)
+        return account is not None and (
+            step.hospital in self.retired
+            or (step.incarnation, step.sequence) < (account.incarnation, account.sequence)
         )
 
     def batches_by_hospital(self) -> dict[str, Batches]:
