@@ -14,6 +14,7 @@ from pathlib import Path
 
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.job import load_job
+from splitledger.ledger.etcd import dying_with_us
 from splitledger.transport.identity import Credentials
 from tests.clusters import SPLITLEDGER, splitledger, wait_until, write_job
 
@@ -70,7 +71,10 @@ class Kits(contextlib.ExitStack):
         for name in names:
             with (self.home / f"{name}.log").open("ab") as log:
                 self.processes[name] = process = subprocess.Popen(
-                    [*SPLITLEDGER, "start", self.kit(name)], stderr=log, start_new_session=True
+                    [*SPLITLEDGER, "start", self.kit(name)],
+                    stderr=log,
+                    start_new_session=True,
+                    preexec_fn=dying_with_us(),
                 )
             self.callback(_kill, process)
 

@@ -35,7 +35,7 @@ def test_provisioning_again_adds_kits_and_changes_no_key(tmp_path: Path) -> None
     before = {path: path.read_bytes() for path in kits.root.rglob("*.pem")}
     kits.hosts["trunk-1"] = kits.hosts["trunk-0"]
     said = kits.provision(admitted=(64,))
-    assert "trunk-1, hospital-1." in said and "port 7443, 7444" in said
+    assert "hospital-1, trunk-1." in said and "port 7443, 7444" in said
     assert {path: path.read_bytes() for path in before} == before
     assert list(load_kit(kits.root / "kits" / "hospital-0").servers) == ["trunk-0", "trunk-1"]
     assert not kits.credentials("hospital-1").key.exists()

@@ -156,8 +156,7 @@ async def test_a_certificate_of_another_alliance_is_turned_away(bench: RealBench
     async with bench.served_by(echo) as network:
         foreign = Authorities.found(bench.folder / "foreign")
         forged = foreign.issue(CLIENT, bench.folder / "forged")
-        true = bench.authorities.issue(CLIENT, bench.folder / "true")
-        forged.core_authority.write_bytes(true.core_authority.read_bytes())
+        bench.authorities.introduce(forged)
         with pytest.raises(LinkError):
             await echoed(TlsNetwork(forged, {SERVER: bench.address}))
         assert await echoed(network)

@@ -6,9 +6,10 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from splitledger.cli.nodes import Kit
+from splitledger.cli.operate import as_operator
 from splitledger.config.folder import OPERATOR, RunFolder, load_kit
 from splitledger.config.node import split_address
-from splitledger.errors import BadInputError
+from splitledger.errors import BadInputError, FatalError
 
 if TYPE_CHECKING:
     from splitledger.transport.authorities import Authorities
@@ -75,7 +76,7 @@ def sign(
         out.write_bytes(signed.pem)
     except OSError as error:
         raise BadInputError(f"{error.filename}: {error.strerror}. Check the path.") from None
-    print(f"Signed for {node}, until {signed.expires:%Y-%m-%d}.")
+    print(f"Signed for {node}, until {signed.expiry}.")
     print(f"If {node} confirms the fingerprint {_spoken(content)}, send it {out}.")
 
 
@@ -91,7 +92,42 @@ def install(
     if signed.name != config.name:
         raise BadInputError(f"{certificate_file} is {signed.name}'s. Ask for {config.name}'s.")
     Credentials(Path(config.credentials)).install(signed)
-    print(f"{config.name} has a certificate until {signed.expires:%Y-%m-%d}.")
+    print(f"{config.name} has a certificate until {signed.expiry}.")
+
+
+@certificate.command()
+def revoke(
+    root: Home,
+    node: Node,
+    keep_newest: Annotated[
+        bool, typer.Option("--keep-newest", help="Only those that a renewal has replaced.")
+    ] = False,
+) -> None:
+    """At the operator's: revoke a node's certificates, and end its connections. The run goes on."""
+    folder = RunFolder(root)
+    authorities = _authorities(folder, node)
+    if node == folder.node(OPERATOR).name and not keep_newest:
+        raise BadInputError(f"That would lock {root} out. Renew first, and give `--keep-newest`.")
+    doomed = authorities.issued(node)[: -1 if keep_newest else None]
+    if not doomed:
+        raise BadInputError(f"{node} has no such certificate. See `splitledger certificate list`.")
+    authorities.revoke(node, doomed)
+    has_heard = as_operator(folder, lambda operator: operator.revoke(authorities.revoked()))
+    if not any(has_heard.values()):
+        raise FatalError(
+            "No trunk server answers, so none knows yet. Run this again when one does."
+        )
+    print(f"Revoked {len(doomed)} certificate(s) of {node}.")
+    if absent := [server for server, has in has_heard.items() if not has and server != node]:
+        print(f"{', '.join(absent)} did not answer, and will hear of it from the others.")
+
+
+@certificate.command("list")
+def list_(root: Home) -> None:
+    """At the operator's: until when each node's certificates hold."""
+    from splitledger.console.certificates import describe_holders
+
+    print(*describe_holders(_authorities(RunFolder(root), OPERATOR)), sep="\n")
 
 
 def _authorities(folder: RunFolder, node: str) -> "Authorities":

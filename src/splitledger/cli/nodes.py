@@ -59,5 +59,8 @@ def _start(role: str, kit: Path) -> NodeConfig:
     config = load_kit(kit)
     if role_of(config.name) != role:
         raise BadInputError(f"{kit}: `name` is {config.name}. Use `splitledger start`.")
+    from splitledger.transport.identity import Credentials
+
+    Credentials(Path(config.credentials)).require_valid()
     logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {config.name}: %(message)s")
     return config

@@ -80,6 +80,8 @@ def retire(root: Root, node: Annotated[str, typer.Argument(metavar="NODE")]) -> 
 async def _require_answer(operator: "Operator", folder: RunFolder) -> None:
     if not await operator.finds_a_server():
         mend = f"It is over: see {folder.report}." if folder.report.exists() else "Is it running?"
+        if (obstacle := operator.network.trust.obstacle) and not folder.report.exists():
+            mend += f" This needs {obstacle}."
         raise FatalError(f"No trunk server of the run in {folder.root} answers. {mend}")
 
 

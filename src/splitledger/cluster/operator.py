@@ -9,7 +9,7 @@ from splitledger.concurrency import now_s, race, stop
 from splitledger.config.node import NodeConfig
 from splitledger.errors import FatalError
 from splitledger.protocol.entries import Mark, Order, Retire
-from splitledger.protocol.messages import Done, Inspect, Propose, Status
+from splitledger.protocol.messages import Done, Inspect, Propose, Revoked, Status
 from splitledger.protocol.ports import DeclinedError, LinkError
 from splitledger.protocol.state import Snapshot
 from splitledger.transport.identity import Credentials
@@ -20,12 +20,33 @@ _RETRY_S = 0.1
 
 class Operator:
     def __init__(self, config: NodeConfig) -> None:
-        self.network = TlsNetwork(Credentials(Path(config.credentials)), config.servers)
+        credentials = Credentials(Path(config.credentials))
+        credentials.require_valid()
+        self.network = TlsNetwork(credentials, config.servers, proxy=config.proxy)
         self._marking = asyncio.Lock()
         self._marked = 0  # the log has at least this many snapshots, even if a server lags
 
     def close(self) -> None:
         self.network.close()
+
+    async def revoke(self, lists: Revoked) -> dict[str, bool]:
+        """Hands the lists to every server, and returns for each whether it has them now."""
+        await self.network.trust.revocations.take(lists)
+
+        async def hand(server: str) -> bool:
+            with contextlib.suppress(LinkError):
+                async with self.network.dial(server) as channel:
+                    await channel.send(lists)
+                    if await channel.receive(Revoked) == lists:
+                        return True
+                raise FatalError(
+                    f"{server} knows of revocations that this folder does not: is it an old copy? "
+                    "Put that server's core.crl and edge.crl in authorities/, and revoke again."
+                )
+            return False
+
+        servers = self.network.servers
+        return dict(zip(servers, await asyncio.gather(*map(hand, servers)), strict=True))
 
     async def inspect(self, server: str, seen: tuple[int, bytes] | None = None) -> Status | None:
         try:

@@ -72,16 +72,16 @@ def node_config(
 
 
 def write_node_file(folder: RunFolder, config: NodeConfig, job: Job, is_trial: bool) -> None:
-    """A site's policy stays as it was written. Only in a trial do we speak for the site."""
+    """A site's policy and proxy stay as they were written. Only in a trial do we speak for it."""
     if config.name not in job.grown(()).nodes and role_of(config.name) != "trunk":
         config = replace(config, admitted=job.admitted)
-    path, policy = folder.node_file(config.name), None
-    if role_of(config.name) == "hospital":
-        if path.exists() and path.stat().st_size:
-            policy = load_node(path).policy
-        elif is_trial:
-            policy = Policy(model_code=(code_digest(job.network),))
-    write_toml(path, replace(config, policy=policy))
+    path = folder.node_file(config.name)
+    if path.exists() and path.stat().st_size:
+        written = load_node(path)
+        config = replace(config, policy=written.policy, proxy=written.proxy)
+    elif is_trial and role_of(config.name) == "hospital":
+        config = replace(config, policy=Policy(model_code=(code_digest(job.network),)))
+    write_toml(path, config)
 
 
 def _check_folder(folder: RunFolder, job: Job, alliance: Alliance) -> None:

@@ -10,6 +10,9 @@ from splitledger.config.files import Section, read_toml
 from splitledger.config.policy import Policy
 
 Address = Annotated[str, Meta(pattern=r"^.+:[0-9]{1,5}$", max_length=300)]
+Proxy = Annotated[
+    str, Meta(pattern=r"^http://([^@/]+@)?[\w.-]+(:([1-5]?[0-9]{1,4}|6[0-4][0-9]{3}))?/?$")
+]
 
 
 class Member(Section, frozen=True, kw_only=True):
@@ -32,6 +35,7 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     history: str | None = None  # hospitals only
     egress: str | None = None  # hospitals only: the record of all that leaves
     admitted: tuple[int, ...] = ()  # the studies of the hospitals that the job did not begin with
+    proxy: Proxy | None = None  # through which trunk servers are dialled, by HTTP CONNECT
     threads: Annotated[int, Meta(ge=1)] = 2  # how many passes are computed at once
     policy: Policy | None = None  # hospitals only
 

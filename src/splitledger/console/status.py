@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 from splitledger.cluster.newcomers import grown
 from splitledger.config.folder import RunFolder
+from splitledger.console.certificates import certificate_warnings
 from splitledger.console.progress import tally, waits
 from splitledger.protocol.messages import Status
 from splitledger.protocol.rounds import checkpoint_of
@@ -36,6 +37,7 @@ def describe(folder: RunFolder, statuses: dict[str, Status | None]) -> Iterator[
     for number, snapshot in enumerate(newest.snapshots):
         yield describe_snapshot(number, snapshot)
     yield from waits(folder, job.nodes)
+    yield from certificate_warnings(folder)
 
 
 def describe_snapshot(number: int, snapshot: Snapshot) -> str:

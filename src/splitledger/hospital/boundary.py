@@ -21,6 +21,7 @@ from splitledger.protocol.messages import (
     ActivationGradient,
     Activations,
     Ask,
+    AskRevoked,
     Borrow,
     Done,
     Failure,
@@ -30,6 +31,7 @@ from splitledger.protocol.messages import (
     Grant,
     News,
     Propose,
+    Revoked,
     Vote,
     may_propose,
 )
@@ -38,7 +40,9 @@ from splitledger.protocol.points import reach
 from splitledger.protocol.ports import Channel, DeclinedError, Departure, Egress, LinkError, Network
 from splitledger.protocol.steps import StepId, digest
 
-Outgoing = Ask | Borrow | Activations | FeatureGradient | Vote | Follow | Propose | Failure
+Outgoing = (
+    Ask | Borrow | Activations | FeatureGradient | Vote | Follow | Propose | AskRevoked | Failure
+)
 
 _decode = msgspec.msgpack.Decoder(Outgoing).decode
 _LONGEST_WAIT_S = 60.0  # beyond two leases: one to wait for room, and one to use it
@@ -201,6 +205,11 @@ class Boundary:
         async with self._dial(server, {}) as (outlet, channel):
             await outlet.send(Propose(entry))
             await channel.receive(Done)
+
+    async def revoked(self, server: str) -> Revoked:
+        async with self._dial(server, {}) as (outlet, channel):
+            await outlet.send(AskRevoked())
+            return await channel.receive(Revoked)
 
     @contextlib.asynccontextmanager
     async def _dial(

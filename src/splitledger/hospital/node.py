@@ -84,7 +84,9 @@ class Hospital:
         self._reports = Reports(run, ports.diary)
         ports.network.learn(self.standing.addresses)
         self._servers = servers = Servers(ports.network, ports.chance)
-        boundary = Boundary(name, ports.network, ports.egress, model.cut, job.lease_s, policy)
+        self.boundary = boundary = Boundary(
+            name, ports.network, ports.egress, model.cut, job.lease_s, policy
+        )
         workers, waits = ports.passes, ports.waits
         self._errands = errands = Errands(job, model, boundary, servers, workers, changed, waits)
         self._attempts = Attempts(

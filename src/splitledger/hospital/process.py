@@ -5,7 +5,7 @@ import random
 from contextlib import closing
 from pathlib import Path
 
-from splitledger.concurrency import Waits
+from splitledger.concurrency import Waits, race
 from splitledger.config.job import load_job
 from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy
@@ -21,6 +21,7 @@ from splitledger.storage.files import PartFiles
 from splitledger.storage.records import SqliteRecords
 from splitledger.transport.identity import Credentials
 from splitledger.transport.network import TlsNetwork
+from splitledger.transport.upkeep import keep_up
 
 log = logging.getLogger(__name__)
 
@@ -48,7 +49,7 @@ async def run_hospital(config: NodeConfig) -> None:
     async def train(waits: Waits) -> None:
         with (
             closing(SqliteRecords(state, waits)) as records,
-            closing(TlsNetwork(credentials, config.servers)) as network,
+            closing(TlsNetwork(credentials, config.servers, proxy=config.proxy)) as network,
             closing(DiaryFiles(state, history)) as diary,
             closing(EgressFile(config.egress_path, secret, waits)) as egress,
         ):
@@ -56,6 +57,7 @@ async def run_hospital(config: NodeConfig) -> None:
             ports = HospitalPorts(
                 network, records, parts, diary, egress, passes, updates, waits, chance
             )
-            await Hospital(config.name, config.run, job, terms, model, secret, ports, policy).run()
+            hospital = Hospital(config.name, config.run, job, terms, model, secret, ports, policy)
+            await race(hospital.run(), keep_up(network, waits, hospital.boundary.revoked))
 
     await live_in(state, train)

@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import io
 import secrets
+import ssl
 from collections.abc import AsyncIterator, Sized
 from typing import TypeVar
 
@@ -21,7 +22,7 @@ from splitledger.config.node import NodeConfig, role_of, split_address
 from splitledger.errors import BadInputError
 from splitledger.ledger.layout import Founding
 from splitledger.ledger.rules import Copy
-from splitledger.transport.identity import Credentials, peer_name
+from splitledger.transport.identity import peer_certificate
 
 Reply = TypeVar("Reply")
 
@@ -62,15 +63,13 @@ class Desk:
         return True
 
     @contextlib.asynccontextmanager
-    async def open(self, address: str, credentials: Credentials) -> AsyncIterator[None]:
+    async def open(self, address: str, tls: ssl.SSLContext) -> AsyncIterator[None]:
         application = web.Application(client_max_size=1 << 30)
         application.router.add_post("/gate/{question}", self._answer)
         runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.2)
         await runner.setup()
         try:
-            site = web.TCPSite(
-                runner, *split_address(address), ssl_context=credentials.server_context()
-            )
+            site = web.TCPSite(runner, *split_address(address), ssl_context=tls)
             try:
                 await site.start()
             except OSError as error:
@@ -84,7 +83,7 @@ class Desk:
 
     async def _answer(self, request: web.Request) -> web.Response:
         connection = request.get_extra_info("ssl_object")
-        if connection is None or role_of(peer_name(connection)) != "ledger":
+        if connection is None or role_of(peer_certificate(connection).name) != "ledger":
             raise web.HTTPForbidden
         body = await request.read()
         if self.invitation.done():

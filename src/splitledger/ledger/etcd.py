@@ -97,6 +97,7 @@ def flags(config: NodeConfig, folder: Path, cluster: Cluster) -> dict[str, objec
         "trusted-ca-file": credentials.core_authority,
         "client-cert-auth": "true",
     }
+    revoked = credentials.core_revoked  # etcd reads this, and its certificate, at every handshake
     return {
         "name": config.name,
         "data-dir": folder,
@@ -109,6 +110,8 @@ def flags(config: NodeConfig, folder: Path, cluster: Cluster) -> dict[str, objec
         "initial-cluster-token": cluster.token or "joining",
         **tls,
         **{f"peer-{flag}": value for flag, value in tls.items()},
+        "client-crl-file": revoked,
+        "peer-crl-file": revoked,
         # Behind a relay or NAT a peer's address is not the one in its certificate.
         "experimental-peer-skip-client-san-verification": "true",
         **_TUNING,

@@ -2,7 +2,8 @@
 
 An etcd is given up when it exits, or when it has failed to commit for a while and could be replaced
 by one that would: another member is waiting, is running to no effect, or commits without it. Giving
-one up is always safe.
+one up is always safe. It is also how we end the connections of a node that has been revoked, which
+etcd checks for only when one is made.
 """
 
 import asyncio
@@ -14,7 +15,7 @@ from typing import TypeVar
 
 import aiohttp
 
-from splitledger.concurrency import race, stop
+from splitledger.concurrency import Waits, race, stop
 from splitledger.config.node import NodeConfig
 from splitledger.ledger import etcd, layout
 from splitledger.ledger.desk import Desk, Invitation
@@ -22,10 +23,10 @@ from splitledger.ledger.disk import Disk
 from splitledger.ledger.gate import RETRY_S, Admission, Gate
 from splitledger.ledger.gateway import Gateway, MemberError, open_session
 from splitledger.process import say_waiting, waiting_path
-from splitledger.protocol.ports import Network
 from splitledger.storage.files import exclusive
 from splitledger.transport.identity import Credentials
 from splitledger.transport.network import TlsNetwork
+from splitledger.transport.upkeep import keep_up
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -34,27 +35,30 @@ PATIENCE_S = 4.0  # longer than any election
 _MAX_PATIENCE_S = 32.0
 _CATCH_UP_TURNS = 4  # a member that only lags behind its own cluster gets this many times as long
 _PROBE_EVERY_S = 0.5
+_REVOKING_TURN_S = 8.0  # members start afresh one after another, so that two are always voting
 
 
 async def run_member(config: NodeConfig) -> None:
     credentials = Credentials(Path(config.credentials))
     network = TlsNetwork(credentials, config.servers)
+    far_tls = network.trust.revocations.guard(credentials.client_context())
     own_tls = credentials.client_context()
     own_tls.check_hostname = False  # we dial our own etcd where it listens, not as others know it
     with exclusive(Path(config.state)), contextlib.closing(network):
-        async with open_session(credentials.client_context()) as far, open_session(own_tls) as near:
-            await _Member(config, network, far, near).run()
+        async with open_session(far_tls) as far, open_session(own_tls) as near:
+            await race(_Member(config, network, far, near).run(), keep_up(network, Waits()))
 
 
 class _Member:
     def __init__(
         self,
         config: NodeConfig,
-        network: Network,
+        network: TlsNetwork,
         far: aiohttp.ClientSession,
         near: aiohttp.ClientSession,
     ) -> None:
         self._config = config
+        self._network = network
         self._program = etcd.find_etcd()
         listen_client, self._listen_peer = etcd.listen_addresses(config)
         self._own = Gateway(near, listen_client.replace("0.0.0.0:", "127.0.0.1:"))
@@ -66,10 +70,11 @@ class _Member:
 
     async def run(self) -> None:
         credentials = Credentials(Path(self._config.credentials))
+        tls = self._network.trust.revocations.guard(credentials.server_context())
         while True:
             copies = await asyncio.to_thread(self._disk.read_copies)
             desk = Desk(self._config.name, copies, ailing_s=2 * self._patience_s * self._is_ailing)
-            async with desk.open(self._listen_peer, credentials):
+            async with desk.open(self._listen_peer, tls):
                 way_in = await self._gate.way_in(desk)
             self._is_ailing = False
             try:
@@ -104,7 +109,7 @@ class _Member:
 
             settling = asyncio.create_task(self._settle(way_in, folder))
             try:
-                return await race(exited(), self._until_useless(settling))
+                return await race(exited(), self._until_useless(settling), self._until_revoking())
             finally:
                 await stop(settling)
 
@@ -161,6 +166,16 @@ class _Member:
             if turns_apart >= _CATCH_UP_TURNS:
                 return "it cannot commit, although another member is running"
 
+    async def _until_revoking(self) -> str:
+        core = self._network.trust.revocations.core
+        known = len(core.serials)
+        while len(core.serials) == known:
+            await asyncio.sleep(_PROBE_EVERY_S)
+        await asyncio.sleep(
+            1 + _REVOKING_TURN_S * sorted(self._config.members).index(self._config.name)
+        )
+        return "a certificate has been revoked, whose holder may be connected to it"
+
     async def _another_runs(self) -> bool:
         return any(
             await asyncio.gather(*(self._briefly(each.status) for each in self._gate.others))
@@ -190,6 +205,8 @@ class _Member:
         return None
 
     def _say_waiting(self, on: str | None) -> None:
+        if on and (obstacle := self._network.trust.certificate_obstacle):
+            on = obstacle
         if on == self._waiting_on:
             return
         self._waiting_on = on

@@ -224,6 +224,20 @@ class Testimony(Tagged, frozen=True):
     moves: dict[str, Move] = {}
 
 
+# From anyone to a trunk server. Its transport answers these: see `transport/revocations.py`.
+
+
+class AskRevoked(Tagged, frozen=True):
+    """Answered with `Revoked`."""
+
+
+class Revoked(Tagged, frozen=True):
+    """Each authority's signed list. An operator's is answered with the server's own."""
+
+    core: bytes
+    edge: bytes
+
+
 # From an operator to a trunk server.
 
 
@@ -285,6 +299,8 @@ Message = (
     | Log
     | Testify
     | Testimony
+    | AskRevoked
+    | Revoked
     | Inspect
     | Status
 )

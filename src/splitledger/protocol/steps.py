@@ -24,6 +24,7 @@ Reason = Literal[
     "not-found",
     "forbidden",
     "pruned",  # it read a version of the trunk that is no longer kept
+    "revoked",  # the certificate of whoever dialled. No step is refused in this word.
     "forked",  # the two ends have read different logs
 ]
 

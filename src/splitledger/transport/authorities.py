@@ -6,6 +6,7 @@ ledger, and whose certificates are no good for a server.
 
     core.pem, edge.pem          public, and in every kit
     core-key.pem, edge-key.pem  needed only to sign
+    core.crl, edge.crl          the certificates that each has revoked
     issued/NAME.N.pem           every certificate ever signed, so that it can be revoked
 """
 
@@ -15,13 +16,15 @@ import secrets
 from collections.abc import Iterable
 from pathlib import Path
 
+import msgspec
 from cryptography import x509
-from cryptography.hazmat.primitives import hashes
+from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID
 
 from splitledger.config.node import role_of
 from splitledger.errors import BadInputError
+from splitledger.protocol.messages import Revoked
 from splitledger.transport.certificates import Certificate, common_name, subject, today
 from splitledger.transport.identity import CORE_ROLES, Credentials, new_key, read_key, write_private
 
@@ -41,7 +44,9 @@ class Authorities:
             run = secrets.token_hex(4)
             for kind in ("core", "edge"):
                 key = new_key(folder / f"{kind}-key.pem")
-                write_private(folder / f"{kind}.pem", _self_signed(f"{run} {kind}", key).pem)
+                own = _self_signed(f"{run} {kind}", key)
+                write_private(folder / f"{kind}.crl", _revoked_list(own, key, []))
+                write_private(folder / f"{kind}.pem", own.pem)
         return cls(folder)
 
     @property
@@ -52,6 +57,8 @@ class Authorities:
     def introduce(self, credentials: Credentials) -> None:
         write_private(credentials.core_authority, self._certificate("core").pem)
         write_private(credentials.edge_authority, self._certificate("edge").pem)
+        write_private(credentials.core_revoked, (lists := self.revoked()).core)
+        write_private(credentials.edge_revoked, lists.edge)
 
     def issue(
         self, name: str, folder: Path, hosts: Iterable[str] = (), days: float = VALID_DAYS
@@ -69,10 +76,9 @@ class Authorities:
 
         Nothing is taken from the request but its key.
         """
-        role = role_of(name)
-        kind, uses = "edge", [ExtendedKeyUsageOID.CLIENT_AUTH]
-        if role in CORE_ROLES:
-            kind, uses = "core", [*uses, ExtendedKeyUsageOID.SERVER_AUTH]
+        role, kind, uses = role_of(name), _kind(name), [ExtendedKeyUsageOID.CLIENT_AUTH]
+        if kind == "core":
+            uses.append(ExtendedKeyUsageOID.SERVER_AUTH)
         issuer = self._certificate(kind).signed.subject
         names = x509.SubjectAlternativeName([_host(host) for host in (name, *hosts)])
         certificate = Certificate(
@@ -83,6 +89,31 @@ class Authorities:
         )
         write_private(self._record(name, len(self.issued(name))), certificate.pem)
         return certificate
+
+    def revoke(self, name: str, certificates: Iterable[Certificate]) -> None:
+        kind = _kind(name)
+        path, key = self._folder / f"{kind}.crl", read_key(self._folder / f"{kind}-key.pem")
+        entries = {each.serial_number: each for each in x509.load_der_x509_crl(path.read_bytes())}
+        if serials := {each.serial for each in certificates} - entries.keys():
+            new = [x509.RevokedCertificateBuilder(serial, today()).build() for serial in serials]
+            longer = _revoked_list(self._certificate(kind), key, [*entries.values(), *new])
+            write_private(path, longer)
+
+    def revoked(self) -> Revoked:
+        return Revoked(*((self._folder / f"{kind}.crl").read_bytes() for kind in ("core", "edge")))
+
+    def holders(self) -> list[str]:
+        names = {path.name.split(".")[0] for path in (self._folder / "issued").glob("*.pem")}
+        return sorted(names, key=lambda name: (role_of(name), len(name), name))
+
+    def in_force(self) -> dict[str, list[Certificate]]:
+        """Each holder's certificates that are not revoked, though they may have expired."""
+        lists = map(x509.load_der_x509_crl, msgspec.structs.astuple(self.revoked()))
+        revoked = {entry.serial_number for each in lists for entry in each}
+        return {
+            name: [each for each in self.issued(name) if each.serial not in revoked]
+            for name in self.holders()
+        }
 
     def issued(self, name: str) -> list[Certificate]:
         """Oldest first."""
@@ -96,6 +127,20 @@ class Authorities:
 
     def _certificate(self, kind: str) -> Certificate:
         return Certificate.read(self._folder / f"{kind}.pem")
+
+
+def _kind(name: str) -> str:
+    return "core" if role_of(name) in CORE_ROLES else "edge"
+
+
+def _revoked_list(
+    authority: Certificate, key: ec.EllipticCurvePrivateKey, entries: list[x509.RevokedCertificate]
+) -> bytes:
+    """It never lapses: a run must not stop because its operator had nothing new to revoke."""
+    draft = x509.CertificateRevocationListBuilder(
+        authority.signed.subject, today(), authority.expires, revoked_certificates=entries
+    )
+    return draft.sign(key, hashes.SHA256()).public_bytes(serialization.Encoding.DER)
 
 
 def _requested_key(name: str, content: bytes) -> ec.EllipticCurvePublicKey:

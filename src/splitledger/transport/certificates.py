@@ -2,10 +2,13 @@
 
 import datetime
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
+from typing import cast
 
 from cryptography import x509
 from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePublicKey
 from cryptography.x509.oid import NameOID
 
 from splitledger.errors import BadInputError
@@ -39,19 +42,27 @@ class Certificate:
     def name(self) -> str:
         return common_name(self.signed.subject)
 
-    @property
-    def serial(self) -> bytes:
+    @cached_property
+    def serial(self) -> int:
         """Random, and so the certificate's own name: a renewed one has another."""
-        return self.signed.serial_number.to_bytes(16)
+        return self.signed.serial_number
+
+    @property
+    def key(self) -> EllipticCurvePublicKey:
+        return cast(EllipticCurvePublicKey, self.signed.public_key())  # we sign no other kind
 
     @property
     def hosts(self) -> list[str]:
         names = self.signed.extensions.get_extension_for_class(x509.SubjectAlternativeName)
         return [str(each.value) for each in names.value if each.value != self.name]
 
-    @property
+    @cached_property
     def expires(self) -> datetime.datetime:
         return self.signed.not_valid_after_utc
+
+    @property
+    def expiry(self) -> str:
+        return f"{self.expires:%Y-%m-%d %H:%M} UTC"
 
     @property
     def has_expired(self) -> bool:

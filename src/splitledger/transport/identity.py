@@ -5,10 +5,12 @@ and a *request*, the operator's authorities sign that (see `authorities.py`), an
 the certificate. To renew is to do the same again: the old key serves until the new one is signed.
 """
 
+import contextlib
 import secrets
 import ssl
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
@@ -21,6 +23,7 @@ from splitledger.storage.files import make_folder, sync_folder, write_durably
 from splitledger.transport.certificates import PEM, Certificate, subject
 
 CORE_ROLES = ("trunk", "ledger")
+RENEW = "Renew it: `splitledger certificate request`, then have it signed, and install it"
 
 
 @dataclass(frozen=True)
@@ -51,6 +54,14 @@ class Credentials:
         return self.folder / "edge-authority.pem"
 
     @property
+    def core_revoked(self) -> Path:
+        return self.folder / "core.crl"
+
+    @property
+    def edge_revoked(self) -> Path:
+        return self.folder / "edge.crl"
+
+    @property
     def secret_file(self) -> Path:
         return self.folder / "secret"
 
@@ -69,6 +80,29 @@ class Credentials:
             return bytes.fromhex(path.read_text())
         except (OSError, ValueError) as error:
             raise BadInputError(f"{path}: {error}. Restore the hospital's secret.") from None
+
+    def stamp(self) -> tuple[int, int] | None:
+        """Changes when another certificate is installed."""
+        with contextlib.suppress(OSError):
+            status = self.certificate.stat()
+            return status.st_ino, status.st_mtime_ns
+        return None
+
+    def require_valid(self) -> Certificate:
+        """The node's certificate, unless there is no use in starting with it."""
+        if not self.certificate.exists():
+            raise BadInputError(
+                f"{self.folder} has no certificate yet. Run `splitledger certificate request`, "
+                "have the operator sign that, and run `splitledger certificate install`."
+            )
+        if (own := Certificate.read(self.certificate)).has_expired:
+            raise BadInputError(
+                f"{self.certificate} expired on {own.expiry}, if this machine's clock is right. "
+                f"{RENEW}. Nothing is lost meanwhile."
+            )
+        if self.key_of(own) != self.key:
+            self.install(own)  # which was cut short
+        return own
 
     def request(self, name: str) -> bytes:
         """What the operator signs. Asked for twice, it is for the same key."""
@@ -114,11 +148,11 @@ class Credentials:
         return context
 
     def _context(self, side: int, authorities: list[Path]) -> ssl.SSLContext:
-        context = ssl.SSLContext(side)
+        context = _RenewingContext(side)
         context.minimum_version = ssl.TLSVersion.TLSv1_2  # etcd 3.4 has nothing newer
         context.verify_mode = ssl.CERT_REQUIRED
         try:
-            context.load_cert_chain(self.certificate, self.key)
+            context.present(self)
             for authority in authorities:
                 context.load_verify_locations(authority)
         except OSError as error:
@@ -128,9 +162,31 @@ class Credentials:
         return context
 
 
-def peer_name(connection: ssl.SSLSocket) -> str:
-    """The name in the certificate that the peer has proved to be its own."""
-    return Certificate.from_der(connection.getpeercert(binary_form=True) or b"").name
+class _RenewingContext(ssl.SSLContext):
+    """Each new connection presents the certificate that is installed at that moment."""
+
+    def present(self, credentials: Credentials) -> None:
+        stamp = credentials.stamp()
+        self.load_cert_chain(credentials.certificate, credentials.key)
+        self._credentials, self._presented = credentials, stamp
+
+    def wrap_socket(self, *arguments: Any, **options: Any) -> ssl.SSLSocket:
+        self._renew()
+        return super().wrap_socket(*arguments, **options)
+
+    def wrap_bio(self, *arguments: Any, **options: Any) -> ssl.SSLObject:
+        self._renew()
+        return super().wrap_bio(*arguments, **options)
+
+    def _renew(self) -> None:
+        with contextlib.suppress(OSError):  # half installed: the next connection tries again
+            if self._credentials.stamp() != self._presented:
+                self.present(self._credentials)
+
+
+def peer_certificate(connection: ssl.SSLSocket) -> Certificate:
+    """The one that the peer has proved to be its own."""
+    return Certificate.from_der(connection.getpeercert(binary_form=True) or b"")
 
 
 def new_key(path: Path) -> ec.EllipticCurvePrivateKey:

@@ -10,7 +10,7 @@ from collections.abc import AsyncIterator, Mapping
 from splitledger.concurrency import now_s
 from splitledger.config.node import split_address
 from splitledger.errors import BadInputError
-from splitledger.protocol.messages import Failure
+from splitledger.protocol.messages import AskRevoked, Failure, Revoked
 from splitledger.protocol.ports import (
     SERVER_SILENCE_S,
     SILENCE_S,
@@ -21,22 +21,32 @@ from splitledger.protocol.ports import (
 from splitledger.transport.channel import TlsChannel
 from splitledger.transport.crowd import Crowd
 from splitledger.transport.identity import Credentials
+from splitledger.transport.routes import Routes, prompt
 from splitledger.transport.tls import Tls
+from splitledger.transport.trust import Trust, handshake_failure
 
 log = logging.getLogger(__name__)
 
 _REUSE_S = SERVER_SILENCE_S - 5  # so that the other end never drops a connection as we take it
 _MAX_IDLE = 8  # connections kept to each peer
+_LINGER_S = 0.5  # closed at once, a rejected caller's connection would be reset before it read why
 
 
 class TlsNetwork:
     def __init__(
-        self, credentials: Credentials, servers: dict[str, str], listen: str | None = None
+        self,
+        credentials: Credentials,
+        servers: dict[str, str],
+        listen: str | None = None,
+        proxy: str | None = None,
     ) -> None:
         self._credentials = credentials
         self._tls = Tls(credentials, is_server=False)
         self._servers = dict(servers)
         self._listen = listen
+        self._routes = Routes(proxy)
+        self._crowd = Crowd()
+        self.trust = Trust(credentials)
         self._idle: dict[str, list[tuple[TlsChannel, float]]] = {name: [] for name in servers}
 
     @property
@@ -59,9 +69,12 @@ class TlsNetwork:
                 yield channel
         except BaseException as error:
             channel.close()
+            if isinstance(error, LinkError) and (why := self.trust.note_rejection(peer, error)):
+                raise LinkError(why) from None
             if type(error) is LinkError:
                 self._forget(peer)  # whatever broke this one has likely broken them all
             raise
+        self.trust.note_answer()
         if len(self._idle[peer]) < _MAX_IDLE:
             self._idle[peer].append((channel, now_s()))
         else:
@@ -78,40 +91,48 @@ class TlsNetwork:
     def _reuse(self, peer: str) -> TlsChannel | None:
         while self._idle[peer]:
             channel, since_s = self._idle[peer].pop()
-            if now_s() - since_s < _REUSE_S and channel.is_idle():
+            if now_s() - since_s < _REUSE_S and self.trust.holds(channel) and channel.is_idle():
                 return channel
             channel.close()
         return None
 
     async def _connect(self, peer: str) -> TlsChannel:
         with contextlib.ExitStack() as unless_connected:
-            plain = unless_connected.enter_context(_prompt(socket.socket()))
             try:
-                async with asyncio.timeout(SILENCE_S):
-                    address = split_address(self._servers[peer])
-                    await asyncio.get_running_loop().sock_connect(plain, address)
-            except (OSError, ValueError, OverflowError) as error:  # the last two: no address at all
-                raise LinkError(f"cannot reach {peer}: {error or 'no answer'}") from None
-            channel = TlsChannel(self._tls.secure(plain), SILENCE_S)
-            if (await channel.shake_hands()).name != peer:
-                raise LinkError(f"name mismatch: {channel.peer} answers for {peer}")
+                plain = await self._routes.connect(self._servers[peer])
+                channel = await self._greet(unless_connected.enter_context(plain), peer)
+            except LinkError as error:
+                self.trust.note_unreached(peer, error)
+                raise
             unless_connected.pop_all()
         return channel
 
+    async def _greet(self, plain: socket.socket, peer: str) -> TlsChannel:
+        channel = TlsChannel(self._tls.secure(plain), SILENCE_S)
+        try:
+            shown = await channel.shake_hands()
+        except LinkError as error:
+            raise handshake_failure(peer, error) from None
+        if shown.name != peer:
+            raise LinkError(f"name mismatch: {shown.name} answers for {peer}. Check its address")
+        if not self.trust.admit(channel, shown, plain):
+            raise LinkError(f"the certificate shown for {peer} is revoked")
+        return channel
+
     async def serve(self, handler: Handler) -> None:
-        tls, crowd = Tls(self._credentials, is_server=True), Crowd()
+        tls = Tls(self._credentials, is_server=True)
         with self._open_listener() as listener:
             async with asyncio.TaskGroup() as connections:
                 while True:
                     try:
                         plain, caller = await asyncio.get_running_loop().sock_accept(listener)
-                        secure = tls.secure(_prompt(plain))
+                        secure = tls.secure(prompt(plain))
                     except OSError as error:
                         log.warning("could not accept a connection: %s", error)
                         await asyncio.sleep(0.01)
                         continue
                     channel = TlsChannel(secure, SERVER_SILENCE_S)
-                    connections.create_task(_admit(channel, caller[0], crowd, handler))
+                    connections.create_task(self._admit(channel, plain, caller[0], handler))
                     await asyncio.sleep(0)  # a flood of callers must not hold the event loop
 
     def _open_listener(self) -> socket.socket:
@@ -124,29 +145,37 @@ class TlsNetwork:
         listener.setblocking(False)
         return listener
 
+    async def _admit(
+        self, channel: TlsChannel, plain: socket.socket, address: str, handler: Handler
+    ) -> None:
+        with contextlib.closing(channel), contextlib.suppress(LinkError, TimeoutError):
+            async with self._crowd.stranger(address):
+                await self._identify(channel, plain)
+            with self._crowd.known(channel):
+                await self._answer(channel, handler)
 
-async def _admit(channel: TlsChannel, address: str, crowd: Crowd, handler: Handler) -> None:
-    with contextlib.closing(channel), contextlib.suppress(LinkError, TimeoutError):
-        async with crowd.stranger(address):
-            await channel.shake_hands()
-        with crowd.known(channel):
-            await _answer(channel, handler)
+    async def _identify(self, channel: TlsChannel, plain: socket.socket) -> None:
+        try:
+            if not self.trust.admit(channel, await channel.shake_hands(), plain):
+                await channel.send(Failure("revoked"))
+                raise LinkError(f"{channel.peer} is revoked")
+        except LinkError:
+            await asyncio.sleep(_LINGER_S)
+            raise
 
-
-async def _answer(channel: TlsChannel, handler: Handler) -> None:
-    """Holds one conversation after another, until one of them fails."""
-    while True:
-        async with asyncio.timeout(SERVER_SILENCE_S):  # however slowly it drips
-            opening = await channel.receive_any()
-        with channel.conversation():
-            try:
-                await handler(channel, opening)
-            except DeclinedError as declined:
-                await channel.send(Failure(declined.reason))
+    async def _answer(self, channel: TlsChannel, handler: Handler) -> None:
+        """Holds one conversation after another, until one of them fails."""
+        while True:
+            async with asyncio.timeout(SERVER_SILENCE_S):  # however slowly it drips
+                opening = await channel.receive_any()
+            if not self.trust.holds(channel):
                 return
-
-
-def _prompt(connection: socket.socket) -> socket.socket:
-    connection.setblocking(False)
-    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    return connection
+            with channel.conversation():
+                try:
+                    if isinstance(opening, AskRevoked | Revoked):
+                        await self.trust.revocations.answer(channel, opening)
+                    else:
+                        await handler(channel, opening)
+                except DeclinedError as declined:
+                    await channel.send(Failure(declined.reason))
+                    return

@@ -35,7 +35,12 @@ class Tls:
 
     def __init__(self, credentials: Credentials, is_server: bool) -> None:
         self._is_server = is_server
-        self._context = context = SSL.Context(SSL.TLS_METHOD)
+        self._credentials = credentials
+        self._context = self._load()
+
+    def _load(self) -> SSL.Context:
+        credentials, context = self._credentials, SSL.Context(SSL.TLS_METHOD)
+        stamp = credentials.stamp()
         context.set_min_proto_version(SSL.TLS1_3_VERSION)
         context.set_tls13_ciphersuites(b"TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384")
         context.set_verify(SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT)
@@ -46,16 +51,22 @@ class Tls:
         try:
             context.use_certificate_chain_file(credentials.certificate)
             context.use_privatekey_file(credentials.key)
+            context.check_privatekey()
             context.load_verify_locations(credentials.core_authority)
-            if is_server:
+            if self._is_server:
                 context.load_verify_locations(credentials.edge_authority)
         except (SSL.Error, crypto.Error) as error:
             raise BadInputError(
                 f"{credentials.folder}: cannot load the credentials ({_reason(error)}). "
                 "Restore that folder."
             ) from None
+        self._stamp = stamp
+        return context
 
     def secure(self, plain: socket.socket) -> "TlsSocket":
+        if self._credentials.stamp() != self._stamp:
+            with contextlib.suppress(BadInputError):  # half installed: the next one tries again
+                self._context = self._load()
         connection = SSL.Connection(self._context, plain)
         (connection.set_accept_state if self._is_server else connection.set_connect_state)()
         return TlsSocket(plain, connection)

@@ -6,7 +6,7 @@ import math
 import random
 from pathlib import Path
 
-from splitledger.concurrency import Waits
+from splitledger.concurrency import Waits, race
 from splitledger.config.job import Job, load_job
 from splitledger.config.node import NodeConfig
 from splitledger.errors import BadInputError, DrainedError
@@ -21,6 +21,7 @@ from splitledger.storage.files import PartFiles
 from splitledger.storage.records import SqliteRecords
 from splitledger.transport.identity import Credentials
 from splitledger.transport.network import TlsNetwork
+from splitledger.transport.upkeep import keep_up
 from splitledger.trunk.server import ServerPorts, TrunkServer
 
 log = logging.getLogger(__name__)
@@ -52,12 +53,15 @@ async def run_server(config: NodeConfig) -> None:
             records = stack.enter_context(contextlib.closing(SqliteRecords(state, waits)))
             network = TlsNetwork(credentials, config.servers, config.listen)
             stack.callback(network.close)
-            ledger = EtcdLedger(members, credentials.client_context())
+            ledger = EtcdLedger(
+                members, network.trust.revocations.guard(credentials.client_context())
+            )
             stack.push_async_callback(ledger.close)
             blobs, parts = BlobFiles(state), PartFiles(state, waits)
             ports = ServerPorts(network, ledger, records, blobs, parts, passes, rounds, waits)
             slots = 2 * config.threads
-            await TrunkServer(config.name, config.run, job, terms, model, slots, ports).run()
+            server = TrunkServer(config.name, config.run, job, terms, model, slots, ports)
+            await race(server.run(), keep_up(network, waits))
 
     try:
         await live_in(state, serve)

@@ -1,0 +1,112 @@
+"""Which certificates no longer count.
+
+Each authority signs a list of those that it has revoked, an X.509 CRL, and a list only ever grows.
+So a node may take one from anybody: it keeps the fullest that the authority has signed. The
+operator hands a new list to the trunk servers, and every node keeps asking one server after another
+for theirs. That needs neither the ledger nor any one server, which may be the very one revoked.
+
+The lists lie with the credentials, so a node that has lost its disk does not forget them.
+"""
+
+import asyncio
+import logging
+import ssl
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from cryptography import x509
+
+from splitledger.config.node import role_of
+from splitledger.errors import BadInputError
+from splitledger.protocol.messages import AskRevoked, Revoked
+from splitledger.protocol.ports import Channel, DeclinedError
+from splitledger.transport.certificates import Certificate
+from splitledger.transport.identity import Credentials, write_private
+
+log = logging.getLogger(__name__)
+
+_UNHURRIED_S = 0.1  # so that asking over and over cannot keep a server busy
+
+
+class RevokedList:
+    """One authority's."""
+
+    def __init__(self, authority: Path, path: Path) -> None:
+        self._authority = Certificate.read(authority)
+        self._path = path
+        self.content = b""
+        self.serials: set[int] = set()
+        if not (path.is_file() and self.take(path.read_bytes())):
+            raise BadInputError(
+                f"{path} is missing, or is not a list that {authority.name} has signed. "
+                "Copy it from another kit of this alliance."
+            )
+
+    def take(self, content: bytes) -> bool:
+        """Returns whether it is genuine, and news."""
+        if content == self.content:
+            return False
+        try:
+            signed = x509.load_der_x509_crl(content)
+            if not signed.is_signature_valid(self._authority.key):
+                return False
+        except (ValueError, x509.InvalidVersion):
+            return False
+        serials = {each.serial_number for each in signed}
+        if is_news := (not self.content or serials > self.serials):
+            self.content, self.serials = content, serials
+        return is_news
+
+    def save(self) -> None:
+        try:
+            write_private(self._path, self.content)
+        except OSError as error:
+            log.warning("cannot write %s, so a restart will forget it: %s", self._path, error)
+
+
+class Revocations:
+    def __init__(self, credentials: Credentials, on_news: Callable[[], None]) -> None:
+        self.core = RevokedList(credentials.core_authority, credentials.core_revoked)
+        self.edge = RevokedList(credentials.edge_authority, credentials.edge_revoked)
+        self._on_news = on_news
+        self._saving = asyncio.Lock()
+
+    @property
+    def lists(self) -> Revoked:
+        return Revoked(self.core.content, self.edge.content)
+
+    def include(self, certificate: Certificate) -> bool:
+        return certificate.serial in self.core.serials or certificate.serial in self.edge.serials
+
+    async def take(self, lists: Revoked) -> None:
+        for own, content in ((self.core, lists.core), (self.edge, lists.edge)):
+            if own.take(content):
+                self._on_news()
+                async with self._saving:
+                    await asyncio.to_thread(own.save)
+
+    async def answer(self, channel: Channel, opening: AskRevoked | Revoked) -> None:
+        if isinstance(opening, AskRevoked):
+            await asyncio.sleep(_UNHURRIED_S)
+        elif role_of(channel.peer) == "operator":
+            await self.take(opening)
+        else:
+            raise DeclinedError("forbidden")
+        await channel.send(self.lists)
+
+    def guard(self, context: ssl.SSLContext) -> ssl.SSLContext:
+        """For asyncio's own connections, to the ledger. Those to a revoked peer read no more."""
+        revocations = self
+
+        class Guarded(ssl.SSLObject):
+            _peer: Certificate | None = None
+
+            def read(self, *arguments: Any) -> Any:
+                self._peer = self._peer or Certificate.from_der(self.getpeercert(True) or b"")
+                if revocations.include(self._peer):
+                    raise ssl.SSLError(f"the certificate of {self._peer.name} has been revoked")
+                return super().read(*arguments)
+
+        context.sslobject_class = Guarded
+        return context

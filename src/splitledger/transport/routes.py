@@ -1,0 +1,114 @@
+"""Opens a TCP connection to a host by its name, directly or through an HTTP proxy.
+
+Names are looked up on threads of their own, and an answer serves until there is a newer one. So a
+slow or absent name server holds up neither the event loop, nor the threads that write to the disk,
+nor any connection to a host that has been found before.
+"""
+
+import asyncio
+import base64
+import contextlib
+import ipaddress
+import re
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import unquote, urlsplit
+
+from splitledger.concurrency import now_s
+from splitledger.config.node import split_address
+from splitledger.protocol.ports import SILENCE_S, LinkError
+
+_FRESH_S = 5.0  # a host that has moved is found again after this long
+_MAX_ANSWER_BYTES = 1 << 14
+_LOOK_UPS = ThreadPoolExecutor(4, "names")
+
+
+class Routes:
+    def __init__(self, proxy: str | None) -> None:
+        self._proxy = urlsplit(proxy) if proxy else None
+        self._found: dict[str, str] = {}
+        self._asked: dict[str, tuple[float, asyncio.Future[None]]] = {}
+
+    async def connect(self, address: str) -> socket.socket:
+        """Raises `LinkError`, which says what stands in the way and how to mend that."""
+        if not re.fullmatch(r"[\w.-]+:\d+", address, re.ASCII):  # it may have come from a peer
+            raise LinkError(f"{address!r} is no address. Give it as HOST:PORT")
+        if self._proxy is None:
+            return await self._connect(*split_address(address))
+        with contextlib.ExitStack() as unless_connected:
+            plain = await self._connect(self._proxy.hostname or "", self._proxy.port or 80)
+            unless_connected.enter_context(plain)
+            _check_tunnel(await self._ask_for_tunnel(plain, address), address)
+            unless_connected.pop_all()
+        return plain
+
+    async def _connect(self, host: str, port: int) -> socket.socket:
+        number = await self._resolve(host)
+        where = f"{'the proxy at ' if self._proxy else ''}{host}:{port}"
+        with contextlib.ExitStack() as unless_connected:
+            try:
+                plain = unless_connected.enter_context(prompt(socket.socket()))
+                async with asyncio.timeout(SILENCE_S):
+                    await asyncio.get_running_loop().sock_connect(plain, (number, port))
+            except (OSError, OverflowError) as error:
+                how = "refuses" if isinstance(error, ConnectionRefusedError) else "does not answer"
+                raise LinkError(
+                    f"{where} {how}. If it is running, open port {port} towards it in the firewall"
+                    + ("" if self._proxy else ", or set `proxy` in the node file")
+                ) from None
+            unless_connected.pop_all()
+        return plain
+
+    async def _resolve(self, host: str) -> str:
+        with contextlib.suppress(ValueError):
+            return str(ipaddress.IPv4Address(host))
+        asked_s, asking = self._asked.get(host, (0.0, None))
+        if asking is None or (asking.done() and now_s() - asked_s > _FRESH_S):
+            asking = asyncio.get_running_loop().run_in_executor(_LOOK_UPS, self._look_up, host)
+            self._asked[host] = now_s(), asking
+        if host not in self._found:
+            await asyncio.wait([asking], timeout=SILENCE_S)
+        if host not in self._found:
+            raise LinkError(f"the name {host} is not found. Check it, and this machine's DNS")
+        return self._found[host]
+
+    def _look_up(self, host: str) -> None:
+        with contextlib.suppress(OSError, UnicodeError):
+            self._found[host] = socket.gethostbyname(host)
+
+    async def _ask_for_tunnel(self, plain: socket.socket, address: str) -> bytes:
+        """In TLS we speak first, so all that arrives here is the proxy's own answer."""
+        lines = [f"CONNECT {address} HTTP/1.1", f"Host: {address}"]
+        if self._proxy and self._proxy.username:
+            login = f"{unquote(self._proxy.username)}:{unquote(self._proxy.password or '')}"
+            lines.append(f"Proxy-Authorization: Basic {base64.b64encode(login.encode()).decode()}")
+        loop, answer = asyncio.get_running_loop(), b""
+        with contextlib.suppress(OSError):
+            async with asyncio.timeout(2 * SILENCE_S):
+                await loop.sock_sendall(plain, "\r\n".join([*lines, "", ""]).encode())
+                while b"\r\n\r\n" not in answer and len(answer) < _MAX_ANSWER_BYTES:
+                    if not (more := await loop.sock_recv(plain, 4096)):
+                        break
+                    answer += more
+        return answer
+
+
+def _check_tunnel(answer: bytes, address: str) -> None:
+    said = re.match(rb"HTTP/1\.[01] (\d{3})", answer)
+    status = int(said[1]) if said else None
+    if status in (401, 407):
+        raise LinkError(
+            "the proxy wants a name and a password that it knows. "
+            'Set `proxy = "http://NAME:PASSWORD@HOST:PORT"` in the node file'
+        )
+    if status != 200:
+        raise LinkError(
+            f"the proxy opens no tunnel to {address} ({status or 'no answer'}). "
+            "If that server is running, have the proxy allow CONNECT to its host and port"
+        )
+
+
+def prompt(connection: socket.socket) -> socket.socket:
+    connection.setblocking(False)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    return connection

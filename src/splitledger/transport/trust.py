@@ -1,0 +1,102 @@
+"""Whom a node trusts, and why others do not trust it.
+
+TLS checks that a peer's certificate is the alliance's, once, when the connection is made. Here it
+is checked again at every conversation, for it may have been revoked or have expired since.
+"""
+
+import contextlib
+import re
+import socket
+import weakref
+
+from splitledger.errors import BadInputError
+from splitledger.protocol.ports import DeclinedError, LinkError
+from splitledger.transport.certificates import Certificate
+from splitledger.transport.channel import TlsChannel
+from splitledger.transport.identity import RENEW, Credentials
+from splitledger.transport.revocations import Revocations
+
+_REVOKED = f"the operator has revoked this node's certificate. Ask why. {RENEW}"
+
+
+class Trust:
+    def __init__(self, credentials: Credentials) -> None:
+        self.revocations = Revocations(credentials, on_news=self._sever_the_revoked)
+        self._path = credentials.certificate
+        self._own = Certificate.read(self._path)
+        self._peers = weakref.WeakKeyDictionary[TlsChannel, tuple[Certificate, socket.socket]]()
+        self._rejected: dict[str, str] = {}  # why each server did not take our certificate,
+        self._unreached: dict[str, str] = {}  # or was not reached, since any last answered
+
+    def admit(self, channel: TlsChannel, shown: Certificate, plain: socket.socket) -> bool:
+        self._peers[channel] = shown, plain
+        return self.holds(channel)
+
+    def holds(self, channel: TlsChannel) -> bool:
+        shown, _ = self._peers[channel]
+        return not (self.revocations.include(shown) or shown.has_expired)
+
+    def _sever_the_revoked(self) -> None:
+        """Whoever is in the middle of a conversation finds that the peer has hung up."""
+        for channel, (_, plain) in self._peers.items():
+            if not self.holds(channel):
+                with contextlib.suppress(OSError):
+                    plain.shutdown(socket.SHUT_RDWR)
+
+    def note_answer(self) -> None:
+        self._rejected.clear()
+        self._unreached.clear()
+
+    def note_unreached(self, server: str, error: LinkError) -> None:
+        self._unreached[server] = str(error)
+
+    def note_rejection(self, server: str, error: LinkError) -> str | None:
+        """Returns why the server would not take our certificate, if the error means that."""
+        if isinstance(error, DeclinedError) and error.reason == "revoked":
+            why = _REVOKED
+        elif alert := re.search(r"alert (.*certificate.*|unknown ca|decrypt error)", str(error)):
+            why = (
+                f"it rejects this node's certificate ({alert[1]}). "
+                "Check both machines' clocks, and run `splitledger preflight`"
+            )
+        else:
+            return None
+        self._rejected[server] = why
+        return why
+
+    @property
+    def own(self) -> Certificate:
+        """The certificate that is installed now or, while that cannot be read, the last."""
+        with contextlib.suppress(BadInputError):
+            self._own = Certificate.read(self._path)
+        return self._own
+
+    @property
+    def obstacle(self) -> str | None:
+        """What this node must wait for before any server will talk to it, and the mend."""
+        return self.certificate_obstacle or _first(self._unreached)
+
+    @property
+    def certificate_obstacle(self) -> str | None:
+        own = self.own
+        if own.has_expired:
+            return f"a new certificate, as its own expired on {own.expiry}. {RENEW}"
+        if own.is_early:
+            return "its clock, which is behind the start of its certificate. Set the clock"
+        if self.revocations.include(own):
+            return f"a new certificate, as {_REVOKED}"
+        return _first(self._rejected)
+
+
+def handshake_failure(server: str, error: LinkError) -> LinkError:
+    if re.search("has expired|not yet valid", str(error)):
+        mend = "Check this machine's clock, and have the operator renew that server's certificate"
+    else:
+        mend = (
+            "Check that it is this run's server, and that no firewall or proxy inspects TLS to it"
+        )
+    return LinkError(f"TLS with {server} fails ({error}). {mend}")
+
+
+def _first(failures: dict[str, str]) -> str | None:
+    return f"a connection to {min(failures)}: {failures[min(failures)]}" if failures else None

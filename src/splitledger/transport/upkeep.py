@@ -1,0 +1,67 @@
+"""What every node does beside its work, so that it trusts the right peers and is trusted by them.
+
+It keeps its lists of revoked certificates fresh, warns before its own certificate expires, and says
+what stands in the way when nobody will talk to it. It then waits: a renewal needs no restart.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+import math
+import random
+from collections.abc import Awaitable, Callable
+
+from splitledger.concurrency import Waits, now_s, race
+from splitledger.protocol.messages import AskRevoked, Revoked
+from splitledger.protocol.ports import SILENCE_S, LinkError
+from splitledger.transport.identity import RENEW
+from splitledger.transport.network import TlsNetwork
+
+log = logging.getLogger(__name__)
+
+CORE_EVERY_S = 2.0
+HOSPITAL_EVERY_S = 10.0
+_WARN_EVERY_S = 3600.0
+
+Asking = Callable[[str], Awaitable[Revoked]]
+
+
+async def keep_up(network: TlsNetwork, waits: Waits, through: Asking | None = None) -> None:
+    """A hospital asks `through` its boundary."""
+
+    async def ask(server: str) -> Revoked:
+        async with network.dial(server) as channel:
+            await channel.send(AskRevoked())
+            return await channel.receive(Revoked)
+
+    every_s = HOSPITAL_EVERY_S if through else CORE_EVERY_S
+    await race(_keep_asking(network, through or ask, every_s), _watch(network, waits))
+
+
+async def _keep_asking(network: TlsNetwork, ask: Asking, every_s: float) -> None:
+    name = network.trust.own.name
+    for turn in itertools.count(random.randrange(1 << 16)):
+        pause_s = every_s
+        if others := [server for server in network.servers if server != name]:
+            pause_s = 1.0
+            with contextlib.suppress(LinkError, TimeoutError):
+                async with asyncio.timeout(5 * SILENCE_S):
+                    lists = await ask(others[turn % len(others)])
+                await network.trust.revocations.take(lists)
+                pause_s = every_s
+        await asyncio.sleep(pause_s)
+
+
+async def _watch(network: TlsNetwork, waits: Waits) -> None:
+    warned_s = -math.inf
+    while True:
+        own = network.trust.own
+        if own.expires_soon and not own.has_expired and now_s() - warned_s > _WARN_EVERY_S:
+            warned_s = now_s()
+            log.warning("its certificate expires on %s. %s.", own.expiry, RENEW)
+        if obstacle := network.trust.obstacle:
+            with waits.on(obstacle):
+                while network.trust.obstacle == obstacle:
+                    await asyncio.sleep(0.5)
+        await asyncio.sleep(0.5)
