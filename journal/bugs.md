@@ -186,3 +186,11 @@ failure only on the code of its day: any change to the nodes moves every later r
 
 - **Symptom.** Replay on an emulated Intel processor refused the run: its fingerprint differed.
 - **Cause and fix.** See [numerics](numerics.md).
+
+## A server that was catching up dropped a new hospital's gradients
+
+- **Symptom.** Simulation seed 124, once the sweep for garbage ran more often: "gradient is dropped while
+  the trunk needs it".
+- **Cause.** A step counted as over if the log had no account for its hospital. That was right until
+  hospitals could be admitted: a server that had lost its log had not read that far yet.
+- **Fix.** Only retirement ends all of a hospital's steps.
