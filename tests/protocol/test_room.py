@@ -53,3 +53,11 @@ def test_an_overloaded_server_runs_one_pass_at_a_time() -> None:
     room.grant(now_s=0)
     room.grant(now_s=5 * SLOT_S)
     assert room.held == [first]
+
+
+def test_one_site_cannot_take_more_than_its_share_nor_hold_up_the_queue() -> None:
+    room = Room(budget_bytes=160, slots=10, site_share=0.5)
+    greedy = [ask(room, urgency=1.0) for _ in range(4)]
+    room.ask(other := Claim("hospital-1", 40, 0.1, 0.5, lambda: 0))
+    room.grant(now_s=1)
+    assert room.held == [*greedy[:2], other]

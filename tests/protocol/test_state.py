@@ -169,3 +169,18 @@ def test_a_hospital_speaks_only_for_itself(entry: Join | Refuse | Part) -> None:
 @pytest.mark.parametrize("entry", [Mark(0), Retire(B)])
 def test_only_operators_operate(entry: Mark | Retire) -> None:
     assert [may_propose(name, entry) for name in (A, "operator")] == [False, True]
+
+
+def test_a_site_with_enormous_gradients_can_neither_use_them_nor_move_the_bound() -> None:
+    state = State.initial(Job(studies=(3200, 3200)), "run")
+    land(state, Begin("job", "numerics"), Join(A, 1, DIGEST, ()), Join(B, 1, DIGEST, ()))
+
+    def weight(hospital: str, number: int, size: float) -> float:
+        entry = save(step(number, hospital=hospital), private_version=number)
+        [saved] = land(state, msgspec.structs.replace(entry, size=size))
+        return saved.weight
+
+    assert weight(B, 0, 1e9) < 1e-12
+    assert weight(A, 0, 0.5) == 1
+    assert [weight(B, number, 40) for number in range(1, 12)] == pytest.approx([0.01] * 11)
+    assert weight(A, 1, 3.9) == 1

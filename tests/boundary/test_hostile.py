@@ -1,0 +1,114 @@
+"""Honest sites beside one that poisons, one that floods, and strangers at the door."""
+
+import asyncio
+import contextlib
+import sys
+from pathlib import Path
+
+import numpy as np
+import psutil
+import pytest
+
+from splitledger.audit.log import read_facts
+from splitledger.cluster.launcher import launch
+from splitledger.cluster.processes import node_command
+from splitledger.concurrency import now_s, race
+from splitledger.protocol.entries import Refuse, decode_entry
+from splitledger.transport import crowd
+from tests.clusters import Run, splitledger, write_job
+
+HONEST, POISONER, FLOODER = ["hospital-0", "hospital-1", "hospital-2"], "hospital-3", "hospital-4"
+
+
+def write_studies(path: Path) -> None:
+    """The finding is a pair of faint stripes, upright or lying, in noise."""
+    chance = np.random.default_rng(0)
+    labels = chance.integers(2, size=(5000, 1))
+    stripes = 40 * np.sin(np.arange(28) * 1.2 + chance.uniform(0, 7, (5000, 1)))
+    images = np.where(labels[:, None], stripes[:, :, None], stripes[:, None, :])
+    images = (images + chance.normal(128, 40, (5000, 28, 28))).clip(0, 255).astype(np.uint8)
+    train, test = slice(128, None), slice(128)
+    splits = {"train": train, "test": test}.items()
+    np.savez(
+        path,
+        **{f"{name}_images": images[rows] for name, rows in splits},
+        **{f"{name}_labels": labels[rows] for name, rows in splits},
+    )
+
+
+def command(name: str, node_file: Path) -> list[str]:
+    how = {POISONER: ["1e12", "hospital"], FLOODER: ["flood"]}.get(name)
+    hostile = [sys.executable, "-m", "tests.boundary.hostile"]
+    return [*hostile, *how, str(node_file)] if how else node_command(name, node_file)
+
+
+def test_honest_sites_train_and_learn_beside_hostile_ones(tmp_path: Path) -> None:
+    write_studies(tmp_path / "stripes.npz")
+    size = "studies = [1024, 1024, 1024, 640, 32]\ntrunk_servers = 2"
+    job = write_job(tmp_path, size, '[data]\nnpz = "stripes.npz"')
+    sockets: list[int] = []
+
+    async def count_sockets(server) -> None:
+        while True:
+            await asyncio.sleep(0.5)
+            sockets.append(psutil.Process(server.pid).num_fds())
+
+    async def finish() -> tuple[Run, float]:
+        async with launch(job, tmp_path / "run", command) as cluster:
+            began_s, all_steps = now_s(), cluster.job.total_steps - 1
+            await race(cluster.until_saved(all_steps), count_sockets(cluster.nodes["trunk-0"]))
+            cluster.nodes[FLOODER].vanish()
+            await cluster.operator.retire(FLOODER)
+            await cluster.finish()
+            return Run(cluster.folder), now_s() - began_s
+
+    run, took_s = asyncio.run(finish())
+    steps, scores = run.steps(), run.report["auroc"]["hospitals"]
+    saved = [step for step in steps if step["outcome"] == "saved"]
+    print(
+        scores,
+        took_s,
+        max(sockets),
+        {
+            key: run.report[key]
+            for key in (
+                "wall_s",
+                "peak_held_mib",
+                "refused_steps",
+                "longest_healthy_gap_s",
+                "steps_below_full_weight",
+            )
+        },
+    )
+    assert min(scores[name] for name in HONEST) > 0.9
+    assert max(step["weight"] for step in saved if step["hospital"] == POISONER) < 1e-12
+    assert "non-finite" in {step.get("reason") for step in steps if step["hospital"] == POISONER}
+    entries = (decode_entry(row.entry) for row in read_facts(run.folder).rows)
+    junk = sum(isinstance(e, Refuse) and e.step.id.hospital == FLOODER for e in entries)
+    assert 64 < junk < 2 * (80 + 4 * took_s)
+    most = crowd.MOST_STRANGERS + crowd.SITE_CONNECTIONS
+    assert most <= max(sockets) < most + 80
+    splitledger("verify", run.folder.root)
+
+
+async def linger(own: crowd.Crowd, address: str) -> None:
+    with contextlib.suppress(TimeoutError):
+        async with own.stranger(address):
+            await asyncio.Future()
+
+
+def test_a_flood_of_strangers_puts_out_only_its_own() -> None:
+    async def flood() -> tuple[bool, int]:
+        own = crowd.Crowd()
+        addresses = ["honest", *["flood"] * 2 * crowd.MOST_STRANGERS]
+        tasks = [asyncio.create_task(linger(own, address)) for address in addresses]
+        for _ in range(10):
+            await asyncio.sleep(0)
+        return tasks[0].done(), sum(not task.done() for task in tasks)
+
+    assert asyncio.run(flood()) == (False, crowd.MOST_STRANGERS)
+
+
+def test_a_handshake_has_a_deadline(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(crowd, "HANDSHAKE_S", 0.01)
+    asyncio.run(asyncio.wait_for(linger(crowd.Crowd(), "anywhere"), 60))

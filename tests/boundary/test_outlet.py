@@ -1,0 +1,170 @@
+"""What the boundary lets out, and what its record shows of tampering."""
+
+import asyncio
+import contextlib
+import os
+from pathlib import Path
+
+import pytest
+
+from splitledger.concurrency import Waits
+from splitledger.config.policy import Policy
+from splitledger.errors import BadInputError, FatalError
+from splitledger.hospital.boundary import Boundary, Outlet, Parcel
+from splitledger.hospital.egress import EgressFile, anchor_path, read_record
+from splitledger.protocol.entries import Join, Refuse, Retire, Score
+from splitledger.protocol.messages import Activations, Ask, Failure, Log, Propose, Vote
+from splitledger.protocol.models import Cut
+from splitledger.protocol.ports import DamagedError, Departure, LinkError
+from splitledger.protocol.steps import Step, StepId, digest
+
+NAME, SECRET = "hospital-0", b"secret"
+STEP, SMUGGLED = Step(StepId(NAME, 1, 2), 3), Step(StepId("Mrs Jones, effusion", 1, 2), 3)
+
+
+class Witness:
+    """The network, its one channel and the egress record, which notes what reaches each."""
+
+    peer = "trunk-0"
+
+    def __init__(self) -> None:
+        self.events: list[object] = []
+
+    def dial(self, peer: str):
+        return contextlib.nullcontext(self)
+
+    async def send(self, message, payload=b"") -> None:
+        self.events.append(message)
+
+    async def receive(self, expected) -> None:
+        await asyncio.Future()
+
+    async def note(self, departure: Departure, durable: bool) -> None:
+        self.events.append((departure, durable))
+
+
+def outlet(witness: Witness) -> Outlet:
+    return Outlet(NAME, witness, witness, {Activations: 8})
+
+
+@pytest.mark.parametrize(
+    ("message", "payload"),
+    [
+        (Log([b"weights"], b""), None),
+        (Failure("could not read /scans/jones.dcm"), None),
+        (Vote(STEP, 0, b"seventeen bytes..", 0), None),
+        (Vote(STEP, 0, bytes(16), 0.693), None),
+        (Ask(STEP, 2**40), None),
+        (Ask(SMUGGLED, 0), None),
+        (Propose(Join(NAME, 1, bytes(16), (SMUGGLED,))), None),
+        (Propose(Retire("trunk-0")), None),
+        (Ask(STEP, 0), bytes(8)),
+        (Activations(), bytes(9)),
+        (Activations(), None),
+    ],
+)
+def test_what_is_not_declared_does_not_leave(message, payload: bytes | None) -> None:
+    witness = Witness()
+    with pytest.raises(FatalError, match="boundary has stopped"):
+        asyncio.run(outlet(witness).send(message, payload and Parcel.of(payload)))
+    assert witness.events == []
+
+
+def test_a_payload_is_durably_recorded_first_and_leaves_only_once() -> None:
+    own, parcel = outlet(witness := Witness()), Parcel.of(bytes(8))
+    asyncio.run(own.send(Ask(STEP, 0)))
+    asyncio.run(own.send(Activations(), parcel))
+    with pytest.raises(FatalError):
+        asyncio.run(own.send(Activations(), parcel))
+    departure = Departure("trunk-0", "Activations", "hospital-0/1/2", 8, digest(bytes(8)))
+    assert witness.events[2:] == [(departure, True), Activations()]
+
+
+def test_a_score_stays_unless_the_policy_lets_it_go() -> None:
+    boundary = Boundary(NAME, witness := Witness(), witness, Cut(8, 8), 1, Policy())
+    with pytest.raises(FatalError):
+        asyncio.run(boundary.propose("trunk-0", Score(NAME, 1, 900)))
+    assert witness.events == []
+
+
+def test_a_server_that_never_answers_is_given_up_on(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("splitledger.hospital.boundary._LONGEST_WAIT_S", 0)
+    boundary = Boundary(NAME, witness := Witness(), witness, Cut(8, 8), 0.01, Policy())
+    with pytest.raises(LinkError, match="has not finished"):
+        asyncio.run(boundary.propose("trunk-0", Refuse(STEP, "no-room")))
+
+
+def record(path: Path, sizes: range, secret: bytes = SECRET) -> None:
+    async def write() -> None:
+        with contextlib.closing(EgressFile(path, secret, Waits())) as file:
+            departures = (Departure("trunk-0", "Vote", "-", size, bytes(16)) for size in sizes)
+            await asyncio.gather(*(file.note(each, durable=True) for each in departures))
+
+    asyncio.run(write())
+
+
+def sizes_in(path: Path) -> list[int]:
+    return [line.departure.size_bytes for line in read_record(path, SECRET)]
+
+
+def rewrite(path: Path, change) -> None:
+    path.write_bytes(b"".join(change(path.read_bytes().splitlines(keepends=True))))
+
+
+def forge(path: Path) -> None:
+    path.unlink()
+    anchor_path(path).unlink()
+    record(path, range(5), b"a guess")
+
+
+@pytest.mark.parametrize(
+    "tamper",
+    [
+        lambda path: rewrite(path, lambda lines: lines[:-1]),
+        lambda path: rewrite(path, lambda lines: lines[1:]),
+        lambda path: rewrite(path, lambda lines: [lines[1], lines[0], *lines[2:]]),
+        lambda path: rewrite(
+            path, lambda lines: [x.replace(b"trunk-0", b"trunk-1") for x in lines]
+        ),
+        lambda path: path.unlink(),
+        lambda path: anchor_path(path).unlink(),
+        forge,
+    ],
+)
+def test_tampering_shows_and_training_on_does_not_hide_it(tmp_path: Path, tamper) -> None:
+    record(path := tmp_path / "egress.log", range(5))
+    assert sizes_in(path) == [0, 1, 2, 3, 4]
+    tamper(path)
+    for _ in range(2):
+        with pytest.raises(DamagedError):
+            sizes_in(path)
+        record(path, range(5))
+
+
+def test_a_loss_of_power_is_not_taken_for_tampering(tmp_path: Path) -> None:
+    record(path := tmp_path / "egress.log", range(2))
+    older_anchor = anchor_path(path).read_bytes()
+    record(path, range(2, 4))
+    anchor_path(path).write_bytes(older_anchor)
+    path.write_bytes(path.read_bytes() + b"1799000000.1" + bytes(4096))
+    record(path, range(4, 5))
+    assert sizes_in(path) == [0, 1, 2, 3, 4]
+
+
+def test_a_line_waits_for_a_failing_disk(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    failures = [OSError("I/O error")]
+
+    def forgetful_sync(descriptor: int) -> None:
+        if failures:
+            os.ftruncate(descriptor, 0)
+            raise failures.pop()
+
+    monkeypatch.setattr(os, "fdatasync", forgetful_sync)
+    record(path := tmp_path / "egress.log", range(3))
+    assert (sizes_in(path), failures) == ([0, 1, 2], [])
+
+
+def test_two_processes_cannot_share_a_record(tmp_path: Path) -> None:
+    first = EgressFile(tmp_path / "egress.log", SECRET, Waits())
+    with contextlib.closing(first), pytest.raises(BadInputError, match="in use"):
+        EgressFile(tmp_path / "egress.log", SECRET, Waits())

@@ -1,0 +1,60 @@
+import asyncio
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from splitledger.cluster.launcher import launch
+from splitledger.cluster.processes import node_command
+from splitledger.config.files import write_toml
+from splitledger.config.job import Job, Privacy
+from splitledger.config.node import NodeConfig, load_node
+from splitledger.config.policy import Policy
+from splitledger.console.status import describe
+from splitledger.errors import BadInputError
+from tests.clusters import Run, splitledger, write_job
+
+
+@pytest.mark.parametrize(("epsilon", "is_accepted"), [(None, False), (2.5, False), (2.0, True)])
+def test_weaker_label_protection_is_refused(epsilon: float | None, is_accepted: bool) -> None:
+    job = Job(studies=(32,), privacy=Privacy(label_epsilon=epsilon))
+    if is_accepted:
+        Policy(max_label_epsilon=2).require(job, "stand-in")
+    else:
+        with pytest.raises(BadInputError, match="max_label_epsilon"):
+            Policy(max_label_epsilon=2).require(job, "stand-in")
+
+
+def test_code_that_the_site_has_not_allowed_is_never_imported(tmp_path: Path) -> None:
+    (package := tmp_path / "theirs").mkdir()
+    (package / "__init__.py").write_text(f"open({str(tmp_path / 'ran')!r}, 'w')")
+    write_job(tmp_path, 'studies = [32]\n[network]\nbuild = "theirs.net:build"\npath = "."')
+    node = NodeConfig(
+        name="hospital-0", run="run", job="job.toml", credentials=".", state=".", servers={}
+    )
+    write_toml(tmp_path / "node.toml", node)
+    assert "policy.model_code" in splitledger("hospital", tmp_path / "node.toml", status=2).stderr
+    assert not (tmp_path / "ran").exists()
+
+
+def test_only_a_site_that_chooses_to_shares_its_score(tmp_path: Path) -> None:
+    def command(name: str, node_file: Path) -> list[str]:
+        if name == "hospital-1":
+            write_toml(node_file, replace(load_node(node_file), policy=Policy(share_scores=True)))
+        return node_command(name, node_file)
+
+    async def finish() -> tuple[Run, list[str]]:
+        job = write_job(tmp_path, "studies = [32, 32]\ntrunk_servers = 1")
+        async with launch(job, tmp_path / "run", command) as cluster:
+            await cluster.finish()
+            return Run(cluster.folder), [*describe(cluster.folder, await cluster.operator.survey())]
+
+    run, status = asyncio.run(finish())
+    [shown] = (line for line in status if "AUROC" in line)
+    assert shown.startswith("hospital-1")
+    assert f"AUROC {run.report['auroc']['hospitals']['hospital-1']:.3f}" in shown
+    assert "does not protect labels" in run.said_by("hospital-0")
+    splitledger("verify", run.folder.root)
+    seal = run.folder.egress("hospital-0").read_text().split()[6]
+    splitledger("egress", run.folder.node_file("hospital-0"), "--seal", seal)
+    splitledger("egress", run.folder.node_file("hospital-1"), "--seal", seal, status=1)
