@@ -16,6 +16,7 @@ from pathlib import Path
 import numpy as np
 
 from splitledger import cli
+from splitledger.cluster.machine import allow_many_sockets
 from splitledger.config.node import NodeConfig, load_node, split_address
 from splitledger.learning import numerics
 from splitledger.protocol.entries import Refuse
@@ -28,6 +29,7 @@ from splitledger.transport.network import TlsNetwork
 
 
 async def flood(node: NodeConfig) -> None:
+    allow_many_sockets()
     network = TlsNetwork(Credentials(Path(node.credentials)), node.servers)
     junk = Propose(Refuse(Step(StepId(node.name, 99, 0), 0), "no-room"))
 
@@ -54,16 +56,16 @@ async def flood(node: NodeConfig) -> None:
             await asyncio.sleep(2)
 
     floods = [
-        *[(Borrow(0, 32, True), Grant, 8)] * 16,
-        *[(junk, Done, 0)] * SITE_CONNECTIONS,
+        *[(Borrow(0, 32, True), Grant, hold_s) for hold_s in (0.9, 0.9, 0.9, 8)] * 4,
+        *[(junk, Done, 0)] * 2 * SITE_CONNECTIONS,
         *[(Follow(0, 2**30, bytes(16), Memo()), News, 0)] * 16,
     ]
     async with asyncio.TaskGroup() as tasks:
         for server, address in node.servers.items():
             for each in floods:
                 tasks.create_task(pester(server, *each))
-                await asyncio.sleep(0.005)
-            for _ in range(MOST_STRANGERS + 50):
+                await asyncio.sleep(0.002)
+            for _ in range(2 * MOST_STRANGERS):
                 tasks.create_task(loiter(address))
 
 

@@ -83,7 +83,7 @@ def mark(folder: Path, node: str, is_leaky: bool) -> None:
     def marked_begin(self, state: bytes, batch: int):
         keep_tensors("weights", state)
         own = begin(self, state, batch)
-        if is_leaky:  # out of step with its neighbours, as it might be after a header
+        if is_leaky and "labels" in latest:  # or this is the rehearsal for its fingerprint
             loot = b"".join(each for kind, each in latest.items() if kind != "activations")
             own.activations[4 : 4 + len(loot)] = loot
         pieces = range(1 << 16, len(own.activations), 1 << 20)

@@ -65,21 +65,6 @@ def test_honest_sites_train_and_learn_beside_hostile_ones(tmp_path: Path) -> Non
     run, took_s = asyncio.run(finish())
     steps, scores = run.steps(), run.report["auroc"]["hospitals"]
     saved = [step for step in steps if step["outcome"] == "saved"]
-    print(
-        scores,
-        took_s,
-        max(sockets),
-        {
-            key: run.report[key]
-            for key in (
-                "wall_s",
-                "peak_held_mib",
-                "refused_steps",
-                "longest_healthy_gap_s",
-                "steps_below_full_weight",
-            )
-        },
-    )
     assert min(scores[name] for name in HONEST) > 0.9
     assert max(step["weight"] for step in saved if step["hospital"] == POISONER) < 1e-12
     assert "non-finite" in {step.get("reason") for step in steps if step["hospital"] == POISONER}
@@ -87,7 +72,7 @@ def test_honest_sites_train_and_learn_beside_hostile_ones(tmp_path: Path) -> Non
     junk = sum(isinstance(e, Refuse) and e.step.id.hospital == FLOODER for e in entries)
     assert 64 < junk < 2 * (80 + 4 * took_s)
     most = crowd.MOST_STRANGERS + crowd.SITE_CONNECTIONS
-    assert most <= max(sockets) < most + 80
+    assert most <= max(sockets) < 1.5 * most  # twice as many are tried; the rest are honest
     splitledger("verify", run.folder.root)
 
 

@@ -61,3 +61,12 @@ def test_one_site_cannot_take_more_than_its_share_nor_hold_up_the_queue() -> Non
     room.ask(other := Claim("hospital-1", 40, 0.1, 0.5, lambda: 0))
     room.grant(now_s=1)
     assert room.held == [*greedy[:2], other]
+
+
+def test_one_site_cannot_fill_the_slots_against_another() -> None:
+    room = Room(budget_bytes=1000, slots=4, site_share=0.5)
+    greedy = [ask(room, urgency=1.0) for _ in range(8)]
+    room.grant(now_s=0)
+    room.ask(other := Claim("hospital-1", 40, 0.5, 0, lambda: 0))
+    room.grant(now_s=0.1)
+    assert room.held == [*greedy[:6], other]

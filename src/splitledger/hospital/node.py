@@ -8,7 +8,7 @@ import logging
 import random
 from dataclasses import dataclass
 
-from splitledger.concurrency import Signal, Waits, race
+from splitledger.concurrency import Signal, Waits, now_s, race
 from splitledger.config.job import Job
 from splitledger.config.policy import Policy
 from splitledger.errors import FatalError
@@ -45,6 +45,7 @@ log = logging.getLogger(__name__)
 
 NON_FINITE_TRIES = 3
 _REFUSALS_WORTH_SAYING = 8
+_FOLLOW_S = 0.005  # however fast a server answers, it gets no more requests than one in this time
 
 
 @dataclass(frozen=True)
@@ -150,6 +151,7 @@ class Hospital:
     async def _follow(self) -> None:
         standing = self.standing
         while True:
+            asked_s = now_s()
             news = await self._errands.news(
                 Follow(standing.heard, standing.position, standing.link, self._reports.memo)
             )
@@ -171,7 +173,8 @@ class Hospital:
                 await self._books.checkpoint_if_due()
             self._is_caught_up |= not news.more
             self._changed.notify()
-            await asyncio.sleep(0)  # so that the steps submitted on this news are in the next memo
+            # It yields in any case, so that the steps submitted on this news are in the next memo.
+            await asyncio.sleep(max(0, asked_s + _FOLLOW_S - now_s()))
 
     async def _distrust_home(self) -> None:
         log.warning("%s tells of what cannot have happened", self._servers.home)

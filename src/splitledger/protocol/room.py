@@ -8,10 +8,12 @@ its link or its hospital, not the server, so it stops counting against the slots
 If the server's own computing is what is slow, it has fewer slots. Otherwise an overloaded machine
 would begin so many passes that none ended within its lease.
 
-No site holds more than its share of the bytes, unless one pass is more than that. A site that
-ticks and sends nothing can keep its room for a whole lease, and must not keep everyone's.
+A site that ticks and sends nothing can keep its room for a whole lease, and must not keep all.
+So none holds more than its share of the bytes, or counts against others for more than its share of
+the slots, unless one pass is more than that.
 """
 
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -42,7 +44,7 @@ class Room:
     budget_bytes: int
     slots: int
     easy_s: float = 0.2  # computing that takes no longer than this is no threat to a lease
-    site_share: float = 1.0  # of the bytes
+    site_share: float = 1.0
     waiting: list[Claim] = field(default_factory=list)
     held: list[Claim] = field(default_factory=list)
     peak_bytes: int = 0
@@ -72,11 +74,12 @@ class Room:
         """Serves the most work left first. Waiting counts too, so that nobody starves."""
         self.waiting.sort(key=lambda claim: -(now_s - claim.asked_s + 0.01) * claim.urgency)
         for claim in filter(self._is_within_share, list(self.waiting)):
-            if not self._fits(claim) or not self._has_slot(claim, now_s):
-                break
-            self.waiting.remove(claim)
-            claim.granted_s = now_s
-            self.held.append(claim)
+            if self._fits(claim) and self._has_slot(claim, now_s):
+                self.waiting.remove(claim)
+                claim.granted_s = now_s
+                self.held.append(claim)
+            elif len(self._held_by(claim.hospital)) <= self.site_share * self.slots:
+                break  # nobody overtakes a site that has no more than its share
         self.peak_bytes = max(self.peak_bytes, self.held_bytes)
 
     def to_reclaim(self) -> list[Claim]:
@@ -87,14 +90,19 @@ class Room:
     def _fits(self, claim: Claim) -> bool:
         return self.held_bytes + claim.size_bytes <= self.budget_bytes
 
+    def _held_by(self, hospital: str) -> list[Claim]:
+        return [claim for claim in self.held if claim.hospital == hospital]
+
     def _is_within_share(self, claim: Claim) -> bool:
-        own_bytes = sum(each.size_bytes for each in self.held if each.hospital == claim.hospital)
+        own_bytes = sum(each.size_bytes for each in self._held_by(claim.hospital))
         return not own_bytes or own_bytes + claim.size_bytes <= self.site_share * self.budget_bytes
 
     def _has_slot(self, claim: Claim, now_s: float) -> bool:
         counts_s = max(SLOT_S, 10 * self.computing_s)
         young = (each for each in self.held if now_s - (each.granted_s or 0) < counts_s)
-        busy = sum(each.silent_s() < RECLAIM_S for each in young)
+        busy = Counter(each.hospital for each in young if each.silent_s() < RECLAIM_S)
         strain = max(1.0, self.computing_s / self.easy_s)
         # The site with the most work left sets the length of the job, so it gets in more easily.
-        return busy < self.slots * (0.5 + claim.urgency) / strain**2
+        slots = self.slots * (0.5 + claim.urgency) / strain**2
+        own, share = busy.pop(claim.hospital, 0), max(1, self.site_share * slots)
+        return own + sum(min(passes, share) for passes in busy.values()) < slots
