@@ -45,6 +45,12 @@ class Alliance:
         self.processes.append(Process(self.world, name, host, clock_rate))
         return self.processes[-1]
 
+    def end(self) -> None:
+        for process in self.processes:
+            process.alive = False
+        for process in self.processes:
+            process.unwind()
+
     def welcome(self, name: str) -> None:
         """Starts a node that the run did not begin with."""
         machines = self.servers if name.startswith("trunk") else self.hospitals
@@ -72,6 +78,8 @@ class Machine:
     def __init__(self, alliance: Alliance, name: str, host: str) -> None:
         self.name, self.host = name, host
         self.is_server = name.startswith("trunk")
+        self.slots = alliance.shape.slots
+        self.passes = lambda process: FakeWorkers(process, self, alliance.shape.compute_s)
         self.disk = Disk(alliance.world, alliance.shape.sync_s)
         self.process: Process | None = None
         self.network: FakeNetwork | None = None
@@ -167,12 +175,12 @@ class Machine:
             records=FakeRecords(process, disk),
             blobs=FakeBlobs(process, disk, self._oracle.dropped),
             parts=FakeParts(process, disk),
-            passes=workers,
+            passes=self.passes(process),
             rounds=workers,
             waits=Waits(),
         )
         model = TrunkHashes(alliance.overflows)
-        await TrunkServer(self.name, RUN, shape.job, _TERMS, model, shape.slots, ports).run()
+        await TrunkServer(self.name, RUN, shape.job, _TERMS, model, self.slots, ports).run()
 
     async def _train(self, process: Process) -> None:
         alliance, job = self._alliance, self._oracle.replay.job

@@ -44,10 +44,7 @@ def simulate(seed: int, tracing: bool = False) -> Result:
         return Result(seed, world.failure, +world.seen, world.now_s, gap_s, world.trace)
     finally:
         points.observers.remove(nemesis.reached)
-        for process in alliance.processes:
-            process.alive = False
-        for process in alliance.processes:
-            process.unwind()
+        alliance.end()
 
 
 async def _story(alliance: Alliance, operator: Operator, nemesis: Nemesis) -> float:

@@ -12,6 +12,7 @@ right even if one of them has lost its disk too.
 """
 
 import asyncio
+import itertools
 import math
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
@@ -31,7 +32,7 @@ SLOW_S = 1.0  # a peer that takes this long over a write goes to the back of the
 WITNESS_GROUP = 8  # so many servers ask the same witness, so that one of its writes serves several
 _NEXT_WITNESS_S = 0.25
 _SHUN_S = 10.0
-_REVIEW_S = 0.125
+_REVIEW_S = HEARTBEAT_S / 4
 
 
 @dataclass
@@ -40,7 +41,7 @@ class _Peer:
     health: Health | None = None
     first_hand_s: float = -math.inf
     reachable: bool = False  # it answered when this server last called it
-    called_s: float = -math.inf  # for a heartbeat; infinite until that is over
+    called_s: float = -math.inf  # for a heartbeat; infinite while that lasts
     is_witnessing: bool = False
 
 
@@ -188,20 +189,26 @@ class Peers:
         """Not the first of the ring, which begins as the closer, nor the last, the scribe."""
         return self._live_ring[-3:-1]
 
+    def _close(self) -> list[str]:
+        """Those that it calls in turn. The hubs lie apart, so that their news is the fresher."""
+        live, hubs = self._live_ring, self._hubs() or [self.name]
+        place = live.index(self.name)
+        return [hubs[0], live[place - 1], hubs[-1], live[(place + 1) % len(live)]]
+
     async def _keep_in_touch(self) -> None:
-        while True:
+        for turn in itertools.count():
             self._network.learn(self._roster.addresses)
             for server in self._network.servers:
                 if server != self.name and server not in self._peers:
                     self._peers[server] = _Peer(now_s())
             self._review()
-            at_s, live = now_s(), self._live_ring
-            place = live.index(self.name)
-            close = {live[place - 1], live[(place + 1) % len(live)], *self._hubs()}
+            at_s, close = now_s(), self._close()
             for server, peer in self._peers.items():
                 is_doubted = not self.is_live(server) or at_s - peer.heard_s > DOUBT_S
-                is_due = at_s - peer.called_s >= HEARTBEAT_S - _REVIEW_S / 2
-                if is_due and (server in close or is_doubted or self.is_shunned(server)):
+                is_wanted = (
+                    server == close[turn % len(close)] or is_doubted or self.is_shunned(server)
+                )
+                if is_wanted and at_s - peer.called_s >= HEARTBEAT_S - _REVIEW_S:
                     peer.called_s = math.inf
                     self._calls.create_task(self._call(server))
             await asyncio.sleep(_REVIEW_S)
@@ -222,8 +229,9 @@ class Peers:
             self._archive.changed.notify()
 
     async def _call(self, server: str) -> None:
+        called_s = now_s()
         await self._exchange(server, self._heartbeat(self._attendance.lately_here(), {}))
-        self._peers[server].called_s = now_s()
+        self._peers[server].called_s = called_s
 
     async def _seek_witnesses(self) -> None:
         """Heartbeats would bring the same news, but a hospital is waiting for it."""

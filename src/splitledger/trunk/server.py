@@ -223,10 +223,11 @@ class TrunkServer:
         )
 
     def _load(self) -> float:
-        """Every step waits on the closer, so the more servers there are, the fewer it runs."""
-        newest = self.archive.state.newest
-        is_closer = newest is not None and newest.closer == self._peers.name
-        return self.room.load + (len(self._peers.ring(0)) / 8) ** 2 * is_closer
+        """All steps wait on the closer and the scribe: the more servers, the fewer they run."""
+        newest, peers = self.archive.state.newest, self._peers
+        is_closer = newest is not None and newest.closer == peers.name
+        is_scribe = peers.ready[-1:] == [peers.name]
+        return self.room.load + (len(peers.ready) / 8) ** 2 * (is_closer + is_scribe / 16)
 
     def _health(self) -> Health:
         return Health(self.archive.durable, self._follower.ready, self._load())

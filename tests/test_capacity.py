@@ -1,0 +1,62 @@
+"""Steps go where the cores are. Simulated, so that a busy machine changes no figure."""
+
+import asyncio
+import collections
+
+import pytest
+
+from splitledger.config.job import Job
+from tests.simulation.machines import Alliance, FakeWorkers
+from tests.simulation.shape import Shape
+from tests.simulation.world import World
+
+PASS_S = 0.1  # forward and backward
+WARM_UP_S, MEASURED_S = 8.0, 8.0
+
+
+class Cores:
+    def __init__(self, workers: FakeWorkers, count: int) -> None:
+        self._workers, self._free = workers, asyncio.Semaphore(count)
+
+    async def run(self, function, *args):
+        async with self._free:
+            return await self._workers.run(function, *args)
+
+
+def use_of_cores(cores: list[int], slots: list[int], hospitals: int, seed: int = 0) -> list[float]:
+    """For each server, the share of the time in which its cores worked on steps."""
+    job = Job(studies=(80_000,) * hospitals, trunk_servers=len(cores))
+    world = World(seed, False)
+    alliance = Alliance(world, Shape(job, 0, 0.005, 0.002, 0.002, 0, 0, None, {}))
+    for machine, count, own_slots in zip(alliance.servers, cores, slots, strict=True):
+        machine.slots = own_slots
+        machine.passes = lambda process, machine=machine, count=count: Cores(
+            FakeWorkers(process, machine, PASS_S / 2), count
+        )
+    steps = alliance.oracle.replay.steps
+
+    async def story() -> int:
+        for machine in alliance.servers + alliance.hospitals:
+            machine.start()
+        await asyncio.sleep(WARM_UP_S)
+        before = len(steps)
+        await asyncio.sleep(MEASURED_S)
+        return before
+
+    told = alliance.spawn("operator").create_task(story())
+    try:
+        world.run(is_over=told.done)
+        assert not world.failure
+        served = collections.Counter(step.save.server for step in steps[told.result() :])
+    finally:
+        alliance.end()
+    return [
+        served[name] * PASS_S / MEASURED_S / n for name, n in zip(job.servers, cores, strict=True)
+    ]
+
+
+@pytest.mark.parametrize("is_told", [True, False], ids=["threads-as-cores", "threads-all-alike"])
+def test_large_and_small_servers_are_all_kept_busy(is_told: bool) -> None:
+    cores = [1, 4] * 6  # with equal shares of the steps, 0.4 of them would work
+    used = use_of_cores(cores, [2 * count if is_told else 8 for count in cores], hospitals=40)
+    assert sum(each * count for each, count in zip(used, cores, strict=True)) > 0.7 * sum(cores)
