@@ -35,14 +35,14 @@ def baseline(job: Job, alone: str | None = None) -> dict[str, Any]:
     names = [alone] if alone else job.hospitals
     sites = {name: open_studies(job, name) for name in names}
     sizes = [job.studies_of(name) for name in names]
-    central = _central_job(job, sum(sizes))
+    central = central_job(job, sum(sizes))
     trunk = Trunk(central)
 
     def model_of(studies: Studies) -> Hospital:
         return Hospital(central, "hospital-0", secret_of(job, "baseline"), studies)
 
     with ThreadPoolExecutor(THREADS) as threads:
-        state, served = _train(central, model_of(_pool([*sites.values()], sizes)), trunk, threads)
+        state, served = train(central, model_of(_pool([*sites.values()], sizes)), trunk, threads)
         models = map(model_of, sites.values())
         scores = threads.map(evaluate, models, repeat(state), repeat(trunk), repeat(served))
         return summarise(dict(zip(names, scores, strict=True)))
@@ -77,7 +77,7 @@ def summarise(scores: dict[str, Scores]) -> dict[str, Any]:
     }
 
 
-def _central_job(job: Job, studies: int) -> Job:
+def central_job(job: Job, studies: int) -> Job:
     """Takes the network, seed and epochs from `job`, but not its training or privacy settings."""
     steps = job.epochs * math.ceil(studies / BATCH_STUDIES)
     # With no ledger to wait for, a short job does best with rounds smaller than the cluster's.
@@ -99,7 +99,7 @@ def _pool(sites: list[Studies], sizes: list[int]) -> Studies:
     return Studies(sites[0].findings, read, sites[0].held_out, held_out_count=0)
 
 
-def _train(job: Job, model: Hospital, trunk: Trunk, threads: Executor) -> tuple[bytes, bytes]:
+def train(job: Job, model: Hospital, trunk: Trunk, threads: Executor) -> tuple[bytes, bytes]:
     """Returns the final state of bottom and head, and the final trunk."""
     private, shared = model.initial_state(), trunk.initial_state()
     starts = range(0, job.total_steps, job.round_steps)

@@ -8,7 +8,7 @@ import sys
 
 import typer
 
-from splitledger.cli import alliance, audit, change, egress, nodes, operate, run
+from splitledger.cli import alliance, audit, change, egress, leakage, nodes, operate, run
 from splitledger.errors import BadInputError, FatalError
 
 app = typer.Typer(
@@ -18,6 +18,7 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
 )
 app.add_typer(audit.app)
+app.add_typer(leakage.app)
 app.add_typer(egress.app)
 app.add_typer(run.app)
 app.add_typer(alliance.app)

@@ -47,8 +47,12 @@ class Hospital:
         return privacy.protect(true, self._studies.findings, self._job.privacy, self._secret)
 
     def begin(self, state: bytes, batch: int) -> HospitalPass:
-        key = (self._job.seed, self._secret, batch)
+        key = self.chance_key(batch)
         return _Pass(self._network, self._bottom, decode(state), self.read(batch), key)
+
+    def chance_key(self, batch: int) -> tuple[draws.Key, ...]:
+        """Of whatever bottom and head draw in a pass, as for dropout."""
+        return self._job.seed, self._secret, batch
 
     def apply(self, state: bytes, gradient: bytes, progress: float) -> bytes:
         tensors, steps = decode(state), self._job.steps_of(self._name)

@@ -1,0 +1,1 @@
+"""Plays a curious trunk: `wiretap` gets what it receives, and `labels` and `scans` attack that."""

@@ -1,0 +1,222 @@
+"""Attacks on scans, from the activations.
+
+**A known bottom** is inverted by least squares: find the pictures that give these activations.
+
+**A secret bottom** is imitated. The attacker has public scans of the same kind, here the site's
+held-out ones. It trains a bottom of its own until that gives them the mean and the covariances that
+it has overheard, trains a decoder to undo that bottom, and hands the decoder what it overheard.
+
+Both end with a filter that takes out what noise it can.
+"""
+
+import math
+from collections.abc import Callable, Iterable
+from typing import NamedTuple
+
+import numpy as np
+import torch
+from msgspec.structs import replace
+from torch import Tensor, nn
+from torch.nn import functional
+
+from splitledger.audit.leakage.wiretap import Victim
+from splitledger.config.job import Privacy
+from splitledger.learning.blueprint import blueprint, build_network
+from splitledger.learning.hospital import Hospital
+from splitledger.learning.network import Setting
+from splitledger.learning.tensors import decode
+
+Network = Callable[[Tensor], Tensor]
+
+_STEPS = 4  # that the attacker overhears
+_PUBLIC_SCANS = 128
+_COVARIED_CHANNELS = 64
+_DETAIL_PIXELS = 9
+
+
+class Recovery(NamedTuple):
+    """Correlations leave out what all scans share, so a picture of the average chest scores 0."""
+
+    likeness: float  # the correlation with the true scan
+    detail: float  # the same, for all that is finer than `_DETAIL_PIXELS`
+    matched: float  # the share that are more like their own scan than like any other overheard
+
+
+class ScanLeak(NamedTuple):
+    recoveries: dict[str, Recovery]
+    pictures: dict[str, Tensor]  # the true scans, and what each attack made of them
+
+
+def attack_scans(victim: Victim) -> ScanLeak:
+    """Attacks the last steps that were overheard, and is scored on the fullest of them."""
+    job, studies = victim.job, victim.studies
+    network = blueprint(job, len(studies.findings))
+    steps = sorted(victim.steps()[-_STEPS:], key=lambda step: -len(step.features))
+    sent = [victim.begin(step.state, step.batch).activations for step in steps]
+    overheard = [network.wire.unpack(each) for each in sent]
+    bare = Hospital(replace(job, privacy=Privacy()), victim.name, victim.secret, studies)
+    truth = torch.cat([network.images(bare.read(step.batch).scans) for step in steps])
+    held_out = studies.held_out(np.arange(min(_PUBLIC_SCANS, studies.held_out_count)))
+    public = _Public(network.images(held_out.scans), job.privacy.scan_noise or 0)
+
+    weights, key = decode(steps[0].state), victim.chance_key(steps[0].batch)
+    target = overheard[0]
+    own = build_network(job.network, Setting(network.findings, (job.seed, b"attacker"))).bottom
+    with torch.random.fork_rng():
+        torch.manual_seed(job.seed)
+        inverted = _invert(lambda x: network.bottom.train(weights, x, *key).output, target, public)
+        imitation = _imitate(own, _scaled(torch.cat(overheard)), public)
+        decoded = _train_decoder(imitation, public)(_scaled(target)).detach()
+    artefacts = (_power(decoded) - _power(public.scans)).clamp(min=0)
+    made = {
+        "known_bottom": public.denoised(inverted, public.noise**2),
+        "secret_bottom": public.denoised(decoded, artefacts),
+    }
+    recoveries = {name: _compare(pictures, truth) for name, pictures in made.items()}
+    return ScanLeak(recoveries, {"scan": truth[: len(target)], **made})
+
+
+class _Public(NamedTuple):
+    scans: Tensor
+    noise: float  # the job file tells the attacker this
+
+    def draw(self, count: int) -> tuple[Tensor, Tensor]:
+        """Some scans, and the same as a hospital would veil them."""
+        scans = self.scans[torch.randint(len(self.scans), (count,))]
+        return scans, scans + self.noise * torch.randn_like(scans)
+
+    def denoised(self, pictures: Tensor, noise_power: Tensor | float) -> Tensor:
+        """Wiener's filter: of each frequency, it keeps the share that is likely to be a scan's."""
+        mean, power = self.scans.mean(0), _power(self.scans) + 1e-12
+        kept = torch.fft.fft2(pictures - mean) * power / (power + noise_power)
+        filtered: Tensor = mean + torch.fft.ifft2(kept).real
+        return filtered
+
+
+def _power(pictures: Tensor) -> Tensor:
+    power: Tensor = torch.fft.fft2(pictures - pictures.mean(0), norm="ortho").abs().square().mean(0)
+    return power
+
+
+def _invert(bottom: Network, activations: Tensor, public: _Public) -> Tensor:
+    scans = public.scans.mean(0).repeat(len(activations), 1, 1, 1).requires_grad_()
+    search = torch.optim.LBFGS(
+        [scans], max_iter=50, history_size=10, tolerance_change=0, line_search_fn="strong_wolfe"
+    )
+
+    def miss() -> Tensor:
+        loss = functional.mse_loss(bottom(scans), activations, reduction="sum")
+        (scans.grad,) = torch.autograd.grad(loss, scans)
+        return loss
+
+    search.step(miss)  # type: ignore[no-untyped-call]
+    return scans.detach()
+
+
+def _imitate(bottom: nn.Module, overheard: Tensor, public: _Public) -> Network:
+    mean, covariance = _moments(overheard)
+
+    def imitation(scans: Tensor) -> Tensor:
+        return _scaled(bottom(scans))
+
+    def miss() -> Tensor:
+        own_mean, own_covariance = _moments(imitation(public.draw(16)[1]))
+        return _relative(own_mean, mean) + 0.3 * _relative(own_covariance, covariance)
+
+    _descend(bottom.parameters(), miss, steps=150, rate=0.003)
+    return imitation
+
+
+def _moments(activations: Tensor) -> tuple[Tensor, Tensor]:
+    """The mean at each place, and how the channels of neighbouring places vary together."""
+    maps = _as_maps(activations)
+    mean = maps.mean(0)
+    varying = (maps - mean)[:, :_COVARIED_CHANNELS]
+    rows, columns = (torch.arange(0, side, 3) for side in maps.shape[2:])
+    below, beside = (rows + 1) % maps.shape[2], (columns + 1) % maps.shape[3]
+    by_place = varying.movedim(1, -1)
+    pairs = [(rows, columns), (below, columns), (rows, beside)]
+    near = torch.cat([by_place[:, down[:, None], across] for down, across in pairs], -1)
+    samples = near.flatten(0, 2)
+    return mean, samples.T @ samples / len(samples)
+
+
+def _train_decoder(bottom: Network, public: _Public) -> Network:
+    with torch.no_grad():
+        trial = _as_maps(bottom(public.draw(4)[1]))
+    colours, *size = public.scans.shape[1:]
+    zoom = math.ceil(size[1] / trial.shape[3])
+    width = max(16, min(64, 4 * zoom))
+    layers = nn.Sequential(
+        nn.Conv2d(trial.shape[1], width, 1),
+        *(nn.Conv2d(width, width, 3, padding=1), nn.ReLU()),
+        *(nn.Conv2d(width, width, 3, padding=1), nn.ReLU()),
+        nn.Conv2d(width, colours * zoom * zoom, 3, padding=1),
+        nn.PixelShuffle(zoom),
+    )
+
+    def decoder(activations: Tensor) -> Tensor:
+        pictures: Tensor = functional.interpolate(layers(_as_maps(activations)), size)
+        return pictures
+
+    def miss() -> Tensor:
+        scans, veiled = public.draw(4)
+        with torch.no_grad():
+            activations = bottom(veiled)
+        return functional.mse_loss(decoder(activations), scans)
+
+    _descend(layers.parameters(), miss, steps=300, rate=0.005)
+    return decoder
+
+
+def _descend(
+    weights: Iterable[nn.Parameter], miss: Callable[[], Tensor], steps: int, rate: float
+) -> None:
+    if not (free := [weight for weight in weights if weight.requires_grad]):
+        return
+    adam = torch.optim.Adam(free)
+    for step in range(steps):
+        adam.param_groups[0]["lr"] = rate * min(1, 2 * (1 - step / steps))
+        adam.zero_grad()
+        torch.autograd.backward(miss())
+        adam.step()
+
+
+def _as_maps(activations: Tensor) -> Tensor:
+    """Studies × channels × rows × columns, whatever the shape of the cut."""
+    columns = activations.shape[-1] if activations.dim() > 2 else 1
+    return activations.reshape(*activations.shape[:2], -1, columns)
+
+
+def _scaled(activations: Tensor) -> Tensor:
+    """Bottoms grow as they train, and their size tells nothing of the scans."""
+    length = torch.linalg.vector_norm(activations).clamp(min=1e-12)
+    scaled: Tensor = activations * (math.sqrt(activations.numel()) / length)
+    return scaled
+
+
+def _relative(own: Tensor, wanted: Tensor) -> Tensor:
+    return (own - wanted).square().sum() / wanted.square().sum().clamp(min=1e-30)
+
+
+def _compare(made: Tensor, truth: Tensor) -> Recovery:
+    """The first of the true scans are those that `made` should show."""
+    count = len(made)
+    made, truth = made - made.mean(0), truth - truth[:count].mean(0)
+    likeness = _unit(made) @ _unit(truth).T
+    detail = (_unit(_fine(made)) * _unit(_fine(truth[:count]))).sum(1)
+    # By value, since a later epoch may have brought the same scan again.
+    matched = likeness.diagonal() >= likeness.amax(1) - 1e-6
+    scores = likeness.diagonal(), detail, matched.float()
+    return Recovery(*(float(each.mean()) for each in scores))
+
+
+def _fine(pictures: Tensor) -> Tensor:
+    reach = _DETAIL_PIXELS // 2
+    blurred = functional.avg_pool2d(pictures, _DETAIL_PIXELS, 1, reach, count_include_pad=False)
+    return pictures - blurred
+
+
+def _unit(pictures: Tensor) -> Tensor:
+    rows = pictures.flatten(1)
+    return functional.normalize(rows - rows.mean(1, keepdim=True))

@@ -1,0 +1,167 @@
+"""What a trunk server receives from a hospital: in a run that took place, or in a rehearsal.
+
+No server keeps any of it, so a run's is computed again. Unlike replay, this follows only a few
+hospitals, and takes the trunk's versions from the rounds' stored sums. Both of a step's gradients
+must have the digests in the log, which shows that these are the bits that were sent.
+"""
+
+import collections
+import math
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from splitledger.audit import disks
+from splitledger.audit.baseline import THREADS, central_job, secret_of, train, train_step
+from splitledger.audit.log import Log, read_facts
+from splitledger.config.folder import RunFolder
+from splitledger.config.job import BATCH_STUDIES, Job
+from splitledger.data.hospital import open_studies
+from splitledger.errors import BadInputError, FatalError
+from splitledger.learning.hospital import Hospital
+from splitledger.learning.studies import Studies
+from splitledger.learning.terms import own_terms
+from splitledger.learning.trunk import Trunk
+from splitledger.protocol.entries import Closed, Saved
+from splitledger.protocol.models import Buffer, HospitalPass
+from splitledger.protocol.steps import Blob, digest, private_digest
+from splitledger.transport.identity import Credentials
+
+
+class Overheard(NamedTuple):
+    """One step. Its activations are too large to keep, and follow from `batch` and `state`."""
+
+    batch: int
+    state: bytes  # the hospital's, for the attacks that are told its weights
+    features: bytes
+    feature_gradient: bytes
+
+
+class Victim(Hospital):
+    """A hospital whose steps are overheard."""
+
+    def __init__(
+        self, job: Job, name: str, secret: bytes, studies: Studies, start: bytes | None = None
+    ) -> None:
+        super().__init__(job, name, secret, studies, start)
+        self.job, self.name, self.secret, self.studies = job, name, secret, studies
+        self.overheard: dict[int, Overheard] = {}  # by batch
+
+    def begin(self, state: bytes, batch: int) -> HospitalPass:
+        def note(features: bytes, gradient: bytes) -> None:
+            self.overheard[batch] = Overheard(batch, state, features, gradient)
+
+        return _Tapped(super().begin(state, batch), note)
+
+    def steps(self) -> list[Overheard]:
+        return sorted(self.overheard.values())
+
+
+class _Tapped:
+    def __init__(self, own: HospitalPass, note: Callable[[bytes, bytes], None]) -> None:
+        self._own, self._note = own, note
+        self.activations, self.loss = own.activations, math.nan
+
+    def turn(self, features: Buffer) -> bytes:
+        self._note(bytes(features), gradient := self._own.turn(features))
+        return gradient
+
+    def finish(self, activation_gradient: Buffer) -> bytes:
+        return self._own.finish(activation_gradient)
+
+
+def rehearse(job: Job, name: str | None, steps: int) -> Victim:
+    """Trains the job's network on one site's studies alone, for about `steps` at most."""
+    _check_name(job, name)
+    name = name or min(job.hospitals, key=job.studies_of)
+    count = min(job.studies_of(name), steps * BATCH_STUDIES)
+    epochs = min(job.epochs, steps * BATCH_STUDIES // count)
+    alone = replace(central_job(replace(job, epochs=epochs), count), privacy=job.privacy)
+    victim = Victim(alone, "hospital-0", secret_of(job, name), open_studies(job, name))
+    with ThreadPoolExecutor(THREADS) as threads:
+        train(alone, victim, Trunk(alone), threads)
+    return victim
+
+
+def overhear(folder: RunFolder, only: str | None, steps: int) -> list[Victim]:
+    """Follows the smallest hospitals, or `only` one, from their first step until `steps` are up."""
+    log = read_facts(folder)
+    _check_name(log.job, only)
+    names = [only] if only else sorted(log.remaining(log.job.hospitals), key=log.job.studies_of)
+    feeds = (item.fact for name in names for item in log.feeds[name])
+    chosen = [fact for fact in feeds if isinstance(fact, Saved)][:steps]
+    if not chosen or not log.state.terms:
+        raise BadInputError(
+            f"{folder.root}: holds no saved step to attack. To rehearse, name {folder.job_file}."
+        )
+    log.state.terms.require(own_terms(log.job))
+    followed = dict.fromkeys(saved.save.step.id.hospital for saved in chosen)
+    victims = {name: _open_victim(folder, log.job, name) for name in followed}
+    _recompute(folder, log, victims, sorted(chosen, key=lambda saved: saved.index))
+    return list(victims.values())
+
+
+def _check_name(job: Job, name: str | None) -> None:
+    if name not in (None, *job.hospitals):
+        raise BadInputError(
+            f"`--hospital` cannot be {name!r}. Use one of hospital-0 to {job.hospitals[-1]}."
+        )
+
+
+def _open_victim(folder: RunFolder, job: Job, name: str) -> Victim:
+    own = Credentials(folder.credentials(name))
+    return Victim(job, name, own.secret(), open_studies(job, name), own.starting_weights())
+
+
+def _recompute(
+    folder: RunFolder, log: Log, victims: dict[str, Victim], chosen: list[Saved]
+) -> None:
+    server = Credentials(folder.credentials(log.remaining(log.job.servers)[0]))
+    trunk = Trunk(log.job, server.starting_weights())
+    readers = collections.Counter(saved.save.version for saved in chosen)
+    versions, served = _versions(folder, log, trunk, sorted(readers)), {}
+    states = {name: [victim.initial_state()] for name, victim in victims.items()}
+    for saved in chosen:
+        save, name = saved.save, saved.save.step.id.hospital
+        while save.version not in served:
+            version, served[version] = next(versions)
+        victim, read = victims[name], states[name][save.private_version]
+        own, of_trunk = train_step(victim, read, save.step.batch, trunk, served[save.version])
+        found = private_digest(victim.secret, own), digest(of_trunk)
+        if found != (save.private_digest, save.trunk_digest):
+            raise FatalError(
+                f"Step {save.step.id.text(log.run)} no longer gives what it gave when it was "
+                "saved. `splitledger replay` says where the run first differs."
+            )
+        states[name].append(victim.apply(states[name][-1], own, saved.progress))
+        readers[save.version] -= 1
+        if not readers[save.version]:
+            del served[save.version]
+
+
+def _versions(
+    folder: RunFolder, log: Log, trunk: Trunk, wanted: Iterable[int]
+) -> Iterator[tuple[int, bytes]]:
+    """Each as it was served, made from the one before or from a checkpoint that is nearer."""
+
+    def stored(blob: Blob) -> bytes:
+        for server in log.job.servers:
+            if data := disks.read_blob(folder.state(server), blob):
+                return data
+        raise BadInputError(
+            f"{folder.root}: no trunk server holds the {blob.kind} of round {blob.label}. "
+            f"To rehearse instead, name {folder.job_file}."
+        )
+
+    rounds, state, reached = log.facts(Closed), trunk.initial_state(), 0
+    for version in wanted:
+        for closed in reversed(rounds[reached:version]):
+            if checkpoint := closed.round.state_blob:
+                state, reached = stored(checkpoint), closed.round.version
+                break
+        for closed in rounds[reached:version]:
+            state = trunk.advance(state, stored(closed.round.sum_blob), closed.facts)
+        reached = version
+        yield version, trunk.served(state)
