@@ -8,8 +8,7 @@ import torch
 
 from splitledger.config.job import BATCH_STUDIES, Job
 from splitledger.learning import draws, optimisers, privacy, recipe, scores
-from splitledger.learning.blueprint import Blueprint, blueprint, build_network
-from splitledger.learning.network import Setting
+from splitledger.learning.blueprint import Blueprint, blueprint
 from splitledger.learning.optimisers import Rule
 from splitledger.learning.parts import Part
 from splitledger.learning.studies import Batch, Indices, Studies
@@ -36,11 +35,9 @@ class Hospital:
         self.held_out_batches = math.ceil(studies.held_out_count / BATCH_STUDIES)
 
     def initial_state(self) -> bytes:
-        head = self._network.head
-        if self._job.privacy.secret_heads:
-            setting = Setting(self._network.findings, (self._secret,))
-            head = Part("head", build_network(self._job.network, setting).head)
-        return optimisers.first_state(self._bottom.initial | head.initial, self._start)
+        return optimisers.first_state(
+            self._bottom.initial | self._network.head.initial, self._start
+        )
 
     def read(self, batch: int) -> Batch:
         """A batch as it is trained, protected as the job says."""
@@ -51,12 +48,7 @@ class Hospital:
 
     def begin(self, state: bytes, batch: int) -> HospitalPass:
         key = self.chance_key(batch)
-        read = self.read(batch)
-        own = _Pass(self._network, self._bottom, decode(state), read, key)
-        if spread := self._job.privacy.gradient_noise:
-            noise = draws.bell(read.labels.shape, "gradient noise", self._secret, batch)
-            own.noise = spread * torch.tensor(noise)
-        return own
+        return _Pass(self._network, self._bottom, decode(state), self.read(batch), key)
 
     def chance_key(self, batch: int) -> tuple[draws.Key, ...]:
         """Of whatever bottom and head draw in a pass, as for dropout."""
@@ -116,7 +108,6 @@ class _Pass:
         self._head_gradients: Tensors = {}
         self.activations = network.wire.pack(self._bottom.output)
         self.loss = math.nan
-        self.noise: torch.Tensor | None = None
 
     def turn(self, features: Buffer) -> bytes:
         network = self._network
@@ -128,12 +119,6 @@ class _Pass:
         self.loss = loss.item()
         feature_gradient = gradients.pop("features")
         self._head_gradients = gradients
-        if self.noise is not None:
-            # As in Marvell, the noise lies along the directions that tell the classes apart, and
-            # the head itself learns from the true labels.
-            head = network.head.train(self._weights, received, *self._key)
-            loss = network.loss(head.output, self._targets + self.noise)
-            feature_gradient = head.gradients(loss, torch.ones(()), features=received)["features"]
         return bytes(to_wire(feature_gradient))
 
     def finish(self, activation_gradient: Buffer) -> bytes:
