@@ -252,3 +252,30 @@ def test_a_list_that_is_forged_or_older_revokes_and_pardons_nobody(tmp_path: Pat
         asyncio.run(TlsNetwork(credentials, {}).trust.revocations.take(lists))
     restarted = TlsNetwork(credentials, {}).trust.revocations
     assert [restarted.include(own.issued(name)[0]) for name in own.holders()] == [False, True]
+
+
+def test_a_connection_to_a_revoked_member_reads_no_more(tmp_path: Path) -> None:
+    authorities = Authorities.found(tmp_path / "authorities")
+    server, member = (authorities.issue(name, tmp_path / name) for name in ("trunk-0", "ledger-0"))
+    revocations = TlsNetwork(server, {}).trust.revocations
+
+    async def talk() -> None:
+        accepted: asyncio.Queue[asyncio.StreamWriter] = asyncio.Queue()
+        listening = asyncio.start_server(
+            lambda _, writer: accepted.put(writer), "127.0.0.1", ssl=member.server_context()
+        )
+        async with await listening as listener:
+            tls, address = (
+                revocations.guard(server.client_context()),
+                listener.sockets[0].getsockname(),
+            )
+            reader, _ = await asyncio.open_connection(*address, ssl=tls, server_hostname="ledger-0")
+            (writer := await accepted.get()).write(b"before")
+            assert await reader.read(6) == b"before"
+            authorities.revoke("ledger-0", authorities.issued("ledger-0"))
+            await revocations.take(authorities.revoked())
+            writer.write(b"after")
+            await reader.read(5)
+
+    with pytest.raises(ssl.SSLError, match="ledger-0 has been revoked"):
+        asyncio.run(talk())

@@ -1,5 +1,6 @@
 """The commands that set an alliance up on separate machines, and look after its certificates."""
 
+import json
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -10,6 +11,7 @@ from splitledger.cli.operate import as_operator
 from splitledger.config.folder import OPERATOR, RunFolder, load_kit
 from splitledger.config.node import split_address
 from splitledger.errors import BadInputError, FatalError
+from splitledger.learning import numerics
 
 if TYPE_CHECKING:
     from splitledger.transport.authorities import Authorities
@@ -43,6 +45,24 @@ def provision(
     print(f"Keep {folder.authorities} to yourself: whoever has it can sign for anyone.")
     if not trial:
         print("A hospital begins with `splitledger certificate request KIT`.")
+
+
+@app.command(rich_help_panel=_PANEL)
+def preflight(
+    kit: Kit, as_json: Annotated[bool, typer.Option("--json", help="Print JSON.")] = False
+) -> None:
+    """Check on a node's machine all that it will need, and say how to mend what is lacking."""
+    numerics.pin()
+    from splitledger.cluster.preflight import preflight
+
+    results = {}
+    for check, verdict, words in preflight(load_kit(kit)):
+        results[check] = {"verdict": verdict, "words": words}
+        if not as_json:
+            print(f"{verdict:<8}{check:<12} {words}", flush=True)
+    if as_json:
+        print(json.dumps(results))
+    raise typer.Exit(1 if any(each["verdict"] == "failed" for each in results.values()) else 0)
 
 
 @certificate.command()

@@ -61,6 +61,6 @@ def _start(role: str, kit: Path) -> NodeConfig:
         raise BadInputError(f"{kit}: `name` is {config.name}. Use `splitledger start`.")
     from splitledger.transport.identity import Credentials
 
-    Credentials(Path(config.credentials)).require_valid()
+    Credentials(Path(config.credentials)).require_valid(config.name)
     logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {config.name}: %(message)s")
     return config

@@ -21,7 +21,7 @@ _RETRY_S = 0.1
 class Operator:
     def __init__(self, config: NodeConfig) -> None:
         credentials = Credentials(Path(config.credentials))
-        credentials.require_valid()
+        credentials.require_valid(config.name)
         self.network = TlsNetwork(credentials, config.servers, proxy=config.proxy)
         self._marking = asyncio.Lock()
         self._marked = 0  # the log has at least this many snapshots, even if a server lags

@@ -24,6 +24,8 @@ from splitledger.learning.code import code_digest
 from splitledger.transport.authorities import Authorities
 from splitledger.transport.identity import CORE_ROLES, Credentials
 
+_CODE = "network"  # the folder in a kit for the code that `network.path` names
+
 
 def provision(alliance_file: Path, folder: RunFolder, is_trial: bool) -> list[str]:
     """Returns the names of the new kits. For a trial, all keys and secrets are made here."""
@@ -114,13 +116,26 @@ def _give_credentials(
 
 
 def _give_job(name: str, kit: RunFolder, job: Job, is_trial: bool) -> None:
-    """A file of studies is looked for in the kit. Only a trial's kits are given it."""
+    """What the job names by a path is looked for in the kit. A real site puts it there itself."""
+    if job.network.path is not None:
+        if is_trial or role_of(name) != "hospital":
+            _copy_package(Path(job.network.path), job.network.build, kit.root / _CODE)
+        job = replace(job, network=replace(job.network, path=_CODE))
     if job.data.npz is not None:
         source = Path(job.data.npz)
         job = replace(job, data=replace(job.data, npz=source.name))
         if is_trial and role_of(name) == "hospital":
             shutil.copyfile(source, kit.root / source.name)
     write_toml(kit.job_file, job)
+
+
+def _copy_package(source: Path, build: str, target: Path) -> None:
+    package = build.partition(":")[0].partition(".")[0]
+    target.mkdir(exist_ok=True)
+    if (source / package).is_dir():
+        shutil.copytree(source / package, target / package, dirs_exist_ok=True)
+    elif (source / f"{package}.py").is_file():
+        shutil.copy(source / f"{package}.py", target)
 
 
 def _placed(name: str, run: str, alliance: Alliance) -> NodeConfig:

@@ -24,6 +24,7 @@ import msgspec
 from splitledger.config.job import BATCH_STUDIES
 from splitledger.config.node import Address
 from splitledger.protocol.entries import (
+    Begin,
     Fact,
     Join,
     Move,
@@ -238,6 +239,22 @@ class Revoked(Tagged, frozen=True):
     edge: bytes
 
 
+# From anyone's `preflight` to a trunk server.
+
+PROBE_PIECE_BYTES = 1 << 18
+MAX_PROBE_PIECES = 64
+
+
+class Probe(Tagged, frozen=True):
+    """Answered with `Terms`. Then so many pieces of `Content` go there, and as many back."""
+
+    pieces: Annotated[int, msgspec.Meta(ge=0, le=MAX_PROBE_PIECES)]
+
+
+class Terms(Tagged, frozen=True):
+    terms: Begin
+
+
 # From an operator to a trunk server.
 
 
@@ -301,11 +318,13 @@ Message = (
     | Testimony
     | AskRevoked
     | Revoked
+    | Probe
+    | Terms
     | Inspect
     | Status
 )
 
-# Which conversations each role may open.
+# Which conversations each role may open, beside those that anyone may.
 OPENINGS: dict[str, tuple[type[Message], ...]] = {
     "hospital": (Ask, Borrow, Follow, Propose),
     "trunk": (Heartbeat, Witness, HandIn, Store, Fetch, AddUp, FetchVersion, FetchLog),

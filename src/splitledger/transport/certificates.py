@@ -54,7 +54,7 @@ class Certificate:
     @property
     def hosts(self) -> list[str]:
         names = self.signed.extensions.get_extension_for_class(x509.SubjectAlternativeName)
-        return [str(each.value) for each in names.value if each.value != self.name]
+        return [str(each.value) for each in names.value][1:]  # the first is its own name
 
     @cached_property
     def expires(self) -> datetime.datetime:

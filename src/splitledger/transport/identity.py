@@ -88,7 +88,7 @@ class Credentials:
             return status.st_ino, status.st_mtime_ns
         return None
 
-    def require_valid(self) -> Certificate:
+    def require_valid(self, name: str) -> Certificate:
         """The node's certificate, unless there is no use in starting with it."""
         if not self.certificate.exists():
             raise BadInputError(
@@ -100,6 +100,8 @@ class Credentials:
                 f"{self.certificate} expired on {own.expiry}, if this machine's clock is right. "
                 f"{RENEW}. Nothing is lost meanwhile."
             )
+        if own.name != name:
+            raise BadInputError(f"{self.certificate} is {own.name}'s. Install {name}'s own.")
         if self.key_of(own) != self.key:
             self.install(own)  # which was cut short
         return own

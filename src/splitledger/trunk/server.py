@@ -30,6 +30,7 @@ from splitledger.trunk.doorway import Doorway
 from splitledger.trunk.follower import Follower
 from splitledger.trunk.passes import Passes
 from splitledger.trunk.peers import LIVE_S, Peers
+from splitledger.trunk.probes import Probes
 from splitledger.trunk.repair import Repair
 from splitledger.trunk.scribe import Scribe
 from splitledger.trunk.service import Service
@@ -91,6 +92,7 @@ class TrunkServer:
         self._closer = Closer(
             name, job, model, archive, follower, turns, copies, versions, self._tally, rounds
         )
+        self._probes = Probes(terms)
         self._shares = shares = Shares(job.in_flight)
         spawn, workers = self._tasks.create_task, ports.passes
         self._passes = Passes(
@@ -129,6 +131,9 @@ class TrunkServer:
             )
 
     async def _answer(self, channel: Channel, opening: Message) -> None:
+        if isinstance(opening, messages.Probe):
+            await self._probes.answer(channel, opening)
+            return
         role = role_of(channel.peer)
         if not isinstance(opening, messages.OPENINGS.get(role, ())):
             raise DeclinedError("forbidden")

@@ -1,0 +1,234 @@
+"""Tries what a node will need, on its own machine, and says how to mend what is lacking.
+
+A check returns what it found. It raises `DoubtError` if the node could run but someone should look,
+and `BadInputError` or `FatalError` if it could not. One that rests on a failed check is skipped.
+"""
+
+import asyncio
+import datetime
+import functools
+import math
+import os
+import shutil
+import socket
+import statistics
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Literal, NamedTuple
+
+import psutil
+
+from splitledger.cluster.sounding import Sounding, sound
+from splitledger.config.job import Job, load_job
+from splitledger.config.node import NodeConfig, role_of, split_address
+from splitledger.config.policy import Policy
+from splitledger.errors import BadInputError, FatalError
+from splitledger.learning.code import code_digest
+from splitledger.ledger.etcd import find_etcd
+from splitledger.storage.files import exclusive, make_folder, write_durably
+from splitledger.transport.identity import RENEW, Credentials
+from splitledger.transport.trust import Trust
+
+_LEASE_MARGIN = 1.5  # for computing, and for a link that others use too
+_SLOW_SYNC_S = 0.05
+_LEAST_FREE_BYTES = 2 << 30
+
+Verdict = Literal["ok", "warning", "failed", "skipped"]
+
+
+class Result(NamedTuple):
+    check: str
+    verdict: Verdict
+    words: str
+
+
+class DoubtError(Exception):
+    pass
+
+
+class _Check(NamedTuple):
+    run: Callable[[], str]
+    roles: tuple[str, ...]
+    rests_on: tuple[str, ...] = ()
+
+
+def preflight(config: NodeConfig) -> Iterator[Result]:
+    failed: set[str] = set()
+    for name, check in _Machine(config).checks().items():
+        if role_of(config.name) not in check.roles:
+            continue
+        try:
+            if lacking := [each for each in check.rests_on if each in failed]:
+                failed.add(name)
+                yield Result(name, "skipped", f"mend the {lacking[0]} first")
+            else:
+                yield Result(name, "ok", check.run())
+        except DoubtError as doubt:
+            yield Result(name, "warning", str(doubt))
+        except (BadInputError, FatalError) as error:
+            failed.add(name)
+            yield Result(name, "failed", str(error))
+
+
+class _Machine:
+    def __init__(self, config: NodeConfig) -> None:
+        self._config = config
+        self._credentials = Credentials(Path(config.credentials))
+        self._job: Job = load_job(Path(config.job)).grown(config.admitted)
+        self._findings: int | None = None
+
+    def checks(self) -> dict[str, _Check]:
+        """In order. The policy comes before all that imports the network's code."""
+        hospital, computing = ("hospital",), ("hospital", "trunk")
+        nodes = (*computing, "ledger")
+        return {
+            "certificate": _Check(self._certificate, (*nodes, "operator")),
+            "connections": _Check(self._connections, (*nodes, "operator"), ("certificate",)),
+            "ports": _Check(self._ports, ("trunk", "ledger")),
+            "etcd": _Check(lambda: str(find_etcd()), ("ledger",)),
+            "disk": _Check(self._disk, nodes),
+            "policy": _Check(self._policy, hospital),
+            "data": _Check(self._data, hospital, ("policy",)),
+            "network": _Check(self._network, computing, ("policy",)),
+            "numerics": _Check(self._numerics, computing, ("connections", "network")),
+            "link": _Check(self._link, hospital, ("connections", "network")),
+        }
+
+    @functools.cached_property
+    def _sounding(self) -> Sounding:
+        return asyncio.run(sound(self._config))
+
+    def _certificate(self) -> str:
+        credentials, name = self._credentials, self._config.name
+        own = credentials.require_valid(name)
+        if obstacle := Trust(credentials).certificate_obstacle:
+            raise BadInputError(f"It would wait for {obstacle}.")
+        if role_of(name) == "hospital":
+            credentials.secret()
+        if credentials.key.stat().st_mode & 0o007 and credentials.folder.stat().st_mode & 0o007:
+            raise DoubtError(f"Anyone here can read the key. Run `chmod 700 {credentials.folder}`.")
+        if not os.access(credentials.folder, os.W_OK):
+            raise DoubtError(f"Revocations are kept in {credentials.folder}. Make it writable.")
+        if own.expires_soon:
+            raise DoubtError(f"It expires on {own.expiry}. {RENEW}.")
+        return f"{name}, until {own.expiry}"
+
+    def _connections(self) -> str:
+        found = self._sounding
+        count = f"{len(found.reached)} of {len(found.reached) + len(found.failures)} nodes answer"
+        if not found.failures:
+            return count
+        first = min(found.failures)
+        words = f"{count}. {first}: {found.failures[first]}."
+        if found.reached or self._config.listen:  # servers and members may start in any order
+            raise DoubtError(words)
+        raise BadInputError(words)
+
+    def _ports(self) -> str:
+        addresses = list(filter(None, (self._config.listen, self._config.listen_peer)))
+        if self._is_running:
+            return "held by the node, which is running"
+        for address in addresses:
+            try:
+                socket.create_server(split_address(address)).close()
+            except OSError as error:
+                raise BadInputError(
+                    f"Cannot listen on {address}: {os.strerror(error.errno or 0)}. Stop what uses "
+                    "it, or change the port in the alliance file and provision again."
+                ) from None
+        return f"{', '.join(addresses)} free"
+
+    @functools.cached_property
+    def _is_running(self) -> bool:
+        try:
+            with exclusive(Path(self._config.state)):
+                return False
+        except BadInputError:
+            return True
+        except OSError:
+            return False  # which the check of the disk will explain
+
+    def _disk(self) -> str:
+        state = Path(self._config.state)
+        try:
+            sync_s, free_bytes = _time_sync(make_folder(state)), shutil.disk_usage(state).free
+        except OSError as error:
+            raise BadInputError(
+                f"{state}: {error.strerror}. Set `state` to a folder that this user can write to."
+            ) from None
+        words = f"{free_bytes / 2**30:,.0f} GiB free, and 1 MiB is synced in {sync_s * 1e3:.1f} ms"
+        if self._is_running:
+            raise DoubtError(f"{state} is in use by another process. Stop that before you start.")
+        if (kind := _file_system(state)).startswith(("tmpfs", "ramfs", "nfs", "cifs", "smb")):
+            raise DoubtError(f"{state} is on {kind}. Set `state` to a folder on a local disk.")
+        if free_bytes < _LEAST_FREE_BYTES:
+            raise DoubtError(f"{words}. A node waits while its disk is full: make room.")
+        if sync_s > _SLOW_SYNC_S:
+            raise DoubtError(f"{words}. Every step waits for that: put `state` on an SSD.")
+        return words
+
+    def _policy(self) -> str:
+        code = code_digest(self._job.network)
+        (self._config.policy or Policy()).require(self._job, code)
+        return f"allows this job, whose network is {code}"
+
+    def _data(self) -> str:
+        from splitledger.data.hospital import open_studies
+
+        self._findings = len(open_studies(self._job, self._config.name).findings)
+        return f"{self._job.studies_of(self._config.name):,} studies, {self._findings} findings"
+
+    def _network(self) -> str:
+        from splitledger.learning.check import check_network
+        from splitledger.trunk.process import check_budget
+
+        check_network(self._job, self._findings)
+        if role_of(self._config.name) == "trunk":
+            check_budget(self._job, Path(self._config.job))
+        return self._job.network.build
+
+    def _numerics(self) -> str:
+        from splitledger.learning.terms import own_terms
+
+        own = own_terms(self._job)
+        for terms in self._sounding.terms.values():
+            terms.require(own)
+        if not self._sounding.terms:
+            raise DoubtError(f"{own.numerics}. No server answers to compare that with.")
+        return f"{own.numerics}, as at the servers"
+
+    def _link(self) -> str:
+        from splitledger.learning.blueprint import blueprint
+
+        job, name, bytes_per_s = self._job, self._config.name, self._sounding.bytes_per_s
+        if bytes_per_s is None:
+            raise BadInputError("It broke off while it was timed. Check the VPN, and its MTU.")
+        step_s = job.batch_studies(name, 0) * blueprint(job).cut.activation_bytes / bytes_per_s
+        words = f"{16e-6 * bytes_per_s:,.0f} Mbit/s: a step is on it for {step_s:.2f} s"
+        if _LEASE_MARGIN * step_s < job.lease_s:
+            least = datetime.timedelta(seconds=round(job.steps_of(name) * step_s / 2))
+            return f"{words} of a lease of {job.lease_s:g} s, and all steps for {least} or more"
+        raise (DoubtError if step_s < job.lease_s else BadInputError)(
+            f"{words}, and `lease_s` is {job.lease_s:g}. Have the operator raise it to "
+            f"{math.ceil(_LEASE_MARGIN * step_s)} or more in every kit, or find a faster link."
+        )
+
+
+def _time_sync(folder: Path) -> float:
+    def once(path: Path) -> float:
+        began_s = time.monotonic()
+        write_durably(path, content)
+        return time.monotonic() - began_s
+
+    content = os.urandom(1 << 20)
+    with tempfile.TemporaryDirectory(dir=folder) as scratch:
+        return statistics.median(once(Path(scratch, "trial")) for _ in range(7))
+
+
+def _file_system(folder: Path) -> str:
+    above = [
+        disk for disk in psutil.disk_partitions(all=True) if folder.is_relative_to(disk.mountpoint)
+    ]
+    return max(reversed(above), key=lambda disk: len(disk.mountpoint)).fstype if above else ""

@@ -1,0 +1,87 @@
+"""Finds out from a node's machine which trunk servers answer, and how fast its link is.
+
+Nothing is sent but zeros, and no study is read while a connection is open.
+"""
+
+import asyncio
+import contextlib
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from splitledger.concurrency import now_s
+from splitledger.config.node import NodeConfig, role_of
+from splitledger.protocol.entries import Begin
+from splitledger.protocol.messages import (
+    MAX_PROBE_PIECES,
+    PROBE_PIECE_BYTES,
+    Content,
+    Probe,
+    Terms,
+)
+from splitledger.protocol.ports import LinkError
+from splitledger.transport.identity import Credentials
+from splitledger.transport.network import TlsNetwork
+from splitledger.transport.routes import Routes
+
+_ENOUGH_S = 1.0  # to tell a link's speed from its delay
+
+
+@dataclass
+class Sounding:
+    terms: dict[str, Begin] = field(default_factory=dict)  # of each server that answered
+    reached: list[str] = field(default_factory=list)
+    failures: dict[str, str] = field(default_factory=dict)
+    bytes_per_s: float | None = None  # of a payload that goes there, and then comes back
+
+
+async def sound(config: NodeConfig) -> Sounding:
+    credentials, found = Credentials(Path(config.credentials)), Sounding()
+
+    async def ask(server: str) -> None:
+        try:
+            found.terms[server], _ = await _probe(network, server, pieces=0)
+            found.reached.append(server)
+        except LinkError as error:
+            found.failures[server] = str(error)
+
+    async def knock(member: str, address: str) -> None:
+        try:
+            (await Routes(None).connect(address)).close()
+            found.reached.append(member)
+        except LinkError as error:
+            found.failures[member] = str(error)
+
+    # Only its port for peers is open while a member waits, but a trunk server never dials that.
+    is_member = role_of(config.name) == "ledger"
+    members = {name: at.peer if is_member else at.client for name, at in config.members.items()}
+    with contextlib.closing(TlsNetwork(credentials, config.servers, proxy=config.proxy)) as network:
+        await asyncio.gather(
+            *(ask(server) for server in config.servers if server != config.name),
+            *(knock(name, address) for name, address in members.items() if name != config.name),
+        )
+        if role_of(config.name) == "hospital" and found.terms:
+            with contextlib.suppress(LinkError):
+                found.bytes_per_s = await _time_link(network, next(iter(found.terms)))
+    return found
+
+
+async def _time_link(network: TlsNetwork, server: str) -> float:
+    pieces = 1
+    while True:
+        _, took_s = await _probe(network, server, pieces)
+        if took_s >= _ENOUGH_S or pieces == MAX_PROBE_PIECES:
+            return pieces * PROBE_PIECE_BYTES / took_s
+        pieces = min(4 * pieces, MAX_PROBE_PIECES)
+
+
+async def _probe(network: TlsNetwork, server: str, pieces: int) -> tuple[Begin, float]:
+    zeros = bytes(PROBE_PIECE_BYTES)
+    async with network.dial(server) as channel:
+        await channel.send(Probe(pieces))
+        terms, began_s = await channel.receive(Terms), now_s()
+        for _ in range(pieces):
+            await channel.send(Content(), zeros)
+        for _ in range(pieces):
+            await channel.receive(Content)
+            await channel.receive_payload(PROBE_PIECE_BYTES)
+        return terms.terms, now_s() - began_s

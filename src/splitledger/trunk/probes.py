@@ -1,0 +1,35 @@
+"""Answers `splitledger preflight`: with the run's terms, and with zeros to time a link by.
+
+It needs neither the ledger nor room, so a hospital can try its link before it is admitted.
+"""
+
+import asyncio
+import contextlib
+
+from msgspec.structs import replace
+
+from splitledger.protocol.entries import Begin
+from splitledger.protocol.messages import PROBE_PIECE_BYTES, Content, Probe, Terms
+from splitledger.protocol.ports import SERVER_SILENCE_S, Channel, LinkError
+from splitledger.trunk.shares import Allowance
+
+_ZEROS = bytes(PROBE_PIECE_BYTES)
+
+
+class Probes:
+    def __init__(self, terms: Begin) -> None:
+        self._terms = Terms(replace(terms, trunk=b""))
+        self._allowance = Allowance(per_s=0.2, burst=8)
+
+    async def answer(self, channel: Channel, probe: Probe) -> None:
+        await self._allowance.take(channel.peer)
+        await channel.send(self._terms)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(SERVER_SILENCE_S):
+                for _ in range(probe.pieces):
+                    await channel.receive(Content)
+                    await channel.receive_payload(PROBE_PIECE_BYTES)
+                for _ in range(probe.pieces):
+                    await channel.send(Content(), _ZEROS)
+                return
+        raise LinkError(f"{channel.peer} is too slow to be timed")

@@ -1,0 +1,173 @@
+"""What stands in a node's way is named with its mend, by `preflight` and by the node itself."""
+
+import asyncio
+import contextlib
+import json
+import shutil
+import socket
+import subprocess
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from splitledger.concurrency import race
+from splitledger.config.folder import load_kit
+from splitledger.config.node import split_address
+from splitledger.ledger.etcd import dying_with_us
+from splitledger.protocol.ports import LinkError
+from splitledger.transport import routes
+from splitledger.transport.authorities import Authorities
+from tests.alliance.kits import Kits
+from tests.clusters import splitledger, wait_until
+
+SITE = "hospital-0"
+EXAMPLES = Path(__file__).parents[2] / "examples"
+
+
+def preflight(kits: Kits, name: str = SITE) -> dict[str, str]:
+    done = splitledger("preflight", kits.kit(name), "--json", status=None)
+    results = json.loads(done.stdout)
+    assert done.returncode == any(each["verdict"] == "failed" for each in results.values())
+    return {check: "{verdict}: {words}".format(**each) for check, each in results.items()}
+
+
+def free_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as taken:
+        return taken.getsockname()[1]
+
+
+@contextlib.contextmanager
+def tinyproxy(home: Path, allowed_port: int) -> Iterator[int]:
+    port, settings = free_port(), home / "tinyproxy.conf"
+    lines = (f"Port {port}", "Listen 127.0.0.1", "BasicAuth site s3cret", "Timeout 600")
+    settings.write_text("\n".join([*lines, f"ConnectPort {allowed_port}", ""]))
+    command = ["tinyproxy", "-d", "-c", settings]
+    with (home / "proxy.log").open("w") as log:
+        proxy = subprocess.Popen(command, stdout=log, preexec_fn=dying_with_us())
+    try:
+        wait_until(lambda: "Accepting connections" in (home / "proxy.log").read_text())
+        yield port
+    finally:
+        proxy.kill()
+        proxy.wait()
+
+
+@contextlib.contextmanager
+def thin_link(address: str, mbit_s: float) -> Iterator[str]:
+    def carry(source: socket.socket, sink: socket.socket) -> None:
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 16):
+                time.sleep(8e-6 * len(data) / mbit_s)
+                sink.sendall(data)
+
+    def relay() -> None:
+        with listener.accept()[0] as near, socket.create_connection(split_address(address)) as far:
+            threading.Thread(target=carry, args=(far, near), daemon=True).start()
+            carry(near, far)
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=relay, daemon=True).start()
+        yield f"127.0.0.1:{listener.getsockname()[1]}"
+
+
+def test_preflight_names_each_mend(tmp_path: Path) -> None:
+    with Kits(tmp_path, "studies = [320]", "trunk_servers = 1") as kits:
+        kits.provision()
+        address = load_kit(kits.kit(SITE)).servers["trunk-0"]
+        found = preflight(kits)
+        assert (
+            "has no certificate yet. Run `splitledger certificate request`" in found["certificate"]
+        )
+        assert found["connections"] == "skipped: mend the certificate first"
+        assert found["data"] == "ok: 320 studies, 14 findings"
+
+        with socket.create_server(split_address(load_kit(kits.kit("ledger-0")).listen)):
+            assert "failed: Cannot listen on" in preflight(kits, "ledger-0")["ports"]
+        kits.enrol(SITE)
+        kits.start("trunk-0")  # with no ledger, as a link can be tried before the run begins
+        wait_until(lambda: kits.waiting("trunk-0"))
+        found = preflight(kits)
+        assert all(words.startswith("ok") for check, words in found.items() if check != "disk")
+        assert "as at the servers" in found["numerics"]
+        assert "in use by another process" in preflight(kits, "trunk-0")["disk"]
+
+        job_file = kits.kit(SITE) / "job.toml"
+        job_file.write_text(job_file.read_text().replace("seed = 0", "seed = 1"))
+        with thin_link(address, mbit_s=8) as thin:
+            kits.edit(SITE, address, thin)
+            found = preflight(kits)
+        assert found["link"].startswith("failed") and "raise it to" in found["link"]
+        assert "failed: The run was begun with another job" in found["numerics"]
+
+        # A port whose queue is full drops what comes, as a firewall does.
+        with socket.create_server(("127.0.0.1", 0), backlog=0) as full:
+            kits.edit(SITE, thin, blocked := f"127.0.0.1:{full.getsockname()[1]}")
+            with socket.create_connection(full.getsockname()):
+                found = preflight(kits)
+        assert f"{blocked} does not answer. If it is running, open port" in found["connections"]
+
+
+def test_a_hospital_outlasts_a_closed_proxy_and_an_expired_certificate(tmp_path: Path) -> None:
+    job = ("studies = [4]", "epochs = 100000", "in_flight = 1", "trunk_servers = 1")
+    with Kits(tmp_path, *job, "[data]", "held_out = 2") as kits:
+        kits.provision("--trial")
+        kits.start(*kits.job.members, "trunk-0")
+        authorities, own = Authorities(kits.root / "authorities"), kits.credentials(SITE).folder
+        authorities.issue(SITE, own, days=-1)
+        said = splitledger("start", kits.kit(SITE), status=2).stderr
+        assert "expired on" in said and "splitledger certificate request" in said
+        authorities.issue(SITE, own)
+
+        port = kits.enter_context(tinyproxy(tmp_path, allowed_port=7443))
+        kits.edit(SITE, "threads =", f'proxy = "http://site:wrong@localhost:{port}"\nthreads =')
+        kits.start(SITE)
+        wait_until(lambda: "the proxy wants a name and a password" in kits.waiting(SITE))
+        kits.processes[SITE].kill()
+        kits.edit(SITE, "site:wrong", "site:s3cret")
+        kits.start(SITE)
+        kits.until_more_saved(SITE)
+        assert f"CONNECT {kits.hosts['trunk-0']}:7443" in (tmp_path / "proxy.log").read_text()
+        with pytest.raises(LinkError, match=r"\(403\).* allow CONNECT to its host and port"):
+            asyncio.run(routes.Routes(load_kit(kits.kit(SITE)).proxy).connect("localhost:7444"))
+
+        authorities.issue(SITE, own, days=-1)
+        splitledger("certificate", "revoke", kits.root, SITE, "--keep-newest")
+        wait_until(lambda: "a new certificate, as its own expired on" in kits.waiting(SITE))
+        kits.enrol(SITE)
+        kits.until_more_saved(SITE)
+        splitledger("verify", kits.gather().root)
+
+
+def test_a_kit_finds_the_networks_code_wherever_it_lands(tmp_path: Path) -> None:
+    shutil.copytree(EXAMPLES, tmp_path / "examples")
+    kits = Kits(tmp_path / "examples", (EXAMPLES / "small-network.toml").read_text())
+    kits.provision("--trial")
+    shutil.rmtree(tmp_path / "examples" / "networks")
+    found = preflight(kits)
+    assert found["policy"].startswith("ok") and found["network"].startswith("ok")
+
+
+def test_a_stalled_name_server_holds_up_no_host_that_is_known(monkeypatch) -> None:
+    answering = threading.Event()
+    monkeypatch.setattr(socket, "gethostbyname", lambda _: answering.wait() and "127.0.0.1")
+    monkeypatch.setattr(routes, "_FRESH_S", 0)
+
+    async def dial(port: int) -> None:
+        known = routes.Routes(None)
+        answering.set()
+        (await known.connect(f"trunk.example:{port}")).close()
+        answering.clear()
+        for _ in range(50):
+            (await known.connect(f"trunk.example:{port}")).close()
+        assert await race(known.connect("new.example:1"), asyncio.to_thread(int, "1")) == 1
+        with pytest.raises(LinkError, match=r"the name new\.example is not found"):
+            await known.connect("new.example:1")
+
+    try:
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            asyncio.run(dial(listener.getsockname()[1]))
+    finally:
+        answering.set()
