@@ -9,17 +9,18 @@ import asyncio
 import collections
 import faulthandler
 import logging
+import os
 import random
 import resource
 import tempfile
 import time
+import warnings
 from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
 from pathlib import Path
 
 import psutil
 
-from splitledger.learning import numerics
 from tests.fuzzing import records
 from tests.fuzzing.frames import Storm
 
@@ -31,7 +32,7 @@ FRAMES_SHARE = 0.15  # log entries make up the rest
 def run_batch(seed: int, cases: int) -> tuple[collections.Counter[str], int]:
     """Returns what was tried, and the process's peak memory in MiB."""
     logging.disable()
-    numerics.reuse_large_buffers()  # which leaves one heap, or threads would use up the limit
+    warnings.simplefilter("ignore")
     most_bytes = psutil.Process().memory_info().vms + (512 << 20)
     resource.setrlimit(resource.RLIMIT_AS, (most_bytes, most_bytes))
     faulthandler.dump_traceback_later(600, exit=True)
@@ -62,6 +63,7 @@ def main() -> None:
     cases, total, peak_mib = arguments.cases, collections.Counter(), 0
     sizes = [min(BATCH_CASES, cases - done) for done in range(0, cases, BATCH_CASES)]
     seeds = range(arguments.seed, arguments.seed + len(sizes))
+    os.environ["MALLOC_ARENA_MAX"] = "1"  # or a heap for each thread would use up the limit
     with ProcessPoolExecutor(arguments.jobs, get_context("spawn"), max_tasks_per_child=1) as pool:
         for counts, batch_mib in pool.map(run_batch, seeds, sizes):
             total, peak_mib = total + counts, max(peak_mib, batch_mib)

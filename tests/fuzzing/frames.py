@@ -32,6 +32,7 @@ from splitledger.storage.records import SqliteRecords
 from splitledger.transport.authorities import Authorities
 from splitledger.transport.channel import TlsChannel
 from splitledger.transport.network import TlsNetwork
+from splitledger.transport.upkeep import keep_up
 from splitledger.trunk.server import ServerPorts, TrunkServer
 from tests.fuzzing.mutation import Mutator
 from tests.simulation.model import HospitalHashes, Overflows, TrunkHashes
@@ -146,8 +147,9 @@ class Storm:
                 ports = HospitalPorts(
                     network, desk, parts, desk, desk, desk, desk, Waits(), self._chance
                 )
+                hospital = Hospital(name, RUN, JOB, _TERMS, model, b"secret", ports, policy)
                 try:
-                    await Hospital(name, RUN, JOB, _TERMS, model, b"secret", ports, policy).run()
+                    await race(hospital.run(), keep_up(network, Waits(), hospital.boundary.revoked))
                 except* FatalError as stops:
                     # That the boundary had to step in would show that a lie was taken over.
                     if name == WITNESS or "boundary" in str(first_cause(stops)):
