@@ -3,10 +3,14 @@
 import math
 import random
 import struct
-from typing import Any
+from typing import Any, get_args
 
 import msgspec
 from msgspec import inspect
+
+from splitledger.protocol.entries import encode
+from splitledger.protocol.messages import Failure
+from splitledger.protocol.steps import Reason
 
 _NUMBERS = [0, 1, -1, 32, 33, 64, 2**31 - 1, 2**31, 2**32, 2**63 - 1, 2**64 - 1, -(2**63)]
 _FLOATS = [0.0, -1.0, 0.5, 1e30, 1e308, 5e-324, math.inf, -math.inf, math.nan]
@@ -49,8 +53,8 @@ class Mutator:
             draw = self._chance.random()
             if draw < 0.1 or not data:
                 spoilt = self.raw(data)
-            elif draw < 0.2:
-                spoilt = msgspec.msgpack.encode(self._invent(schema))
+            elif draw < 0.45:
+                spoilt = msgspec.msgpack.encode(self._graft(msgspec.msgpack.decode(data), schema))
             else:
                 spoilt = msgspec.msgpack.encode(self._change(msgspec.msgpack.decode(data)))
         return spoilt
@@ -68,7 +72,9 @@ class Mutator:
 
     def frame(self, body: bytes, payload: bytes, schema: inspect.Type) -> bytes:
         draw = self._chance.random()
-        if draw < 0.8:
+        if draw < 0.06:
+            body = encode(Failure(self._chance.choice(get_args(Reason))))
+        elif draw < 0.8:
             body = self.packed(body, schema)
         elif draw < 0.92:
             payload = self.raw(payload)
@@ -115,6 +121,21 @@ class Mutator:
         kinds = [_NUMBERS, _FLOATS, _WORDS, self._seen, [*map(msgspec.Raw, _TRAPS)], [None, [], {}]]
         return self._chance.choice(self._chance.choice(kinds))
 
+    def _graft(self, value: Any, schema: inspect.Type) -> Any:
+        """Some part of it is replaced by another that the schema allows there."""
+        chance = self._chance
+        match schema:
+            case inspect.UnionType() if isinstance(value, list) and chance.random() < 0.7:
+                tags = {getattr(each, "tag", None): each for each in schema.types}
+                return self._graft(value, tags.get(str(value[0]), inspect.AnyType()))
+            case inspect.StructType(array_like=True) if len(value) > bool(schema.tag):
+                at = chance.randrange(bool(schema.tag), len(value))
+                kind = schema.fields[at - bool(schema.tag)].type
+                return [*value[:at], self._graft(value[at], kind), *value[at + 1 :]]
+            case inspect.ListType() | inspect.VarTupleType() if value:
+                return [*value[:-1], self._graft(value[-1], schema.item_type)]
+        return self._invent(schema)
+
     def _invent(self, schema: inspect.Type) -> Any:
         """A value of the right shape, so that every message is tried, and not only the usual."""
         chance, invent = self._chance, self._invent
@@ -134,10 +155,10 @@ class Mutator:
             case inspect.LiteralType():
                 return chance.choice(schema.values)
         leaves = {
-            inspect.IntType: [*range(20), *_NUMBERS],
+            inspect.IntType: [*range(4)] * 20 + _NUMBERS,
             inspect.FloatType: _FLOATS,
             inspect.StrType: _WORDS,
-            inspect.BytesType: [bytes(16), bytes(16), b""],
+            inspect.BytesType: [bytes(16)] * 9 + [b""],
             inspect.BoolType: [False, True],
         }
         return chance.choice(leaves.get(type(schema), [None]))

@@ -216,8 +216,13 @@ class Boundary:
         self, server: str, payload_bytes: dict[type, int]
     ) -> AsyncIterator[tuple[Outlet, Channel]]:
         """Every conversation ends, even with a server that ticks for ever and says nothing."""
+        is_pass = bool(payload_bytes)
         try:
             async with asyncio.timeout(self._longest_s), self._network.dial(server) as channel:
                 yield Outlet(self._hospital, channel, self._egress, payload_bytes), channel
         except TimeoutError:
             raise LinkError(f"{server} has not finished in {self._longest_s:g} s") from None
+        except DeclinedError as declined:
+            if declined.reason in ("non-finite", "pruned") and not is_pass:
+                raise LinkError(f"{server} says {declined.reason} of what is no pass") from None
+            raise
