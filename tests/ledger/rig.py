@@ -21,7 +21,8 @@ from splitledger.concurrency import stop
 from splitledger.config.node import Member, NodeConfig
 from splitledger.ledger.client import EtcdLedger
 from splitledger.ledger.gateway import Gateway, MemberError, open_session
-from splitledger.protocol.messages import Message, Testify, Testimony
+from splitledger.protocol.entries import Move
+from splitledger.protocol.messages import Locate, Located, Message, Testify, Testimony
 from splitledger.protocol.ports import Channel, LedgerUnavailableError
 from splitledger.protocol.steps import first_link, next_link
 from splitledger.transport.authorities import Authorities
@@ -56,6 +57,8 @@ class Server:
     def __init__(self, rig: "Rig", name: str) -> None:
         self.log: list[bytes] = []
         self.retired: tuple[str, ...] = ()
+        self.added: dict[str, str] = {}
+        self.moves: dict[str, Move] = {}
         self.ledger = rig.client(name)
         self._network = TlsNetwork(rig.credentials(name), {}, rig.addresses[name])
         self._tasks: list[asyncio.Task[None]] = []
@@ -85,11 +88,14 @@ class Server:
                     self.log += entries
 
     async def _testify(self, channel: Channel, question: Message) -> None:
+        if isinstance(question, Locate):
+            await channel.send(Located(self.added, self.moves))
+            return
         assert isinstance(question, Testify)
         self.ledger.fence()
         marks = [mark for mark in (*question.marks, len(self.log)) if mark <= len(self.log)]
         links = {m: functools.reduce(next_link, self.log[:m], first_link("test")) for m in marks}
-        await channel.send(Testimony(len(self.log), links, self.retired))
+        await channel.send(Testimony(len(self.log), links, self.retired, self.added, self.moves))
 
 
 class Rig:

@@ -5,7 +5,7 @@ But a proposal may land twice, or long after its sender was told that nothing is
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterable
 from typing import Protocol
 
 from splitledger.protocol.ports import LedgerUnavailableError, TrimmedError
@@ -82,6 +82,9 @@ class FakeLedger:
         if self._process.alive:
             self._log.onlooker.trimmed(through)
             self._log.trimmed = max(self._log.trimmed, through)
+
+    def learn(self, addresses: Iterable[str]) -> None:
+        pass
 
     def fence(self) -> None:
         self._fences += 1

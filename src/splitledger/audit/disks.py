@@ -1,6 +1,7 @@
 """What lies on the nodes' disks, read without changing any of it."""
 
 import contextlib
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
@@ -48,6 +49,13 @@ def read_standing(state: Path) -> Standing | DamagedError | None:
         return error
     except msgspec.DecodeError as error:
         return DamagedError(f"{records_path(state)}: the checkpoint is unreadable: {error}")
+
+
+def read_markers(state: Path) -> Iterator[Standing]:
+    """Where a hospital stood at each snapshot's marker, as far as its records can be read."""
+    with contextlib.suppress(DamagedError), contextlib.closing(RecordReader(state)) as records:
+        for _, _, stored in records.rows("markers"):
+            yield msgspec.msgpack.decode(stored, type=Standing)
 
 
 def parts_held(state: Path) -> list[int]:

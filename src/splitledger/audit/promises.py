@@ -29,7 +29,7 @@ from splitledger.trunk.copies import FEWEST_COPIES
 def broken_promises(log: Log, cut: Cut) -> Iterator[str]:
     if log.state.terms and log.state.terms.job != log.job.identity():
         yield "job.toml is not the job that the log was begun with"
-    yield from _decided_once_and_in_order(log)
+    yield from decided_once_and_in_order(log)
     yield from _each_batch_saved_once(log)
     yield from _read_only_what_was_saved(log)
     yield from _rounds_cover_the_steps(log)
@@ -72,7 +72,7 @@ def _pauses_are_heeded(log: Log) -> Iterator[str]:
                     yield f"step {step.id.text(log.run)} was submitted during a pause"
 
 
-def _decided_once_and_in_order(log: Log) -> Iterator[str]:
+def decided_once_and_in_order(log: Log) -> Iterator[str]:
     decided: set[StepId] = set()
     due: dict[str, StepId] = {}
     for item in log.items:

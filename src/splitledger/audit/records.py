@@ -22,6 +22,7 @@ from splitledger.trunk.archive import Checkpoint
 from splitledger.trunk.copies import COPIES
 
 Key = tuple[str, int]
+_LOST = "is on no trunk server's disk"
 
 
 def check_standing(
@@ -138,7 +139,7 @@ def check_blobs(folder: RunFolder, log: Log, findings: Findings) -> None:
     """Every blob is whole, and all that is needed to remake the trunk is on enough disks."""
     servers = log.remaining(log.job.servers)
     paths = [path for name in servers for path in folder.state(name).glob("blobs/*.safetensors")]
-    copies: collections.Counter[Blob | None] = collections.Counter()
+    copies: collections.Counter[Blob] = collections.Counter()
     with ThreadPoolExecutor() as threads:
         for path, found in zip(paths, threads.map(_digest_of, paths), strict=True):
             if (blob := blob_at(path)) and blob.digest == found:
@@ -146,22 +147,29 @@ def check_blobs(folder: RunFolder, log: Log, findings: Findings) -> None:
             elif found is not None and path.exists():  # a live server may have dropped it meanwhile
                 findings.problems.append(f"{path} does not have the digest in its name")
 
+    check_copies(log, copies, len(servers), log.is_settled, findings)
+    if unheld := [saved for saved in log.state.unapplied if not copies[saved.save.blob]]:
+        applied = read_facts(folder).state.applied  # by now, if the run is live
+        steps = (saved.save.step.id.text(log.run) for saved in unheld if saved.index >= applied)
+        findings.problems += [f"the trunk gradient of step {step} {_LOST}" for step in steps]
+
+
+def check_copies(
+    log: Log, copies: collections.Counter[Blob], servers: int, is_settled: bool, findings: Findings
+) -> None:
+    """Of the sums and checkpoints that are not pruned."""
     first = checkpoint_of(log.state.pruned)
     rounds = [each.round for each in log.facts(Closed) if each.round.version >= first]
     needed = {each.sum_blob: "the sum of round" for each in rounds if each.version > first}
     states = (each.state_blob for each in rounds)
     needed |= dict.fromkeys(filter(None, states), "the checkpoint of round")
-    wanted = min(COPIES, len(servers))
+    wanted = min(COPIES, servers)
     scarce = [f"{what} {blob.label}" for blob, what in needed.items() if 0 < copies[blob] < wanted]
     lost = [f"{what} {blob.label}" for blob, what in needed.items() if not copies[blob]]
-    if unheld := [saved for saved in log.state.unapplied if not copies[saved.save.blob]]:
-        applied = read_facts(folder).state.applied  # by now, if the run is live
-        steps = (saved.save.step.id.text(log.run) for saved in unheld if saved.index >= applied)
-        lost += [f"the trunk gradient of step {step}" for step in steps]
-    findings.problems += [f"{what} is on no trunk server's disk" for what in lost]
+    findings.problems += [f"{what} {_LOST}" for what in lost]
     if scarce:
         others = f", and so are {len(scarce) - 1} more blobs" if scarce[1:] else ""
-        findings.lag(f"{scarce[0]} is on fewer than {wanted} disks{others}", log.is_settled)
+        findings.lag(f"{scarce[0]} is on fewer than {wanted} disks{others}", is_settled)
 
 
 def _digest_of(path: Path) -> bytes | None:

@@ -42,19 +42,22 @@ def log(folder: Folder, as_json: AsJson = False) -> None:
 def verify(folder: Folder, as_json: AsJson = False) -> None:
     """Check the run's records against every promise."""
     numerics.pin()
-    from splitledger.audit import verify
+    from splitledger.audit import kits, verify
 
-    log, findings = verify.verify(RunFolder(folder))
+    log, findings = (
+        kits.verify(run) if (run := RunFolder(folder)).lone_node() else verify.verify(run)
+    )
     if as_json:
         print(json.dumps({"finished": log.state.finished, **vars(findings)}))
     else:
         _list("note", findings.notes)
         _list("problem", findings.problems)
         state = log.state
-        verdict = "FAILED" if findings.problems else "every promise holds"
+        holds = "all that this kit can check holds" if run.lone_node() else "every promise holds"
+        rounds = f"in {state.version} rounds, " if log.rows else ""
         print(
-            f"{verdict}: {state.saved} steps saved and {state.refused} refused, "
-            f"in {state.version} rounds, with {len(state.snapshots)} snapshot(s)"
+            f"{'FAILED' if findings.problems else holds}: {state.saved} steps saved and "
+            f"{state.refused} refused, {rounds}with {len(state.snapshots)} snapshot(s)"
         )
     raise typer.Exit(1 if findings.problems else 0)
 
@@ -72,7 +75,7 @@ def replay(
     from rich.console import Console
     from rich.progress import MofNCompleteColumn, Progress
 
-    from splitledger.audit import replay
+    from splitledger.audit import kits, replay
 
     began_s, columns = time.monotonic(), (*Progress.get_default_columns(), MofNCompleteColumn())
     # No thread refreshes the bar, because workers are forked while it is up.
@@ -85,7 +88,10 @@ def replay(
             bar.update(steps, completed=done, total=total, refresh=True)
 
     try:
-        result = replay.replay(RunFolder(folder), workers or len(os.sched_getaffinity(0)), show)
+        if is_kit := (run := RunFolder(folder)).lone_node():
+            result = kits.replay(run, show)
+        else:
+            result = replay.replay(run, workers or len(os.sched_getaffinity(0)), show)
     finally:
         bar.live.stop()
     if as_json:
@@ -98,7 +104,8 @@ def replay(
         _list("note", result.notes)
         _list("first to diverge", result.differences[:1])
         _list("then", result.differences[1:])
-        verdict = "FAILED" if result.differences else "identical at every party"
+        same = "identical, as far as this kit can show" if is_kit else "identical at every party"
+        verdict = "FAILED" if result.differences else same
         print(f"{verdict}: {result.steps} steps recomputed in {time.monotonic() - began_s:.1f} s")
     raise typer.Exit(1 if result.differences else 0)
 

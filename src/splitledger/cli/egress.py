@@ -25,16 +25,14 @@ def egress(
     as_json: Annotated[bool, typer.Option("--json", help="Print JSON, for scripts.")] = False,
 ) -> None:
     """Verify the record of all that has left a hospital, and sum it up."""
-    from splitledger.audit.log import read_facts
+    from splitledger.audit.log import hospitals_in, read_facts
     from splitledger.console.egress import describe, summarise
     from splitledger.protocol.entries import Saved
 
     files, saves = [place], []
     if place.is_dir():
         folder = RunFolder(place)
-        files = [
-            path for name in folder.job().hospitals if (path := folder.node_file(name)).exists()
-        ]
+        files = [path for name in hospitals_in(folder) if (path := folder.node_file(name)).exists()]
         if any(folder.state(server).exists() for server in folder.job().servers):
             saves = [saved.save for saved in read_facts(folder).facts(Saved)]
     nodes = [node for node in map(load_node, files) if role_of(node.name) == "hospital"]

@@ -84,6 +84,11 @@ class RunFolder:
         self._require_run()
         return load_node(self.node_file(name))
 
+    def lone_node(self) -> NodeConfig | None:
+        """Whose kit this is, unless it holds the things of several nodes."""
+        files = self.node_files()
+        return load_node(files[0]) if len(files) == 1 else None
+
     def run_id(self) -> str:
         return self.node(OPERATOR).run
 

@@ -44,6 +44,11 @@ class NodeConfig(Section, frozen=True, kw_only=True):
         """By default with the credentials, as it too must outlast the state folder."""
         return Path(self.egress or Path(self.credentials, "egress.log"))
 
+    @property
+    def checks_egress_path(self) -> Path:
+        """`verify` and `replay` keep a record of their own, as the hospital may be running."""
+        return self.egress_path.with_suffix(".checks.log")
+
 
 def load_node(path: Path) -> NodeConfig:
     """Reads a node file. A path in it is relative to the file."""

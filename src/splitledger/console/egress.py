@@ -36,6 +36,9 @@ class Summary:
             line.time,
             line.end.seal.decode(),
         )
+        self.add_up(line)
+
+    def add_up(self, line: Line) -> None:
         for total in (self.by_type[line.departure.kind], self.by_peer[line.departure.peer]):
             total.messages += 1
             total.size_bytes += line.departure.size_bytes
@@ -51,6 +54,9 @@ def summarise(node: NodeConfig, saves: Iterable[Save] = (), seal: str | None = N
             seal = None if seal == summary.seal else seal
             if line.departure.kind == "Activations":
                 unseen.discard((line.departure.step, line.departure.peer))
+        if node.checks_egress_path.exists():
+            for line in read_record(node.checks_egress_path, secret):
+                summary.add_up(line)
     except DamagedError as error:
         summary.problems.append(str(error))
     if seal:

@@ -128,6 +128,7 @@ class Exchange:
         self._channel = channel
         self._activation_bytes = studies * cut.activation_bytes
         self._feature_bytes = studies * cut.feature_bytes
+        self.trunk_digest = b""  # of the trunk's gradient, once a borrowed pass has turned back
 
     async def ask(self, request: Ask | Borrow) -> None:
         await self._outlet.send(request)
@@ -146,7 +147,7 @@ class Exchange:
     async def turn_back(self, feature_gradient: bytes) -> memoryview:
         await self._outlet.send(FeatureGradient(), Parcel.of(feature_gradient))
         reach("hospital.turned")
-        await self._channel.receive(ActivationGradient)
+        self.trunk_digest = (await self._channel.receive(ActivationGradient)).trunk_digest
         activation_gradient = await self._channel.receive_payload(self._activation_bytes)
         reach("hospital.downloaded")
         return activation_gradient

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from splitledger.concurrency import Signal, Waits
 from splitledger.config.job import Job
@@ -19,6 +19,11 @@ T = TypeVar("T")
 
 class PrunedError(FatalError):
     """The trunk no longer has a version that this hospital needs."""
+
+
+class Recomputed(NamedTuple):
+    gradient: bytes
+    trunk_digest: bytes
 
 
 class Errands:
@@ -59,24 +64,24 @@ class Errands:
         what = "the ledger to take its score"
         await self._insist(what, lambda server: self._boundary.propose(server, score))
 
-    async def recompute(self, save: Save, state: bytes) -> bytes:
+    async def recompute(self, save: Save, state: bytes) -> Recomputed:
         """The gradient of a saved step, on the weights that it read at the time."""
         run, step = self._workers.run, save.step
         studies = self._job.batch_studies(step.id.hospital, step.batch)
 
-        async def once(server: str) -> bytes:
+        async def once(server: str) -> Recomputed:
             own, activations = await run(begin_pass, self._model, state, step.batch)
             async with self._boundary.exchange(server, studies) as exchange:
                 await exchange.ask(Borrow(save.version, studies, backward=True))
                 await exchange.upload(activations)
                 feature_gradient = await run(own.turn, await exchange.features())
                 activation_gradient = await exchange.turn_back(feature_gradient)
-            return await run(own.finish, activation_gradient)
+            return Recomputed(await run(own.finish, activation_gradient), exchange.trunk_digest)
 
         try:
             return await self._insist("the trunk, to rebuild its weights", once)
         except NonFiniteError:
-            return b""  # it was finite at the time, so this is another result
+            return Recomputed(b"", b"")  # it was finite at the time, so this is another result
 
     async def score(self, state: bytes, version: int) -> Scores:
         features = [

@@ -16,6 +16,7 @@ from splitledger.hospital.attempt import Attempt, Attempts
 from splitledger.hospital.books import Books
 from splitledger.hospital.boundary import Boundary
 from splitledger.hospital.errands import Errands, PrunedError
+from splitledger.hospital.rebuilding import Rebuilder
 from splitledger.hospital.reports import Reports
 from splitledger.hospital.scrutiny import can_follow
 from splitledger.hospital.servers import Servers
@@ -93,6 +94,8 @@ class Hospital:
         self._attempts = Attempts(
             job, model, books, boundary, servers, errands, workers, changed, waits
         )
+        self._rebuilder = Rebuilder(errands, self.standing, job.in_flight)
+        self._unheard: collections.deque[Item] = collections.deque()  # of the latest news
         self._is_caught_up = False
         self._has_joined = False
         self._open: dict[StepId, tuple[Attempt, asyncio.Task[None]]] = {}
@@ -105,7 +108,7 @@ class Hospital:
         await self._check_parts()
         if self.standing.scored:
             return
-        async with self._tasks:
+        async with self._tasks, self._rebuilder:
             await race(self._follow(), self._take_part(), self._score(), self._explain_refusals())
             for _, task in self._open.values():
                 task.cancel()
@@ -160,7 +163,9 @@ class Hospital:
             self._servers.heard(news.loads)
             if not self._has_joined:
                 self._reports.recall(news.memo)
-            for item in news.items:
+            self._unheard = collections.deque(news.items)
+            while self._unheard:
+                item = self._unheard.popleft()
                 if not can_follow(item, self._name, standing):
                     await self._distrust_home()
                     break
@@ -233,9 +238,12 @@ class Hospital:
 
     async def _recompute(self, saved: Saved) -> bytes:
         save = saved.save
-        state = self.standing.state_after(save.private_version)
+        later = (item.fact.save for item in self._unheard if isinstance(item.fact, Saved))
+        lost = (
+            each for each in later if not self._books.gradient(each.step.id, each.private_digest)
+        )
         with self._ports.waits.on("its weights to be rebuilt from the log"):
-            gradient = await self._errands.recompute(save, state)
+            gradient, _ = await self._rebuilder.recompute(save, lost)
         if self._books.digest(gradient) != save.private_digest:
             raise FatalError(
                 f"Step {save.step.id.text(self._run)} (batch {save.step.batch}) no longer gives "

@@ -12,7 +12,7 @@ import asyncio
 import contextlib
 import functools
 import ssl
-from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterable
 from typing import NamedTuple
 
 import aiohttp
@@ -84,6 +84,9 @@ class EtcdLedger:
         except (MemberError, TimeoutError) as error:
             if "has been compacted" not in str(error):
                 raise LedgerUnavailableError(f"could not trim: {error}") from error
+
+    def learn(self, addresses: Iterable[str]) -> None:
+        self._addresses += [address for address in addresses if address not in self._addresses]
 
     def fence(self) -> None:
         """Nothing that is received or on its way now will ever be yielded."""

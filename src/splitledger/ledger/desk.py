@@ -18,10 +18,11 @@ import msgspec
 from aiohttp import web
 
 from splitledger.concurrency import now_s
-from splitledger.config.node import NodeConfig, role_of, split_address
+from splitledger.config.node import role_of, split_address
 from splitledger.errors import BadInputError
 from splitledger.ledger.layout import Founding
 from splitledger.ledger.rules import Copy
+from splitledger.ledger.whereabouts import Whereabouts
 from splitledger.transport.identity import peer_certificate
 
 Reply = TypeVar("Reply")
@@ -104,14 +105,15 @@ class Desk:
 class Desks:
     """The other members' desks. One that is closed or out of reach answers None."""
 
-    def __init__(self, config: NodeConfig, session: aiohttp.ClientSession) -> None:
+    def __init__(self, whereabouts: Whereabouts, session: aiohttp.ClientSession) -> None:
         self._session = session
-        self._addresses = {n: at.peer for n, at in config.members.items() if n != config.name}
+        self._whereabouts = whereabouts
 
     async def spells(self) -> dict[str, str]:
         """Of the members that are waiting."""
-        spells = await asyncio.gather(*map(self.spell, self._addresses))
-        return {name: spell for name, spell in zip(self._addresses, spells, strict=True) if spell}
+        others = self._whereabouts.others
+        spells = await asyncio.gather(*map(self.spell, others))
+        return {name: spell for name, spell in zip(others, spells, strict=True) if spell}
 
     async def spell(self, member: str) -> str | None:
         return await self._ask(member, "spell", None, str, _ANSWER_S)
@@ -125,7 +127,7 @@ class Desks:
     async def _ask(
         self, member: str, question: str, body: object, kind: type[Reply], within_s: float
     ) -> Reply | None:
-        url = f"https://{self._addresses[member]}/gate/{question}"
+        url = f"https://{self._whereabouts.others[member].peer}/gate/{question}"
         data = aiohttp.BytesIOPayload(io.BytesIO(msgspec.msgpack.encode(body)))
         timeout = aiohttp.ClientTimeout(total=within_s, sock_read=max(within_s / 5, _ANSWER_S))
         with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):

@@ -27,9 +27,10 @@ from splitledger.errors import FatalError
 from splitledger.ledger import rules
 from splitledger.ledger.desk import Desk, Desks, Invitation
 from splitledger.ledger.etcd import peer_url
-from splitledger.ledger.gateway import Gateway, MemberError
+from splitledger.ledger.gateway import Gateway, MemberError, Peer
 from splitledger.ledger.layout import FOUNDING_REVISION, Founding
 from splitledger.ledger.rules import Copy, Found, Stop, Wait
+from splitledger.ledger.whereabouts import Whereabouts
 from splitledger.protocol.messages import Testify, Testimony
 from splitledger.protocol.ports import LinkError, Network
 
@@ -38,6 +39,7 @@ log = logging.getLogger(__name__)
 RETRY_S = 0.2
 _WRITE_S = 1.5
 _TESTIFY_S = 3.0
+_LOCATE_S = 15.0
 _TURN_S = 2.0  # how long a member leaves the founding to each member whose name comes earlier
 
 
@@ -51,20 +53,24 @@ class Admission(NamedTuple):
 class Gate:
     def __init__(
         self,
-        config: NodeConfig,
+        whereabouts: Whereabouts,
         session: aiohttp.ClientSession,
         network: Network,
         say_waiting: Callable[[str], None],
     ) -> None:
-        self._config = config
+        self._whereabouts = whereabouts
+        self._session = session
         self._network = network
         self._say_waiting = say_waiting
-        self.desks = Desks(config, session)
-        self.others = [
-            Gateway(session, member.client)
-            for name, member in config.members.items()
-            if name != config.name
-        ]
+        self.desks = Desks(whereabouts, session)
+
+    @property
+    def _config(self) -> NodeConfig:
+        return self._whereabouts.config
+
+    @property
+    def others(self) -> list[Gateway]:
+        return [Gateway(self._session, at.client) for at in self._whereabouts.others.values()]
 
     async def way_in(self, desk: Desk) -> Invitation | Admission:
         async def invited() -> Invitation:
@@ -74,18 +80,18 @@ class Gate:
 
     async def _join(self) -> Admission:
         while True:
-            member = await race(*map(self._until_committing, self.others))
+            member = await race(*map(self._until_committing, self._whereabouts.others))
             try:
-                async with asyncio.timeout(3 * _WRITE_S):
-                    return await self._be_admitted(member)
+                return await self._be_admitted(member)
             except (MemberError, TimeoutError) as error:
                 log.info("could not join through %s: %s", member.address, error)
                 await asyncio.sleep(RETRY_S)
 
-    async def _until_committing(self, member: Gateway) -> Gateway:
+    async def _until_committing(self, name: str) -> Gateway:
         """We have no etcd running, so whatever commits does so without us."""
         patience_s = _WRITE_S
         while True:
+            member = Gateway(self._session, self._whereabouts.others[name].client)
             try:
                 async with asyncio.timeout(patience_s):
                     if (await member.probe()).revision >= FOUNDING_REVISION:
@@ -97,15 +103,42 @@ class Gate:
             await asyncio.sleep(RETRY_S)
 
     async def _be_admitted(self, member: Gateway) -> Admission:
+        """A member that has been replaced finds out before it strikes off its successor.
+
+        If it is replaced later than that, either the successor strikes off its learner or it finds
+        out when it asks again, before that learner has started.
+        """
+        before = await asyncio.wait_for(member.peers(), 3 * _WRITE_S)
+        await self._refresh()
         names = {peer_url(self._config, name): name for name in self._config.members}
         url = peer_url(self._config, self._config.name)
-        for peer in await member.peers():
-            if peer.name == self._config.name or url in peer.urls:
+        async with asyncio.timeout(3 * _WRITE_S):
+            for peer in self._forerunners(before, names):
                 await member.remove(peer.id)
-        peers = {peer.urls[0]: peer.id for peer in await member.add_learner(url)}
+            peers = {peer.urls[0]: peer.id for peer in await member.add_learner(url)}
+        await self._refresh()
         if strangers := peers.keys() - names.keys():
             raise MemberError(f"the node file's `members` lacks {', '.join(strangers)}")
         return Admission([names[peer] for peer in peers], peers[url])
+
+    def _forerunners(self, peers: list[Peer], names: dict[str, str]) -> list[Peer]:
+        """Our earlier identities, and any learner that a replaced member has left."""
+        name = self._config.name
+        ours = [peer for peer in peers if name in (peer.name, names.get(peer.urls[0]))]
+        if any(peer.urls[0] not in names for peer in ours) and name not in self._whereabouts.moves:
+            raise FatalError(
+                f"The ledger knows {name} at another address. Run `splitledger replace` first."
+            )
+        if sum(not peer.learner for peer in peers if peer not in ours) < 2:
+            raise MemberError("it commits with the member that this one replaces")
+        strays = (peer for peer in peers if peer.learner and peer.urls[0] not in names)
+        return ours + [peer for peer in strays if peer not in ours]
+
+    async def _refresh(self) -> None:
+        try:
+            await asyncio.wait_for(self._whereabouts.refresh(), _LOCATE_S)
+        except TimeoutError:
+            raise TimeoutError("no trunk server is ready to say where the members are") from None
 
     async def _found(self, desk: Desk) -> Invitation:
         fetched = {desk.spell: desk.copies}
@@ -146,11 +179,15 @@ class Gate:
         disks = {member: fetched[spell] for member, spell in spells.items()}
         # Alone we can found nothing, and must not fence servers that may be hard at work.
         testimonies = await self._testimonies(disks) if len(disks) > 1 else {}
+        for testimony in testimonies.values():
+            self._whereabouts.heed(testimony)
+        if successor := self._whereabouts.successor:
+            return Wait(f"the operator, who has given its place to the member at {successor}")
         for member, spell in spells.items():
             if member != self._config.name and await self.desks.spell(member) != spell:
                 return Wait(f"{member}, which was here a moment ago")
         # A long log takes a while to check, and our desk must go on answering.
-        return await asyncio.to_thread(rules.decide, disks, testimonies, list(self._config.servers))
+        return await asyncio.to_thread(rules.decide, disks, testimonies, self._network.servers)
 
     async def _testimonies(self, disks: dict[str, list[Copy]]) -> dict[str, Testimony]:
         question = Testify(tuple({copy.trimmed for disk in disks.values() for copy in disk}))
@@ -162,7 +199,7 @@ class Gate:
                     await channel.send(question)
                     testimonies[server] = await channel.receive(Testimony)
 
-        await asyncio.gather(*map(hear, self._config.servers))
+        await asyncio.gather(*map(hear, self._network.servers))
         return testimonies
 
     async def _invite(self, invitation: Invitation) -> bool:

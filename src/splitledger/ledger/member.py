@@ -22,6 +22,7 @@ from splitledger.ledger.desk import Desk, Invitation
 from splitledger.ledger.disk import Disk
 from splitledger.ledger.gate import RETRY_S, Admission, Gate
 from splitledger.ledger.gateway import Gateway, MemberError, open_session
+from splitledger.ledger.whereabouts import Whereabouts
 from splitledger.process import say_waiting, waiting_path
 from splitledger.storage.files import exclusive
 from splitledger.transport.identity import Credentials
@@ -57,18 +58,25 @@ class _Member:
         far: aiohttp.ClientSession,
         near: aiohttp.ClientSession,
     ) -> None:
-        self._config = config
+        self._whereabouts = Whereabouts(config, network)
         self._network = network
         self._program = etcd.find_etcd()
         listen_client, self._listen_peer = etcd.listen_addresses(config)
         self._own = Gateway(near, listen_client.replace("0.0.0.0:", "127.0.0.1:"))
         self._disk = Disk(Path(config.state))
-        self._gate = Gate(config, far, network, self._say_waiting)
+        self._gate = Gate(self._whereabouts, far, network, self._say_waiting)
         self._waiting_on: str | None = None
         self._patience_s = PATIENCE_S
         self._is_ailing = False  # its last etcd failed by itself, before it could vote
 
+    @property
+    def _config(self) -> NodeConfig:
+        return self._whereabouts.config
+
     async def run(self) -> None:
+        await race(self._live(), self._whereabouts.run())
+
+    async def _live(self) -> None:
         credentials = Credentials(Path(self._config.credentials))
         tls = self._network.trust.revocations.guard(credentials.server_context())
         while True:

@@ -9,6 +9,9 @@ hold every entry that anyone has acted on, and there are two ways to show that a
 - *Every member is here.* A committed entry is on two ledger disks, and at most one has lost it.
   The most recent copy, by Raft's own measure, holds it. Half of the servers must still agree, only
   so that the loss of more disks than the model allows is noticed.
+
+A member that replaces another may stand for it only once it has a copy of the log: it got that by
+joining, which struck the other off, or by founding with both the rest.
 """
 
 import itertools
@@ -76,7 +79,12 @@ def decide(
     """`disks` are those of the members that had no etcd running while the servers testified."""
     if len(disks) < 2:
         return Wait("another ledger member")
-    retired = _retired(testimonies)
+    moved = {member for seen in testimonies.values() for member in seen.moves}
+    untried = [member for member in moved & disks.keys() if not disks[member]]
+    if untried and len(disks) < LEDGER_MEMBERS:
+        return Wait(f"the third ledger member: the one that {min(untried)} replaces may be voting")
+    added = (server for seen in testimonies.values() for server in seen.addresses)
+    servers, retired = list(dict.fromkeys([*servers, *added])), _retired(testimonies)
     heard = [seen for server, seen in testimonies.items() if server not in retired]
     silent = [server for server in servers if server not in retired and server not in testimonies]
     copies = [BLANK, *(copy for disk in disks.values() for copy in disk)]

@@ -82,7 +82,7 @@ class FeatureGradient(Tagged, frozen=True):
 
 
 class ActivationGradient(Tagged, frozen=True):
-    pass
+    trunk_digest: bytes = b""  # after `Borrow`, so that the hospital can hold it to the log
 
 
 class Vote(Tagged, frozen=True):
@@ -225,6 +225,15 @@ class Testimony(Tagged, frozen=True):
     moves: dict[str, Move] = {}
 
 
+class Locate(Tagged, frozen=True):
+    """Answered only by a server that has read all that the log held when it was asked."""
+
+
+class Located(Tagged, frozen=True):
+    addresses: dict[str, str]
+    moves: dict[str, Move]
+
+
 # From anyone to a trunk server. Its transport answers these: see `transport/revocations.py`.
 
 
@@ -262,6 +271,10 @@ class Inspect(Tagged, frozen=True):
     """Declined as "forked" if the server's log has another link at a position seen earlier."""
 
     seen: tuple[Number, Digest] | None = None
+
+
+class Inventory(Tagged, frozen=True):
+    """Answered with `Content`: a list of the sums and checkpoints that the server holds."""
 
 
 class Status(Tagged, frozen=True):
@@ -316,11 +329,14 @@ Message = (
     | Log
     | Testify
     | Testimony
+    | Locate
+    | Located
     | AskRevoked
     | Revoked
     | Probe
     | Terms
     | Inspect
+    | Inventory
     | Status
 )
 
@@ -328,8 +344,11 @@ Message = (
 OPENINGS: dict[str, tuple[type[Message], ...]] = {
     "hospital": (Ask, Borrow, Follow, Propose),
     "trunk": (Heartbeat, Witness, HandIn, Store, Fetch, AddUp, FetchVersion, FetchLog),
-    "ledger": (Testify,),
-    "operator": (Inspect, Propose, FetchLog),
+    "ledger": (
+        Testify,
+        Locate,
+    ),
+    "operator": (Inspect, Inventory, Propose, FetchLog, Fetch),
 }
 
 

@@ -4,7 +4,15 @@ Trunk servers and hospitals are handed these and import none of the real ones, a
 is the event loop's. So the code that runs on sockets, disks and etcd also runs in the simulator.
 """
 
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
+from collections.abc import (
+    AsyncIterator,
+    Awaitable,
+    Callable,
+    Iterable,
+    Iterator,
+    Mapping,
+    Sequence,
+)
 from contextlib import AbstractAsyncContextManager, contextmanager
 from typing import Literal, NamedTuple, Protocol, TypeVar, TypeVarTuple
 
@@ -108,6 +116,9 @@ class Ledger(Protocol):
         """Yields consecutive entries until it raises `LedgerUnavailableError` or `TrimmedError`."""
 
     async def trim(self, through: int) -> None: ...
+
+    def learn(self, addresses: Iterable[str]) -> None:
+        """Of members that have taken the place of others."""
 
     def fence(self) -> None:
         """Nothing that was received or on its way before this call is yielded after it."""

@@ -11,7 +11,8 @@ from asyncio import FIRST_COMPLETED
 from collections.abc import Iterable
 
 from splitledger.concurrency import Waits, stop
-from splitledger.protocol.messages import Content, Done, Fetch, Store
+from splitledger.protocol.entries import encode
+from splitledger.protocol.messages import Content, Done, Fetch, Inventory, Store
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.ports import Blobs, Channel, DeclinedError, LinkError, Network
 from splitledger.protocol.rounds import group_of
@@ -72,8 +73,11 @@ class Copies:
                 return data
         return None
 
-    async def answer(self, channel: Channel, message: Store | Fetch) -> None:
-        if isinstance(message, Fetch):
+    async def answer(self, channel: Channel, message: Store | Fetch | Inventory) -> None:
+        if isinstance(message, Inventory):
+            lasting = [blob for blob in self._blobs.held() if blob.kind != "gradient"]
+            await channel.send(Content(), encode(lasting))
+        elif isinstance(message, Fetch):
             await channel.send(Content(), await self._blobs.read(message.blob) or b"")
         elif await self._store_here(message.blob, await channel.receive_payload()):
             await channel.send(Done())

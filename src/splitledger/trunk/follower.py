@@ -9,11 +9,12 @@ from splitledger.concurrency import Waits, now_s, race
 from splitledger.config.node import role_of
 from splitledger.errors import DrainedError, FatalError
 from splitledger.protocol.entries import NO_OP, Begin, Entry, encode
-from splitledger.protocol.messages import FetchLog, Log, Testify, Testimony
+from splitledger.protocol.messages import FetchLog, Located, Log, Testify, Testimony
 from splitledger.protocol.points import Point, reach
 from splitledger.protocol.ports import (
     SILENCE_S,
     Channel,
+    DeclinedError,
     Ledger,
     LedgerUnavailableError,
     LinkError,
@@ -56,6 +57,7 @@ class Follower:
         self.given_up: dict[str, None] = {}
 
     async def run(self) -> None:
+        self._ledger.learn(move.client for move in self._state.moves.values())
         await race(self._follow(), self._stay_in_touch(), self._trim())
 
     @property
@@ -112,6 +114,11 @@ class Follower:
         return Testimony(
             position, links, tuple(retired), self._state.roster.addresses, self._state.moves
         )
+
+    async def locate(self) -> Located:
+        if not (self.ready and await self.propose(None)):
+            raise DeclinedError("not-ready")
+        return Located(self._state.roster.addresses, self._state.moves)
 
     async def send_log(self, channel: Channel, request: FetchLog) -> None:
         entries: list[bytes] = []
@@ -174,6 +181,7 @@ class Follower:
         self._caught_up = True
         while True:
             await asyncio.sleep(QUIET_S / 3)
+            self._ledger.learn(move.client for move in self._state.moves.values())
             with self._waits.on("the ledger"):
                 while now_s() - self._heard_s >= QUIET_S:
                     await self.propose(None)

@@ -165,8 +165,8 @@ class Passes:
     async def _lend(self, channel: Channel, borrow: Borrow, served: Served) -> None:
         if borrow.backward:
             _, trunk_pass = await self._forward(channel, borrow.studies, lambda: served)
-            activation_gradient, _ = await self._backward(channel, borrow.studies, trunk_pass)
-            await channel.send(ActivationGradient(), activation_gradient)
+            activation_gradient, own = await self._backward(channel, borrow.studies, trunk_pass)
+            await channel.send(ActivationGradient(digest(own)), activation_gradient)
         else:
             activations = await self._receive(channel, borrow.studies)
             with self._doorway.computing(), declined_if_non_finite():

@@ -22,6 +22,7 @@ from splitledger.protocol.ports import (
     Workers,
 )
 from splitledger.protocol.room import Room, bytes_for_passes
+from splitledger.protocol.steps import Blob
 from splitledger.trunk.archive import Archive
 from splitledger.trunk.attendance import Attendance
 from splitledger.trunk.closer import Closer
@@ -153,7 +154,9 @@ class TrunkServer:
                 await self._peers.answer(channel, opening)
             case messages.HandIn():
                 self._scribe.take(channel.peer, opening)
-            case messages.Store() | messages.Fetch():
+            case messages.Fetch(blob=Blob(kind="gradient")) if role == "operator":
+                raise DeclinedError("forbidden")
+            case messages.Store() | messages.Fetch() | messages.Inventory():
                 await self._copies.answer(channel, opening)
             case messages.AddUp():
                 await self._tally.answer(channel, opening)
@@ -163,6 +166,8 @@ class TrunkServer:
                 await self._follower.send_log(channel, opening)
             case messages.Testify():
                 await channel.send(self._follower.testify(opening))
+            case messages.Locate():
+                await channel.send(await self._follower.locate())
             case messages.Inspect():
                 await channel.send(await self._status(opening))
 

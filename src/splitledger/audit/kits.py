@@ -1,0 +1,38 @@
+"""`verify` and `replay` on separate machines, where each party checks what it alone can."""
+
+import asyncio
+from collections.abc import Callable
+
+from splitledger.audit.core import Core
+from splitledger.audit.findings import Findings
+from splitledger.audit.log import Log
+from splitledger.audit.replay import Replayed
+from splitledger.audit.site import Site
+from splitledger.config.folder import RunFolder, load_kit
+from splitledger.config.node import role_of
+from splitledger.errors import BadInputError
+
+
+def verify(kit: RunFolder) -> tuple[Log, Findings]:
+    async def check() -> tuple[Log, Findings]:
+        with _checker(kit) as checker:
+            return await checker.verify()
+
+    return asyncio.run(check())
+
+
+def replay(kit: RunFolder, on_progress: Callable[[int, int], None]) -> Replayed:
+    async def check() -> Replayed:
+        with _checker(kit) as checker:
+            return await checker.replay(on_progress)
+
+    return asyncio.run(check())
+
+
+def _checker(kit: RunFolder) -> Site | Core:
+    config = load_kit(kit.root)
+    if role_of(config.name) == "hospital":
+        return Site(kit, config)
+    if role_of(config.name) == "operator":
+        return Core(kit.job(), config)
+    raise BadInputError(f"{kit.root} is {config.name}'s kit. Name a hospital's or an operator's.")

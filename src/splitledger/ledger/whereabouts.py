@@ -1,0 +1,77 @@
+"""Where the trunk servers and the other members are now. The log may know better than the file.
+
+A member does not read the log, so it asks the trunk servers: now and then, whenever they testify,
+and on its way into a cluster. That last is what keeps out a member that has been replaced.
+"""
+
+import asyncio
+import contextlib
+import random
+
+from msgspec.structs import replace
+
+from splitledger.concurrency import race
+from splitledger.config.node import Member, NodeConfig
+from splitledger.errors import FatalError
+from splitledger.protocol.entries import Move
+from splitledger.protocol.messages import Locate, Located, Testimony
+from splitledger.protocol.ports import LinkError, Network
+
+_ASK_EVERY_S = 5.0
+_RETRY_S = 0.2
+
+
+class Whereabouts:
+    def __init__(self, config: NodeConfig, network: Network) -> None:
+        self.config = config  # with `members` kept up to date
+        self.moves: dict[str, Move] = {}
+        self._network = network
+
+    def heed(self, said: Located | Testimony) -> None:
+        self._network.learn(said.addresses)
+        for name, move in said.moves.items():
+            if name not in self.moves or move.generation > self.moves[name].generation:
+                self.moves[name] = move
+                if name != self.config.name and name in self.config.members:
+                    members = self.config.members | {name: _place(move)}
+                    self.config = replace(self.config, members=members)
+
+    @property
+    def others(self) -> dict[str, Member]:
+        return {name: at for name, at in self.config.members.items() if name != self.config.name}
+
+    @property
+    def successor(self) -> str | None:
+        """Where the member is that has this one's place, as far as it has heard."""
+        move = self.moves.get(self.config.name)
+        is_elsewhere = move and _place(move) != self.config.members[self.config.name]
+        return move.client if move and is_elsewhere else None
+
+    async def run(self) -> None:
+        while True:
+            await self.refresh()
+            await asyncio.sleep(_ASK_EVERY_S)
+
+    async def refresh(self) -> None:
+        """Learns of every move that the log held at the call, and stops if it is replaced."""
+        servers = random.sample(self._network.servers, len(self._network.servers))
+        self.heed(await race(*(self._ask(name, _RETRY_S * n) for n, name in enumerate(servers))))
+        if self.successor:
+            raise FatalError(
+                f"This member has been replaced by one at {self.successor}. Turn it off, or give "
+                "it the place again with `splitledger replace`."
+            )
+
+    async def _ask(self, server: str, after_s: float) -> Located:
+        """Each answer costs a write to the ledger, so the servers are not all asked at once."""
+        await asyncio.sleep(after_s)
+        while True:
+            with contextlib.suppress(LinkError):
+                async with self._network.dial(server) as channel:
+                    await channel.send(Locate())
+                    return await channel.receive(Located)
+            await asyncio.sleep(_RETRY_S)
+
+
+def _place(move: Move) -> Member:
+    return Member(client=move.client, peer=move.peer)

@@ -1,0 +1,75 @@
+"""An alliance on separate machines is changed while it trains, and then checked from its kits."""
+
+import json
+import os
+import shutil
+import signal
+from pathlib import Path
+
+from splitledger.config.folder import RunFolder
+from tests.alliance.kits import Kits
+from tests.clusters import splitledger, wait_until
+
+
+def replayed(kit: Path) -> str:
+    done = splitledger("replay", kit, "--json")
+    [digests] = json.loads(done.stdout).values()
+    assert digests["live"] == digests["replayed"]
+    return done.stderr
+
+
+def replace_a_member_that_is_only_asleep(kits: Kits) -> None:
+    old = kits.processes["ledger-2"]
+    os.killpg(old.pid, signal.SIGSTOP)
+    kits.kit("ledger-2").rename(kits.home / "old")  # so that the new kit has its place
+    kits.hosts["ledger-2"] = kits.hosts["ledger-2"] + "0"
+    kits.provision("--trial", admitted=(330,))
+    splitledger("replace", kits.root, "ledger-2")
+    kits.start("ledger-2")
+    wait_until(lambda: kits.said_by("ledger-2").count("voting") >= 2)
+    os.killpg(old.pid, signal.SIGCONT)
+    assert old.wait(60) == 1 and "has been replaced" in kits.said_by("ledger-2")
+    os.killpg(kits.processes["ledger-0"].pid, signal.SIGKILL)  # now nothing commits without it
+
+
+def test_every_kind_of_node_is_replaced_and_each_party_checks_its_own(tmp_path: Path) -> None:
+    job = ("studies = [3200]", "trunk_servers = 2", "[training]", "round_steps = 1")
+    with Kits(tmp_path, *job) as kits:
+        root, first, later = kits.root, kits.kit("hospital-0"), kits.kit("hospital-1")
+        kits.provision("--trial")
+        kits.start(*kits.job.nodes)
+        kits.until_more_saved("hospital-0", 40)
+        splitledger("pause", root)
+        splitledger("snapshot", root)
+
+        kits.hosts["trunk-2"] = kits.hosts["trunk-0"] + "00"
+        kits.provision("--trial", admitted=(330,))
+        splitledger("admit", root, "hospital-1")
+        splitledger("add-server", root, "trunk-2")
+        kits.start("trunk-2", "hospital-1")
+        replace_a_member_that_is_only_asleep(kits)
+        wait_until(lambda: "trunk-2: ready" in splitledger("status", root).stdout)
+        splitledger("resume", root)
+        splitledger("drain", root, "trunk-0")
+        assert kits.processes["trunk-0"].wait(60) == 0
+        assert [kits.processes[name].wait(300) for name in ("hospital-0", "hospital-1")] == [0, 0]
+
+        for kit in (root, first, later):
+            splitledger("verify", kit)
+        assert "111 steps" in replayed(root)
+        assert "11 steps" in replayed(later)
+        splitledger("prune", root, "--snapshot", 0, "--yes")
+        assert "taken on trust" in replayed(root) and "taken on trust" in replayed(first)
+        splitledger("egress", later)
+
+        history = RunFolder(later).history("hospital-1")
+        history.write_text(history.read_text().replace('"saved"', '"refused"', 1))
+        assert "the log says saved" in splitledger("verify", later, status=1).stdout
+        shutil.copy(
+            kits.credentials("hospital-0").secret_file, kits.credentials("hospital-1").folder
+        )
+        assert "hospital's gradient differs" in splitledger("replay", later, status=1).stdout
+        for name in ("trunk-1", "trunk-2"):
+            for path in RunFolder(kits.kit(name)).state(name).glob("blobs/sum.*"):
+                path.write_bytes(b"damaged")
+        assert "has the sum of round" in splitledger("replay", root, status=1).stderr
