@@ -29,5 +29,7 @@ versions are measured against it.
 |---|---|
 | [the launcher](launcher.md), [relays](relays.md) | one machine, with faults from outside |
 | [replay](replay.md) | on every core |
+| [checking apart](checking-apart.md) | replay from kits, and rebuilding several steps at once |
+| [membership](membership.md) | admitting, adding, draining, pausing and replacing in a live run |
 | [simulation](simulation.md) | the nodes on virtual time |
 | [bugs](bugs.md) | every one that was found |

@@ -115,6 +115,8 @@ class Evidence:
 
 def gather(root: Path) -> Evidence:
     job = load_job(root / "job.toml")
+    admitted = tomllib.loads((root / "config/operator.toml").read_text()).get("admitted", [])
+    job = job.grown(admitted, max(0, len([*root.glob("config/trunk-*.toml")]) - job.trunk_servers))
     configs = {n: tomllib.loads((root / f"config/{n}.toml").read_text()) for n in job.hospitals}
     command = [sys.executable, "-m", "splitledger", "log", str(root), "--json"]
     printed = subprocess.run(command, capture_output=True, text=True).stdout

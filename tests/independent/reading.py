@@ -48,6 +48,7 @@ class Round(NamedTuple):
 @dataclass
 class Snapshot:
     steps: int
+    rounds: int  # that had closed by its marker
     parties: set[str]
     parts: dict[str, str] = field(default_factory=dict)
 
@@ -66,7 +67,9 @@ class Reading:
         self.snapshots: list[Snapshot] = []
         self.retired: set[str] = set()
         self.is_trained = False
-        self._cursors = dict.fromkeys(self._job.hospitals, (0, 0))
+        self.pruned = 0  # the oldest version that a step may read
+        self._cursors = dict.fromkeys(self._job.grown(()).hospitals, (0, 0))
+        self._stages = dict.fromkeys(self._job.grown(()).servers, ("serving", 0))
         self._batches: set[tuple[str, int]] = set()
         self._counts: Counter[str] = Counter()
         has_begun = False
@@ -99,6 +102,8 @@ class Reading:
         self.decided.append(
             Decided(self._position, step_id(self._run, step), hospital, batch, None)
         )
+        if save and save.version < self.pruned:
+            return
         if save and (hospital, batch) not in self._batches and save.server not in self.retired:
             self.decided[-1].save = save
             self.decided[-1].progress = len(self.saved) / (len(self.saved) + self._steps_left())
@@ -132,7 +137,7 @@ class Reading:
     def _mark(self, number: int) -> None:
         if number == len(self.snapshots) and not self.is_trained:
             parties = {"trunk", *self._cursors} - self.retired
-            self.snapshots.append(Snapshot(len(self.saved), parties))
+            self.snapshots.append(Snapshot(len(self.saved), len(self.rounds), parties))
 
     def _part(self, number: int, party: str, incarnation: int, content: str) -> None:
         is_current = party == "trunk" or incarnation == self._cursors[party][0]
@@ -145,4 +150,43 @@ class Reading:
         """It decides nothing."""
 
     def _retire(self, node: str) -> None:
+        if node in self._stages and node not in self.retired:
+            self._stages[node] = "gone", self._position
+            if len(self._at("serving")) < 2:
+                self._stages |= dict.fromkeys(self._at("draining"), ("serving", self._position))
         self.retired.add(node)
+
+    def _at(self, stage: str) -> list[str]:
+        return [server for server, (at, _) in self._stages.items() if at == stage]
+
+    def _admit(self, hospital: str, studies: int) -> None:
+        if hospital == f"hospital-{len(self._cursors)}" and not self.is_trained:
+            assert studies == self._job.studies_of(hospital)
+            self._cursors[hospital] = (0, 0)
+
+    def _add(self, server: str, address: str) -> None:
+        if server == f"trunk-{len(self._stages)}":
+            self._stages[server] = "added", self._position
+
+    def _enlist(self, server: str) -> None:
+        if server in self._at("added"):
+            self._stages[server] = "serving", self._position
+
+    def _drain(self, server: str, since: int) -> None:
+        if self._stages.get(server) == ("serving", since) and len(self._at("serving")) > 2:
+            self._stages[server] = "draining", self._position
+
+    def _leave(self, server: str, since: int) -> None:
+        if self._stages.get(server) == ("draining", since):
+            self._retire(server)
+
+    def _prune(self, number: int) -> None:
+        through = self.snapshots[: number + 1]
+        if len(through) > number and not any(map(self.awaited, through)):
+            read = (step.save.version for step in self.saved[through[-1].steps :])
+            self.pruned = max(self.pruned, min([through[-1].rounds, *read]))
+
+    def _move(self, *fields) -> None:
+        """It decides no step, and nor do the next two."""
+
+    _pause = _resume = _move

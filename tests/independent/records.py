@@ -135,8 +135,11 @@ def snapshots(evidence: Evidence, reading: Reading, retraining: Retraining):
 def copies(evidence: Evidence, reading: Reading, _):
     """At the end every version can be made again without the hospitals, from any of three disks."""
     servers = [server for server in evidence.job.servers if server not in reading.retired]
-    for closing in reading.rounds if reading.is_finished else ():
-        for kind, content in (("sum", closing.sum_digest), ("state", closing.state_digest)):
+    checkpoints = (each.version for each in reading.rounds[: reading.pruned] if each.state_digest)
+    first = max(checkpoints, default=0)  # from which the oldest version that is not pruned is made
+    for closing in reading.rounds[max(0, first - 1) :] if reading.is_finished else ():
+        total = closing.sum_digest if closing.version > first else None
+        for kind, content in (("sum", total), ("state", closing.state_digest)):
             name = f"blobs/{kind}.{closing.version}.{content}.safetensors"
             paths = filter(None, (evidence.files[server].get(name) for server in servers))
             whole = sum(digest(path.read_bytes()) == content for path in paths)

@@ -2,7 +2,10 @@
 
 import functools
 
+from msgspec.structs import replace
+
 from splitledger.ledger.rules import BLANK, Copy, Found, Stop, Wait, decide
+from splitledger.protocol.entries import Move
 from splitledger.protocol.messages import Testimony as Seen
 from splitledger.protocol.steps import first_link, next_link
 
@@ -83,3 +86,16 @@ def test_a_retired_server_is_neither_awaited_nor_believed():
     assert isinstance(verdict(disks, knows, seen(""), seen("a"), seen("abx")), Found)
     knows = seen("ab", retired=("trunk-2",))
     assert isinstance(verdict(disks, knows, seen(""), seen("abx", retired=("trunk-3",))), Wait)
+
+
+def test_a_server_that_only_another_knows_of_must_testify_too():
+    knowing = replace(seen("ab"), addresses={"trunk-4": "there:1"})
+    waits = verdict([copy("ab")] * 2, knowing, *[seen("a")] * 3)
+    assert isinstance(waits, Wait) and "trunk-4" in waits.on
+
+
+def test_a_successor_stands_for_a_member_only_once_it_has_had_the_log():
+    testimonies = [replace(seen("ab"), moves={"ledger-1": Move("ledger-1", 1, "a:1", "a:2")})] * 4
+    assert isinstance(verdict([copy("ab"), None], *testimonies), Wait)
+    assert isinstance(verdict([copy("ab"), None, None], *testimonies), Found)
+    assert isinstance(verdict([copy("ab"), copy("a")], *testimonies), Found)

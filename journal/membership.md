@@ -1,0 +1,41 @@
+# Changing who is in a live run
+
+**The problem.** The job file named every hospital and server, and each node took its peers from it.
+A real alliance gains sites and replaces machines in mid-run.
+
+**The job stays as it began.** Editing `studies` was the obvious way, and is wrong: the rates, the size
+of a round and the staleness bound follow from the job's size, so the log would replay to other
+weights. Admissions are entries instead. `Job.grown` adds them for whoever needs a list of names, and
+leaves `total_steps` and the job's identity alone. The audit needed little more than that.
+
+**A server comes in two moves.** With `Add` alone, the new server and one old one could witness an
+entry while no other had read the `Add`. If that old one then lost its disk, a founding would hear
+"every" server and still miss the entry. So the new server counts only from its own `Enlist`, which it
+proposes when two others have the `Add` on disk. It also means that a server which is added and never
+started holds up no step.
+
+**Copies mostly stay where they are.** Round *v* lay on the three servers from *v* mod *N*. With
+*N* + 1 that moves 16 rounds in 17 of a run on 16 servers. Now the new server takes one round in 17,
+and no other round's first holder changes (`tests/protocol/test_changes.py`).
+
+**A draining server pushes.** Repair would pull its copies in time, but it could not tell when that was
+over without asking every server about every blob. It stores each blob that it holds on the servers
+that stay, through the same code as a new one, and declines stores from the moment it reads `Drain`.
+That sends up to three times its share, once.
+
+**A pause needs no rule about steps.** Refusing the open steps, or having servers decline, would both
+throw work away. A hospital submits a step only on hearing an outcome, and the pause is ahead of those
+in its feed, so at most `in_flight` more are decided. `verify` and the simulator check that bound.
+
+**A member at a new address.** The first plan was to edit the node files. That is unsafe if the old
+machine is only asleep: it and ledger-1 are a quorum, and so are its successor and ledger-0. Shutting
+it out by its certificate would need both other members to remember that across a lost disk. The log
+remembers instead, and [the gate](../docs/ledger.md#replacing-a-member) asks the trunk servers before
+and after it takes a place. The price is that a member joins only while some trunk server is ready.
+
+**What the simulator found,** with these orders added to its nemesis:
+
+- A server that was behind crashed on a heartbeat that named a hospital whose admission it had yet to
+  read: 18 of the first 1,000 seeds.
+- Worse, it took that hospital's steps for *over*, as "unknown" had always meant "retired", and deleted
+  their gradients. None of those 1,000 seeds showed it; seed 124 did after other changes.
