@@ -38,7 +38,8 @@ class Core(contextlib.ExitStack):
     def __init__(self, job: Job, config: NodeConfig) -> None:
         super().__init__()
         self._job, self._run = job, config.run
-        self._network = TlsNetwork(Credentials(Path(config.credentials)), config.servers)
+        credentials = Credentials(Path(config.credentials))
+        self._network = TlsNetwork(credentials, config.servers, proxy=config.proxy)
         self.callback(self._network.close)
         self._statuses: dict[str, Status] = {}
         self._holders: dict[Blob, list[str]] = collections.defaultdict(list)
@@ -107,7 +108,8 @@ class Core(contextlib.ExitStack):
             with contextlib.suppress(LinkError):
                 await self._copy_log(server, rows, length)
         if not length or len(rows) < length:
-            raise FatalError("No trunk server gives the log, and a check needs one. Start them.")
+            needed = self._network.trust.obstacle or "a trunk server that has the log"
+            raise FatalError(f"This check needs {needed}.")
         for server, (position, link) in final.items():
             if position and rows[position - 1].link != link:
                 findings.problems.append(f"{server} has another log, by position {position}")

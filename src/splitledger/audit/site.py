@@ -65,7 +65,7 @@ class Site(contextlib.ExitStack):
             job, config.name, secret, credentials.starting_weights()
         )
         egress = EgressFile(config.checks_egress_path, secret, waits := Waits())
-        self._network = network = TlsNetwork(credentials, config.servers)
+        self._network = network = TlsNetwork(credentials, config.servers, proxy=config.proxy)
         self.callback(egress.close)
         self.callback(network.close)
         self._boundary = Boundary(config.name, network, egress, model.cut, job.lease_s, policy)
@@ -167,7 +167,8 @@ class Site(contextlib.ExitStack):
             with contextlib.suppress(LinkError):
                 feeds[server] = await self._feed_from(server)
         if not feeds:
-            raise FatalError("No trunk server is ready, and a check needs one. Ask the operator.")
+            needed = self._network.trust.obstacle or "a trunk server that is ready"
+            raise FatalError(f"This check needs {needed}.")
         longest = max(feeds.values(), key=len)
         if any(feed != longest[: len(feed)] for feed in feeds.values()):
             raise FatalError(f"{' and '.join(feeds)} tell this hospital different stories.")

@@ -12,6 +12,7 @@ import msgspec
 from splitledger.config.node import Address
 from splitledger.errors import FatalError
 from splitledger.protocol.models import RoundFacts
+from splitledger.protocol.release import RELEASE
 from splitledger.protocol.steps import Blob, Digest, Number, Reason, Step
 
 TRUNK = "trunk"  # the trunk's name as a party to a snapshot
@@ -31,8 +32,14 @@ class Begin(Tagged, frozen=True):
     numerics: str
     trunk: bytes = b""  # the digest of version 0, which hospitals never see
     code: str = "stand-in"  # the digest of the network's code
+    release: str = RELEASE
 
     def require(self, own: "Begin") -> None:
+        if own.release != self.release:
+            raise FatalError(
+                f"The run was begun with {self.release}, but this is {own.release}. "
+                "Install that one, or start a new run from a snapshot."
+            )
         if own.job != self.job:
             raise FatalError(
                 "The run was begun with another job. Give this node the same job file."

@@ -49,6 +49,12 @@ class Failure(Tagged, frozen=True):
     reason: Reason
 
 
+class OtherRelease(Tagged, frozen=True):
+    """All that a server says to a caller of another release. No release may change its form."""
+
+    own: Annotated[str, msgspec.Meta(pattern=r"^[ -~]{1,255}\Z")]
+
+
 # Between a hospital and a trunk server.
 
 
@@ -305,6 +311,7 @@ class Status(Tagged, frozen=True):
 Message = (
     Done
     | Failure
+    | OtherRelease
     | Ask
     | Borrow
     | Grant

@@ -47,6 +47,10 @@ class TlsChannel:
         self._moved: asyncio.Future[None] | None = None
         self._ticker: asyncio.TimerHandle | None = None
 
+    @property
+    def peer_release(self) -> str | None:
+        return self._socket.peer_release
+
     async def shake_hands(self) -> Certificate:
         with _as_link_error():
             while not (certificate := self._socket.shake_hands()):

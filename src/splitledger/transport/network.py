@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import re
 import socket
 from collections.abc import AsyncIterator, Mapping
@@ -10,7 +11,7 @@ from collections.abc import AsyncIterator, Mapping
 from splitledger.concurrency import now_s
 from splitledger.config.node import split_address
 from splitledger.errors import BadInputError
-from splitledger.protocol.messages import AskRevoked, Failure, Revoked
+from splitledger.protocol.messages import AskRevoked, Failure, OtherRelease, Revoked
 from splitledger.protocol.ports import (
     SERVER_SILENCE_S,
     SILENCE_S,
@@ -18,6 +19,7 @@ from splitledger.protocol.ports import (
     Handler,
     LinkError,
 )
+from splitledger.protocol.release import RELEASE
 from splitledger.transport.channel import TlsChannel
 from splitledger.transport.crowd import Crowd
 from splitledger.transport.identity import Credentials
@@ -29,6 +31,7 @@ log = logging.getLogger(__name__)
 
 _REUSE_S = SERVER_SILENCE_S - 5  # so that the other end never drops a connection as we take it
 _MAX_IDLE = 8  # connections kept to each peer
+_WARN_EVERY_S = 60.0
 _LINGER_S = 0.5  # closed at once, a rejected caller's connection would be reset before it read why
 
 
@@ -46,6 +49,7 @@ class TlsNetwork:
         self._listen = listen
         self._routes = Routes(proxy)
         self._crowd = Crowd()
+        self._warned_s: dict[str, float] = {}  # of each caller of another release
         self.trust = Trust(credentials)
         self._idle: dict[str, list[tuple[TlsChannel, float]]] = {name: [] for name in servers}
 
@@ -117,6 +121,8 @@ class TlsNetwork:
             raise LinkError(f"name mismatch: {shown.name} answers for {peer}. Check its address")
         if not self.trust.admit(channel, shown, plain):
             raise LinkError(f"the certificate shown for {peer} is revoked")
+        if channel.peer_release != RELEASE:
+            raise LinkError(_unlike(peer, (await channel.receive(OtherRelease)).own))
         return channel
 
     async def serve(self, handler: Handler) -> None:
@@ -159,6 +165,13 @@ class TlsNetwork:
             if not self.trust.admit(channel, await channel.shake_hands(), plain):
                 await channel.send(Failure("revoked"))
                 raise LinkError(f"{channel.peer} is revoked")
+            if channel.peer_release != RELEASE:
+                unlike = _unlike(channel.peer, channel.peer_release or "an older release")
+                if self._warned_s.get(channel.peer, -math.inf) < now_s() - _WARN_EVERY_S:
+                    self._warned_s[channel.peer] = now_s()
+                    log.warning("%s", unlike)
+                await channel.send(OtherRelease(RELEASE))
+                raise LinkError(unlike)
         except LinkError:
             await asyncio.sleep(_LINGER_S)
             raise
@@ -179,3 +192,7 @@ class TlsNetwork:
                 except DeclinedError as declined:
                     await channel.send(Failure(declined.reason))
                     return
+
+
+def _unlike(peer: str, release: str) -> str:
+    return f"{peer} runs {release}, but this node runs {RELEASE}. Install the run's on both"

@@ -18,6 +18,7 @@ from OpenSSL._util import ffi, lib  # its own `recv_into` and `bio_read` each co
 
 from splitledger.errors import BadInputError
 from splitledger.protocol.models import Buffer
+from splitledger.protocol.release import RELEASE
 from splitledger.transport.certificates import Certificate
 from splitledger.transport.identity import Credentials
 
@@ -48,6 +49,11 @@ class Tls:
         context.set_options(SSL.OP_NO_TICKET)
         context.set_session_cache_mode(SSL.SESS_CACHE_OFF)
         context.clear_mode(lib.SSL_MODE_ENABLE_PARTIAL_WRITE)
+        # Releases are compared within the handshake, which costs no round trip.
+        if self._is_server:
+            context.set_alpn_select_callback(_choose_release)
+        else:
+            context.set_alpn_protos([RELEASE.encode()])
         try:
             context.use_certificate_chain_file(credentials.certificate)
             context.use_privatekey_file(credentials.key)
@@ -85,6 +91,12 @@ class TlsSocket:
 
     def close(self) -> None:
         self._plain.close()
+
+    @property
+    def peer_release(self) -> str | None:
+        """After the handshake. The side that dials can tell only whether it is the same."""
+        named = self._connection.get_alpn_proto_negotiated() or self._connection.get_app_data()
+        return repr(named)[2:-1] if named else None
 
     def shake_hands(self) -> Certificate | None:
         """Goes as far as it can. Returns what the peer has proved to be its own, once it has."""
@@ -182,6 +194,11 @@ class TlsSocket:
             verdict = lib.SSL_get_verify_result(self._ssl)
             flaw = ffi.string(lib.X509_verify_cert_error_string(verdict)).decode()
             raise TlsError(f"{_reason(error)}: {flaw}" if verdict else _reason(error)) from None
+
+
+def _choose_release(connection: SSL.Connection, offered: list[bytes]) -> Any:
+    connection.set_app_data(offered[0] if offered else None)
+    return RELEASE.encode() if RELEASE.encode() in offered else SSL.NO_OVERLAPPING_PROTOCOLS
 
 
 def _drain(memory: Any) -> memoryview:
