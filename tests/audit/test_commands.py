@@ -36,5 +36,5 @@ def test_baseline_scores_the_site_that_it_trained_on(folder):
 def test_bad_input_names_the_mend(folder):
     no_run = splitledger("log", folder.root / "nodes", status=2)
     no_choice = splitledger("baseline", folder.job_file, status=2)
-    assert "splitledger run --dir" in no_run.stderr
+    assert "given to `run` or `provision`" in no_run.stderr
     assert "--pooled" in no_choice.stderr
