@@ -4,6 +4,7 @@ Every contestant's hospitals write histories as splitledger's do, and are timed 
 """
 
 import contextlib
+import math
 import os
 import subprocess
 import time
@@ -24,7 +25,7 @@ from splitledger.errors import FatalError
 ROOT = Path(__file__).parent.parent
 BUILD = ROOT / "build"
 STEADY_SHARES = 0.2, 0.8  # of a job's steps: between them, every hospital is at work
-_STALL_S = 180.0
+_STALL_S = 180.0  # without a saved step
 
 Result = dict[str, Any]
 
@@ -77,7 +78,8 @@ class Heat:
         return process
 
     def finish(self, process: subprocess.Popen[bytes]) -> None:
-        self.until(lambda: process.poll() == 0)
+        """An audit saves no steps, so it is given as long as it takes."""
+        self.until(lambda: process.poll() == 0, math.inf)
 
     def saved(self) -> list[int]:
         """How many steps each hospital has saved so far."""
@@ -89,16 +91,13 @@ class Heat:
             self._saved[path] = offset + len(lines), steps + lines.count(b'"saved"')
         return [steps for _, steps in self._saved.values()]
 
-    def until(self, condition: Callable[[], object]) -> None:
+    def until(self, condition: Callable[[], object], stall_s: float = _STALL_S) -> None:
         saved, moved_s = 0, time.monotonic()
         while not condition():
             time.sleep(0.1)
             if saved < (saved := sum(self.saved())):
                 moved_s = time.monotonic()
-            if (
-                any(each.poll() for each in self._processes)
-                or time.monotonic() > moved_s + _STALL_S
-            ):
+            if any(each.poll() for each in self._processes) or time.monotonic() > moved_s + stall_s:
                 words = self.log.read_text(errors="replace")[-1500:]
                 raise FatalError(f"The run failed or stalled. {self.log} ends:\n{words}")
 

@@ -21,7 +21,7 @@ def run(heat: Heat, words: list[str]) -> Result:
     command, root = (sys.executable, "-P", "-m", "splitledger"), heat.folder.root
     training = heat.start(*command, "run", heat.job_file, "--dir", root)
     result = heat.time_job()
-    heat.finish(training)
+    heat.until(lambda: training.poll() == 0)
     heat.finish(heat.start(*command, "verify", root))
     report = json.loads(heat.folder.report.read_text())
     moved_bytes = {report["activation_bytes"], report["gradient_bytes"]}

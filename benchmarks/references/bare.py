@@ -12,6 +12,7 @@ import contextlib
 import itertools
 import math
 from pathlib import Path
+from types import SimpleNamespace
 from typing import TypeVar
 
 from benchmarks.references import History, command_line, parties
@@ -37,6 +38,8 @@ def _pick(handed: tuple[object, ...], kind: type[T]) -> T:
 
 
 class Hospital:
+    boundary = SimpleNamespace(revoked=None)  # for `keep_up`, which is left out
+
     def __init__(self, *handed: object) -> None:
         self._model, self._ports = _pick(handed, learning.Hospital), _pick(handed, HospitalPorts)
         self._took_s = dict.fromkeys(job.servers, 0.0)
@@ -162,5 +165,6 @@ class Server:
 
 if __name__ == "__main__":
     hospital_process.Hospital, trunk_process.TrunkServer = Hospital, Server
+    hospital_process.keep_up = trunk_process.keep_up = lambda *_: asyncio.Event().wait()
     run = trunk_process.run_server if role == "trunk" else hospital_process.run_hospital
     asyncio.run(run(config))

@@ -2,8 +2,8 @@
 
 Cells are the layer under FLARE's jobs. Its split-learning example reaches them through auxiliary
 requests, `Shareable`s and a relaying server; here a hospital asks its server directly, with bare
-bytes. Words: `grpcs` or `satcp` choose another driver than TLS sockets, and `streamed`
-sends in chunks, as FLARE does for a job's messages.
+bytes. Words: `grpcs` or `satcp` choose another driver than TLS sockets, `streamed` sends
+in chunks, and `shareable` also wraps the bytes as the example does.
 """
 
 import threading
@@ -13,19 +13,31 @@ from benchmarks.references import command_line, parties
 
 # isort: split
 from filelock import FileLock
+from nvflare.apis.dxo import DXO, DataKind, from_shareable
+from nvflare.apis.utils.decomposers import flare_decomposers
 from nvflare.fuel.f3.cellnet.cell import Cell
 from nvflare.fuel.f3.cellnet.defs import MessageHeaderKey, ReturnCode
 from nvflare.fuel.f3.cellnet.utils import make_reply
 from nvflare.fuel.f3.message import Message
 from nvflare.lighter import utils as pki
 
-from splitledger.config.node import NodeConfig
 from splitledger.protocol.models import Buffer
 
 _ROUTE = {"channel": "split", "topic": "step"}
+role, config, job, words = command_line()
 
 
-def _credentials(config: NodeConfig, side: str) -> dict[str, str]:
+def _pack(data: Buffer) -> object:
+    if "shareable" in words:
+        return DXO(DataKind.WEIGHTS, {"data": bytes(data)}).to_shareable()
+    return data
+
+
+def _unpack(message: Message) -> Buffer:
+    return from_shareable(message.payload).data["data"] if "shareable" in words else message.payload
+
+
+def _credentials(side: str) -> dict[str, str]:
     """FLARE wants certificates of its own making. Whichever node comes first is the authority."""
     own, issuer = Path(config.credentials), pki.Identity("flare")
     root_key, root = own.parent / "flare.key", own.parent / "flare.pem"
@@ -46,19 +58,19 @@ def _credentials(config: NodeConfig, side: str) -> dict[str, str]:
 
 
 def main() -> None:
-    role, config, job, words = command_line()
+    flare_decomposers.register()
     server = config.name if role == "trunk" else parties.server_of(job, config.name)
     scheme = min(words & {"grpcs", "satcp"}, default="stcp")
     name, side = ("server", "server") if role == "trunk" else (config.name, "client")
     url, names = f"{scheme}://{config.servers[server]}", {"server": server}
-    cell = Cell(name, url, True, _credentials(config, side), auth_identity_map=names)
-    carrier = cell if "streamed" in words else cell.core_cell
+    cell = Cell(name, url, True, _credentials(side), auth_identity_map=names)
+    carrier = cell if words & {"streamed", "shareable"} else cell.core_cell
     if role == "trunk":
-        trunk = parties.Server(job)
+        trunk = parties.Server(config, job)
 
         def answer(request: Message) -> Message:
-            body = trunk.answer(request.get_header("lane"), request.payload)
-            return make_reply(ReturnCode.OK, body=body)
+            body = trunk.answer(request.get_header("lane"), _unpack(request))
+            return make_reply(ReturnCode.OK, body=_pack(body))
 
         carrier.register_request_cb(**_ROUTE, cb=answer)
         cell.start()
@@ -70,10 +82,10 @@ def main() -> None:
     connected.wait()
 
     def ask(lane: int, data: Buffer) -> Buffer:
-        request = Message({"lane": f"{name}/{lane}"}, data)
+        request = Message({"lane": f"{name}/{lane}"}, _pack(data))
         reply = carrier.send_request(**_ROUTE, target="server", request=request, timeout=120)
         assert reply.get_header(MessageHeaderKey.RETURN_CODE) == ReturnCode.OK, reply.headers
-        return reply.payload
+        return _unpack(reply)
 
     parties.side_by_side(job.in_flight, lambda n: hospital.train(lambda data: ask(n, data)))
 

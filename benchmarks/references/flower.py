@@ -75,7 +75,7 @@ def main() -> None:
         lanes = job.in_flight * len(parties.hospitals_of(job, config.name))
         flwr.server.start_server(
             server_address=config.listen,
-            server=Driver(parties.Server(job), lanes),
+            server=Driver(parties.Server(config, job), lanes),
             certificates=keys if "tls" in words else None,
         )
     hospital = parties.Hospital(config, job)

@@ -3,8 +3,8 @@
 The arithmetic is splitledger's own. Each hospital keeps to one server, and each server trains a
 trunk of its own, so no weights or trunk gradients travel and nothing is written to a disk.
 
-Freed buffers are kept for reuse, which suits these frameworks best. Words, for any of them:
-`mapped` hands large ones back to the kernel instead, and `free` lets PyTorch choose its kernels.
+The allocator is set as splitledger's is. Words, for any of them: `free` lets PyTorch choose its
+kernels, and `crowded` lets every pass compute as soon as it can.
 """
 
 import itertools
@@ -18,15 +18,13 @@ from pathlib import Path
 from splitledger.learning import numerics
 
 numerics.pin()  # before torch is imported
-if "mapped" in sys.argv:
-    numerics.return_large_buffers()
 if "free" in sys.argv:
     for variable in ("ONEDNN_MAX_CPU_ISA", "ATEN_CPU_CAPABILITY", "MKL_CBWR"):
         del os.environ[variable]
 
 # ruff: noqa: E402
 from benchmarks.references import History
-from splitledger.config.job import BATCH_STUDIES, Job
+from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig
 from splitledger.data.hospital import open_hospital
 from splitledger.learning.trunk import Trunk
@@ -52,11 +50,17 @@ def side_by_side(count: int, work: Callable[[int], object]) -> None:
         lane.result()
 
 
+def _processors(config: NodeConfig) -> threading.Semaphore:
+    """As many passes at once as a node of splitledger computes."""
+    return threading.Semaphore(1000 if "crowded" in sys.argv else config.threads)
+
+
 class Hospital:
     def __init__(self, config: NodeConfig, job: Job) -> None:
         secret = Credentials(Path(config.credentials)).secret()
         self._model = open_hospital(job, config.name, secret)
         self._state = self._model.initial_state()
+        self._computing = _processors(config)
         self._batches = itertools.count()
         self._history = History(Path(config.history))
         self._updating = threading.Lock()
@@ -64,11 +68,13 @@ class Hospital:
     def lane(self) -> Generator[Buffer, Buffer, None]:
         """One step after another. It yields what goes to the server, and is sent the answer."""
         while True:
-            own = self._model.begin(self._state, next(self._batches))
+            with self._computing:
+                own = self._model.begin(self._state, next(self._batches))
             features = yield own.activations
             activation_gradient = yield own.turn(features)
             assert len(activation_gradient) == CUT_BYTES
-            gradient = own.finish(activation_gradient)
+            with self._computing:
+                gradient = own.finish(activation_gradient)
             with self._updating:
                 self._state = self._model.apply(self._state, gradient, 0.0)
                 self._history.saved(own.loss)
@@ -82,7 +88,8 @@ class Hospital:
 
 
 class Server:
-    def __init__(self, job: Job) -> None:
+    def __init__(self, config: NodeConfig, job: Job) -> None:
+        self._computing = _processors(config)
         self._model = Trunk(job)
         self._trunk = Rounds(self._model, job)
         self._passes: dict[str, TrunkPass] = {}
@@ -92,10 +99,11 @@ class Server:
         """A lane's requests go forward and backward by turns."""
         if (trunk_pass := self._passes.pop(lane, None)) is None:
             assert len(request) == CUT_BYTES
-            self._passes[lane] = self._model.forward(self._trunk.served, request)
+            with self._computing:
+                self._passes[lane] = self._model.forward(self._trunk.served, request)
             return self._passes[lane].features
-        activation_gradient, gradient = trunk_pass.backward(request)
-        assert len(request) == BATCH_STUDIES * self._model.cut.feature_bytes
+        with self._computing:
+            activation_gradient, gradient = trunk_pass.backward(request)
         with self._updating:
             self._trunk.add([(1, gradient)])
         return activation_gradient

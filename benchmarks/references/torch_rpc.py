@@ -35,12 +35,12 @@ def main() -> None:
     options = rpc.TensorPipeRpcBackendOptions(
         init_method=f"tcp://{config.servers[server]}",
         rpc_timeout=600,
-        num_worker_threads=config.threads if "few-threads" in words else 16,
+        num_worker_threads=16 if "crowded" in words else config.threads,
         _transports=["uv"],
         _channels=["mpt_uv" if "multiplexed" in words else "basic"],
     )
     if role == "trunk":
-        _server = parties.Server(job)
+        _server = parties.Server(config, job)
     rank = group.index(config.name)
     rpc.init_rpc(config.name, rank=rank, world_size=len(group), rpc_backend_options=options)
     if role == "trunk":

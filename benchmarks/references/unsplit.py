@@ -45,7 +45,7 @@ def losses(job: Job, name: str) -> Iterator[float]:
 
 _, config, job, words = command_line()
 if "parts" in words:
-    trunk = parties.Server(job)
+    trunk = parties.Server(config, job)
     parties.Hospital(config, job).train(lambda request: trunk.answer("", request))
 history = History(Path(config.history))
 for loss in losses(job, config.name):
