@@ -5,7 +5,6 @@ a request to refuse the step. Either way the hospital acts only on what the feed
 """
 
 import asyncio
-import math
 import traceback
 from dataclasses import dataclass, field
 
@@ -27,8 +26,6 @@ from splitledger.protocol.ports import (
     declined_if_non_finite,
 )
 from splitledger.protocol.steps import Reason, Step
-
-_ALONE_SHARE = 0.5  # of an upload
 
 
 @dataclass
@@ -66,7 +63,6 @@ class Attempts:
         self._run = workers.run
         self._changed = changed
         self._waits = waits
-        self._upload_s = math.inf  # what the last one took
 
     async def make(self, attempt: Attempt, uplink_free: asyncio.Event) -> None:
         try:
@@ -117,7 +113,12 @@ class Attempts:
     async def _compute_and_vote(
         self, attempt: Attempt, own: HospitalPass, activations: Parcel, exchange: Exchange
     ) -> None:
-        await self._upload(attempt, activations, exchange)
+        began_s = now_s()
+        await exchange.upload(activations)
+        # Sent is not arrived. On a thin link, what the kernel still holds would be slowed by the
+        # next upload for seconds of this step's lease.
+        if now_s() - began_s < self._job.lease_s / 10:
+            attempt.uplink_free.set()
         features = await exchange.features()
         attempt.uplink_free.set()
         with declined_if_non_finite():
@@ -128,21 +129,6 @@ class Attempts:
         reach("hospital.recorded")
         digest = self._books.digest(gradient)
         await exchange.vote(Vote(attempt.step, attempt.private_version, digest, attempt.reported))
-
-    async def _upload(self, attempt: Attempt, activations: Parcel, exchange: Exchange) -> None:
-        """On a quick link the next step asks, and its connection gathers speed, meanwhile.
-
-        On a thin one even what the kernel still holds at the end would be slowed by the next
-        upload, for seconds of this step's lease.
-        """
-        began_s, quick_s = now_s(), self._job.lease_s / 10
-        if self._upload_s < quick_s:
-            loop = asyncio.get_running_loop()
-            loop.call_later(_ALONE_SHARE * self._upload_s, attempt.uplink_free.set)
-        await exchange.upload(activations)
-        self._upload_s = now_s() - began_s
-        if self._upload_s < quick_s:
-            attempt.uplink_free.set()
 
 
 _SERVERS_FAULT: tuple[Reason, ...] = ("not-ready", "not-durable", "no-room", "lease-expired")
