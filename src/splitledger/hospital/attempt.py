@@ -103,6 +103,7 @@ class Attempts:
                 self._servers.served(server, now_s() - began_s)
                 with self._waits.on("the ledger to decide a step"):
                     await exchange.until_decided()
+            self._servers.vacate(server)
         except LinkError as error:
             if not isinstance(error, DeclinedError) or error.reason in _SERVERS_FAULT:
                 self._servers.failed(server)

@@ -1,8 +1,9 @@
 """Which trunk server a hospital turns to.
 
 Any server can do anything. The hospital follows the log through one, its *home*, for as long as
-that answers. Of those that are ready it has a few *favourites*, so that its connections stay open
-and it knows their pace, and it gives each step to the best of some of them, drawn at random.
+that answers. A step goes to the server that has just finished another, because on a long link only
+a connection that is in constant use runs at full speed. Now and then that server is compared with
+some others, drawn at random from a few *favourites* whose pace the hospital knows.
 """
 
 import collections
@@ -15,6 +16,8 @@ SHUN_S = 3.0  # by then the other servers have noticed too, and no longer list i
 FORGET_S = 30.0  # after which a server that was slow gets another chance
 FAVOURITES = 8
 DRAWN = 3
+COMPARED_SHARE = 0.25  # of the steps
+LOYALTY = 1.5  # another server must promise to be this many times as quick
 
 
 class Servers:
@@ -25,6 +28,7 @@ class Servers:
         self._liking: dict[str, float] = collections.defaultdict(chance.random)
         self._failed_s: dict[str, float] = {}
         self._pace: dict[str, tuple[float, float]] = {}  # seconds a step, and when last measured
+        self._vacated: list[str] = []  # one for each step that has ended and has no successor yet
         self.home = chance.choice(network.servers)
 
     def heard(self, loads: dict[str, float]) -> None:
@@ -45,17 +49,26 @@ class Servers:
         usual_s = self._usual_s(server) or took_s
         self._pace[server] = (0.7 * usual_s + 0.3 * took_s, now_s())
 
+    def vacate(self, server: str) -> None:
+        self._vacated.append(server)
+
     def choose(self) -> str | None:
-        favourites = self._trusted()[:FAVOURITES]
+        trusted = self._trusted()
+        last = self._vacated.pop() if self._vacated else None
+        if last in trusted and self._chance.random() > COMPARED_SHARE:
+            return last
+        favourites = trusted[:FAVOURITES]
         drawn = self._chance.sample(favourites, min(DRAWN, len(favourites)))
+        drawn += [server for server in trusted if server == last]
         # One that is not known is taken to be as quick as any, so that it is tried.
         quickest_s = min(filter(None, map(self._usual_s, drawn)), default=1.0)
 
         def expected_s(server: str) -> float:
-            return (1 + self._loads[server]) * (self._usual_s(server) or 0.99 * quickest_s)
+            usual_s = self._usual_s(server) or 0.99 * quickest_s
+            return (1 + self._loads[server]) * usual_s / (LOYALTY if server == last else 1)
 
         best = min(drawn, key=expected_s, default=None)
-        if best is not None:
+        if best is not None and best != last:
             self._loads[best] += 0.25  # until the next news says what it really is
         return best
 
