@@ -27,7 +27,7 @@ CONTESTANTS = {
     "flower": partial(reference.run_peer, "flower"),
     "flare": partial(reference.run_peer, "flare"),
 }
-USUAL = [*CONTESTANTS, "flower:tls", "unsplit:free", "splitledger:first-working"]
+USUAL = [*CONTESTANTS, "flower:tls", "flare:shareable", "unsplit:free", "splitledger:first-working"]
 
 
 def scaled_job(hospitals: int, servers: int, in_flight: int, steps: int) -> Job:

@@ -29,6 +29,7 @@ versions are measured against it.
 |---|---|
 | [the launcher](launcher.md), [relays](relays.md) | one machine, with faults from outside |
 | [replay](replay.md) | on every core |
+| [benchmarks](benchmarks.md) | what we are compared with, and each reference at its best |
 | [checking apart](checking-apart.md) | replay from kits, and rebuilding several steps at once |
 | [membership](membership.md) | admitting, adding, draining, pausing and replacing in a live run |
 | [simulation](simulation.md) | the nodes on virtual time |

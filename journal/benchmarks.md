@@ -1,0 +1,70 @@
+# Measuring against references
+
+**The problem.** A speed means little alone, and a ratio is only as good as its denominator. It is
+easy to write a slow reference without meaning to. [The method](../docs/benchmarks.md) is in the docs;
+this is how each reference came to be what it is.
+
+Unless said otherwise, a figure is one run on a quiet virtual machine with 32 cores, with 40 hospitals
+and 16 servers: `python -m benchmarks NAME --repeats 1 --seconds 12` at 64c640e. Single runs chose
+between ways that differ by tens of per cent; they are not the results.
+
+## The frameworks' best shot
+
+| | steps/s | CPU ms a step | |
+|---|---|---|---|
+| `torch-rpc`, 16 threads a server | 171.5 | 185 | |
+| `torch-rpc:few-threads`, 2 | **182.3** | 172 | now its default, and the others' |
+| `torch-rpc:mapped` | 157.7 | 192 | large buffers go back to the kernel |
+| `flower` | **49.7** | 547 | |
+| `flower:tls` | 45.6 | 659 | |
+| `flare`, whole messages on TLS sockets | **100.4** | 312 | |
+| `flare:streamed` | 72.5 | 470 | in chunks of 1 MiB, as a job's messages go |
+| `flare:mapped` | 61.8 | 491 | |
+| `flare:satcp` | 52.7 | 580 | its asyncio driver |
+| *splitledger at that commit* | 85.0 | 287 | |
+| *`bare`* | 117.9 | 250 | |
+| *`unsplit`, `unsplit:free`* | 307.7, 311.1 | 103, 103 | |
+
+**We had expected FLARE to be the slowest by far,** and set out to be five times as fast. But FLARE's
+cell network can be used without its jobs, and passes bare bytes through untouched. Used so, it
+was twice as fast as Flower and faster than we were. Five times its speed would be more than the
+unsplit network's, which nothing that does the same arithmetic can reach. We kept the fast one as
+`flare`, and added `flare:shareable` to show what the wrapping of a job's messages costs. Even that
+leaves out a real job's runners and filters. FLARE's HTTP driver gave no step within a minute, and we
+did not pursue it.
+
+**Flower** copies a tensor several times on its way into and out of a protocol buffer, and its
+public interface offers no way round that. We use its older streaming interface, on which a request
+is answered at once. On the newer one a client polls for messages, and starts a process for each;
+we did not measure it.
+
+**torch RPC** sends a tensor from its own memory. Its sockets cost 39 ms a step, nearly all in the
+kernel, against 134 for our event loops in `bare` at that commit.
+
+**The allocator matters as much as the framework.** Mapping each large buffer afresh cost FLARE 38% of
+its speed. All references keep freed memory, as our nodes now do.
+
+Three things favour the frameworks on purpose. Each server trains a trunk of its own, so no weights
+travel. Hospitals never run out of studies, so there is no tail. Nothing is written to a disk.
+
+**Do they train?** Both ends assert that 16 MiB arrived, loopback carried 32 to 33 MiB a step, and in
+every run above the loss fell, from 0.19–0.21 in the first fifth to 0.17–0.18 in the last.
+
+## The pipeline without transactions
+
+One way was to run the real nodes on ports that forget: records and blobs in memory, and a sequencer
+in place of etcd. We did not build it. It would still order, digest, follow and witness, and all that
+is the price of transactions, so it would have flattered us. `bare` takes the process that the product
+sets up, with its sockets, threads and allocator, and replaces the two nodes in it by the least that
+trains one trunk. When the transport gets faster, so does `bare`.
+
+## Where the time goes
+
+A profiler that samples from outside sees where threads are, but on a saturated machine not how much
+processor they get. The kernel's account of each thread is exact and free. It cannot see inside an
+event loop, which is half of our cost, so there we time one callback in sixteen with the thread's own
+clock. At 64c640e, of 287 ms a step: arithmetic 112, moving 115, replication 24, rounds 5, ledger 14,
+other 17.
+
+A wrong guess: that pinned numerics would cost the unsplit network a quarter of its speed, as they
+did on an Intel machine. On this AMD one they cost 1%.
