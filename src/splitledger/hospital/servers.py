@@ -17,7 +17,7 @@ FORGET_S = 30.0  # after which a server that was slow gets another chance
 FAVOURITES = 8
 DRAWN = 3
 COMPARED_SHARE = 0.25  # of the steps
-LOYALTY = 1.5  # another server must promise to be this many times as quick
+LOYALTY = 2.0  # another server must promise to be this many times as quick
 
 
 class Servers:
