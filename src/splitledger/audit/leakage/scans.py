@@ -101,11 +101,12 @@ def _power(pictures: Tensor) -> Tensor:
 def _invert(bottom: Network, activations: Tensor, public: _Public) -> Tensor:
     scans = public.scans.mean(0).repeat(len(activations), 1, 1, 1).requires_grad_()
     search = torch.optim.LBFGS(
-        [scans], max_iter=50, history_size=10, tolerance_change=0, line_search_fn="strong_wolfe"
+        [scans], max_iter=300, history_size=5, tolerance_grad=1e-3, line_search_fn="strong_wolfe"
     )
+    unit = activations.square().mean().clamp(min=1e-30)
 
     def miss() -> Tensor:
-        loss = functional.mse_loss(bottom(scans), activations, reduction="sum")
+        loss = functional.mse_loss(bottom(scans), activations, reduction="sum") / unit
         (scans.grad,) = torch.autograd.grad(loss, scans)
         return loss
 
