@@ -26,6 +26,7 @@ STAGES = {
         "trunk/follower",
         "trunk/archive",
         "trunk/peers",
+        "trunk/scribe",
         "hospital/errands",
     ),
     "moving": ("splitledger/transport/channel", "splitledger/transport/tls"),
