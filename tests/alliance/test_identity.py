@@ -4,12 +4,13 @@ import asyncio
 import contextlib
 import secrets
 import ssl
+import time
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
 import pytest
 
-from splitledger.config.folder import load_kit
+from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.node import split_address
 from splitledger.ledger.gateway import Gateway, MemberError, open_session
 from splitledger.protocol import messages as m
@@ -20,7 +21,7 @@ from splitledger.transport.authorities import Authorities
 from splitledger.transport.identity import Credentials
 from splitledger.transport.network import TlsNetwork
 from tests.alliance.kits import Kits
-from tests.clusters import splitledger, wait_until
+from tests.clusters import Run, splitledger, wait_until
 
 DIGEST = bytes(16)
 THEIRS = Step(StepId("hospital-0", 1, 0), 0)
@@ -82,6 +83,11 @@ def members_that_serve(kits: Kits, tls: ssl.SSLContext) -> tuple[int, int]:
     return clients, sum(asyncio.run(speaks(member.peer)) for member in members)
 
 
+def until_members_serve(kits: Kits, count: int) -> None:
+    tls = kits.credentials("trunk-1").client_context()
+    wait_until(lambda: members_that_serve(kits, tls) == (count, count))
+
+
 def without_a_certificate(kits: Kits) -> ssl.SSLContext:
     return ssl.create_default_context(cafile=kits.credentials("trunk-0").core_authority)
 
@@ -110,7 +116,7 @@ def strangers_are_turned_away(kits: Kits) -> None:
 
     with pytest.raises(ssl.SSLError, match="CERTIFICATE_REQUIRED"):
         asyncio.run(nameless())
-    wait_until(lambda: members_that_serve(kits, issue(kits, "trunk-1").client_context()) == (3, 3))
+    until_members_serve(kits, 3)
     assert members_that_serve(kits, without_a_certificate(kits)) == (0, 0)
     for who in (
         issue(kits, "trunk-0", is_foreign=True),
@@ -171,9 +177,17 @@ def a_hospital_cannot_speak_for_another(kits: Kits) -> None:
 
 def test_certificates_are_revoked_and_renewed_while_the_run_goes_on(tmp_path: Path) -> None:
     with training(tmp_path, servers=3) as kits:
-        a_revoked_hospital_says_so_and_resumes_when_renewed(kits)
-        a_revoked_server_is_shut_out_everywhere(kits)
-        every_role_renews_without_a_restart(kits)
+        run = Run(RunFolder(kits.kit("hospital-0")))
+        for stage in (
+            a_revoked_hospital_says_so_and_resumes_when_renewed,
+            a_revoked_server_is_shut_out_everywhere,
+            every_role_renews_without_a_restart,
+            a_revoked_member_leaves_the_ledger,
+        ):
+            began = time.time()
+            stage(kits)
+            gap_s = run.longest_gap_s("hospital-0", began, ended := time.time())
+            print(f"{stage.__name__}: {ended - began:.1f} s, longest gap {gap_s:.1f} s")
         assert all(process.poll() is None for process in kits.processes.values())
         splitledger("verify", kits.gather().root)
 
@@ -220,7 +234,7 @@ def a_revoked_server_is_shut_out_everywhere(kits: Kits) -> None:
             await asyncio.to_thread(splitledger, "certificate", "revoke", kits.root, "trunk-2")
 
     asyncio.run(watch_the_ledger())
-    wait_until(lambda: members_that_serve(kits, issue(kits, "trunk-1").client_context()) == (3, 3))
+    until_members_serve(kits, 3)
     assert members_that_serve(kits, stolen.client_context()) == (0, 0)
     assert "has revoked" in answer(kits, stolen, m.FetchLog(0))
     assert "shown for trunk-2 is revoked" in answer(
@@ -237,9 +251,15 @@ def every_role_renews_without_a_restart(kits: Kits) -> None:
         kits.enrol(name)
         splitledger("certificate", "revoke", kits.root, name, "--keep-newest")
     wait_until(lambda: all(each and each["ready"] for each in kits.status().values()))
-    fresh = issue(kits, "trunk-1").client_context()
-    wait_until(lambda: members_that_serve(kits, fresh) == (3, 3) and not kits.waiting("ledger-0"))
+    until_members_serve(kits, 3)
     kits.until_more_saved("hospital-0")
+
+
+def a_revoked_member_leaves_the_ledger(kits: Kits) -> None:
+    splitledger("certificate", "revoke", kits.root, "ledger-2")
+    wait_until(lambda: "has revoked this node's certificate" in kits.waiting("ledger-2"))
+    until_members_serve(kits, 2)
+    kits.until_more_saved("hospital-0", steps=30)
 
 
 def test_a_list_that_is_forged_or_older_revokes_and_pardons_nobody(tmp_path: Path) -> None:

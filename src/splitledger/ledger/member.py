@@ -175,9 +175,11 @@ class _Member:
                 return "it cannot commit, although another member is running"
 
     async def _until_revoking(self) -> str:
-        core = self._network.trust.revocations.core
-        known = len(core.serials)
-        while len(core.serials) == known:
+        trust = self._network.trust
+        known = len(trust.revocations.core.serials)
+        while len(trust.revocations.core.serials) == known:
+            if trust.is_revoked:  # the others would go on dialling it, and counting its vote
+                return "its own certificate has been revoked"
             await asyncio.sleep(_PROBE_EVERY_S)
         await asyncio.sleep(
             1 + _REVOKING_TURN_S * sorted(self._config.members).index(self._config.name)

@@ -72,6 +72,10 @@ class Trust:
         return self._own
 
     @property
+    def is_revoked(self) -> bool:
+        return self.revocations.include(self._own) or _REVOKED in self._rejected.values()
+
+    @property
     def obstacle(self) -> str | None:
         """What this node must wait for before any server will talk to it, and the mend."""
         return self.certificate_obstacle or _first(self._unreached)
@@ -83,7 +87,7 @@ class Trust:
             return f"a new certificate, as its own expired on {own.expiry}. {RENEW}"
         if own.is_early:
             return "its clock, which is behind the start of its certificate. Set the clock"
-        if self.revocations.include(own):
+        if self.is_revoked:
             return f"a new certificate, as {_REVOKED}"
         return _first(self._rejected)
 
