@@ -32,5 +32,7 @@ versions are measured against it.
 | [benchmarks](benchmarks.md) | what we are compared with, and each reference at its best |
 | [checking apart](checking-apart.md) | replay from kits, and rebuilding several steps at once |
 | [membership](membership.md) | admitting, adding, draining, pausing and replacing in a live run |
+| [kits](kits.md) | provisioning, keys made on site, one port, and `preflight` |
+| [revocation](revocation.md) | a signed list, and what it takes to put a node out of etcd |
 | [simulation](simulation.md) | the nodes on virtual time |
 | [bugs](bugs.md) | every one that was found |

@@ -84,7 +84,7 @@ def members_that_serve(kits: Kits, tls: ssl.SSLContext) -> tuple[int, int]:
 
 
 def until_members_serve(kits: Kits, count: int) -> None:
-    tls = kits.credentials("trunk-1").client_context()
+    tls = kits.credentials("ledger-1").client_context()
     wait_until(lambda: members_that_serve(kits, tls) == (count, count))
 
 
