@@ -128,7 +128,7 @@ def strangers_are_turned_away(kits: Kits) -> None:
 
 
 def each_role_keeps_to_its_own(kits: Kits) -> None:
-    blob, lists = Blob("sum", "1", DIGEST), Authorities(kits.root / "authorities").revoked()
+    blob, lists = Blob.gradient(THEIRS.id, DIGEST), Authorities(kits.root / "authorities").revoked()
     own_openings = {
         "hospital-1": [m.Ask(THEIRS, 0), m.Borrow(0, 1, False), m.Follow(0, 0, DIGEST, m.Memo())],
         "trunk-0": [m.Store(blob), m.Fetch(blob), m.FetchVersion(0), m.Witness(0)],
@@ -139,7 +139,9 @@ def each_role_keeps_to_its_own(kits: Kits) -> None:
         who = issue(kits, name)
         for opening in (each for n, own in own_openings.items() if n != name for each in own):
             assert answer(kits, who, opening) == "forbidden", (name, opening)
-    assert answer(kits, issue(kits, "hospital-1"), m.FetchLog(0)) == "forbidden"
+    for who in (issue(kits, "hospital-1"), issue(kits, "ledger-0")):
+        for opening in (m.FetchLog(0), m.Fetch(Blob("sum", "1", DIGEST)), m.Inventory()):
+            assert answer(kits, who, opening) == "forbidden", opening
     assert answer(kits, issue(kits, "hospital-9"), m.Borrow(0, 1, False)) == "forbidden"
 
 
