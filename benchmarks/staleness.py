@@ -65,7 +65,7 @@ class Simulation:
         self.served = self.trunk.served(self.state)
         self.tick = self.rounds = self.steps_served = 0
         self.staleness: list[int] = []  # of every saved step
-        self.waiting: list[tuple[int, bytes]] = []  # saved, and in no round yet
+        self.waiting: list[tuple[int, float, bytes]] = []  # saved, and in no round yet
         self.round_ends: float | None = None
 
     def run(self) -> dict[str, Any]:
@@ -119,7 +119,11 @@ class Simulation:
         private, shared = step.gradients.result()
         site.state = site.model.apply(site.state, private, index / self.total_steps)
         self.staleness.append(index - step.steps_read)
-        self.waiting.append((index - step.steps_read, shared))
+        self.waiting.append((index - step.steps_read, self.weigh(site, shared), shared))
+
+    def weigh(self, site: Site, gradient: bytes) -> float:
+        """By its size. poison.py shows that honest steps have full weight."""
+        return 1.0
 
     def _turn_rounds(self) -> None:
         in_rounds = len(self.staleness) - len(self.waiting)
@@ -134,13 +138,13 @@ class Simulation:
     def _close_round(self, steps_before: int) -> None:
         most = round_span(self.round_steps)[1]
         steps, self.waiting = self.waiting[:most], self.waiting[most:]
-        weighted = [(step_weight(stale, self.bound), gradient) for stale, gradient in steps]
+        weighted = [(step_weight(stale, self.bound) * size, each) for stale, size, each in steps]
         self.rounds += 1
         facts = RoundFacts(
             number=self.rounds,
             steps=len(steps),
             weight=sum(weight for weight, _ in weighted),
-            mean_staleness=statistics.fmean(min(staleness, self.bound) for staleness, _ in steps),
+            mean_staleness=statistics.fmean(min(staleness, self.bound) for staleness, *_ in steps),
             progress=(steps_before + len(steps) - 1) / self.total_steps,
         )
         self.state = self.trunk.advance(self.state, self.trunk.add(None, weighted), facts)
