@@ -41,7 +41,7 @@ async def flood(node: NodeConfig) -> None:
                     await channel.receive(answer)
                     await asyncio.sleep(hold_s)  # it ticks meanwhile, and so keeps its room
             except LinkError:
-                await asyncio.sleep(1)
+                await asyncio.sleep(1 if answer is Grant else 10)  # a handshake is dear to both
 
     async def loiter(address: str) -> None:
         """Begins a handshake, and sends the rest of it a byte at a time."""
@@ -53,7 +53,7 @@ async def flood(node: NodeConfig) -> None:
                         writer.write(piece)
                         await writer.drain()
                         await asyncio.sleep(2)
-            await asyncio.sleep(2)
+            await asyncio.sleep(10)
 
     floods = [
         *[(Borrow(0, 32, True), Grant, hold_s) for hold_s in (0.9, 0.9, 0.9, 8)] * 4,

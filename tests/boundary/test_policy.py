@@ -12,6 +12,7 @@ from splitledger.config.node import NodeConfig, load_node
 from splitledger.config.policy import Policy
 from splitledger.console.status import describe
 from splitledger.errors import BadInputError
+from splitledger.transport.authorities import Authorities
 from tests.clusters import Run, splitledger, write_job
 
 
@@ -29,8 +30,9 @@ def test_code_that_the_site_has_not_allowed_is_never_imported(tmp_path: Path) ->
     (package := tmp_path / "theirs").mkdir()
     (package / "__init__.py").write_text(f"open({str(tmp_path / 'ran')!r}, 'w')")
     write_job(tmp_path, 'studies = [32]\n[network]\nbuild = "theirs.net:build"\npath = "."')
+    Authorities.found(tmp_path / "authorities").issue("hospital-0", tmp_path / "keys")
     node = NodeConfig(
-        name="hospital-0", run="run", job="job.toml", credentials=".", state=".", servers={}
+        name="hospital-0", run="run", job="job.toml", credentials="keys", state=".", servers={}
     )
     write_toml(tmp_path / "node.toml", node)
     assert "policy.model_code" in splitledger("hospital", tmp_path / "node.toml", status=2).stderr

@@ -12,6 +12,7 @@ import logging
 import os
 import random
 import resource
+import sys
 import tempfile
 import time
 import warnings
@@ -26,7 +27,7 @@ from tests.fuzzing.frames import Storm
 
 BATCH_CASES = 20_000
 SHARES = {"databases": 0.1, "blobs": 0.05, "memos": 0.1, "egress records": 0.15}
-FRAMES_SHARE = 0.15  # log entries make up the rest
+FRAMES_SHARE = 0.1  # each costs a handshake or two; log entries make up the rest
 
 
 def run_batch(seed: int, cases: int) -> tuple[collections.Counter[str], int]:
@@ -67,6 +68,7 @@ def main() -> None:
     with ProcessPoolExecutor(arguments.jobs, get_context("spawn"), max_tasks_per_child=1) as pool:
         for counts, batch_mib in pool.map(run_batch, seeds, sizes):
             total, peak_mib = total + counts, max(peak_mib, batch_mib)
+            print(f"{total.total():,} so far", file=sys.stderr)
     print(*(f"{count:>11,} {kind}" for kind, count in total.items()), sep="\n")
     took_s = time.monotonic() - began_s
     print(f"{total.total():>11,} in all, in {took_s:.0f} s and {peak_mib} MiB: nothing failed")

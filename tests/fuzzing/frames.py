@@ -96,7 +96,7 @@ class Storm:
         self.ledger = ListLedger()
         self._folder, self._chance = folder, chance
         self._mutator = Mutator(chance)
-        self._share = chance.choice([0.15, 0.3, 0.5])  # of the frames that are spoilt
+        self._share = chance.choice([0.25, 0.4, 0.55])  # of the frames that are spoilt
         self._spoilt = Signal()
         self._authorities = Authorities.found(folder / "authorities")
         with socket.create_server(("127.0.0.1", 0)) as free:
