@@ -61,6 +61,9 @@ class ListLedger:
             new, after = self.entries[after:], len(self.entries)
             yield new
 
+    def learn(self, members) -> None:
+        pass
+
     async def trim(self, through: int) -> None:
         pass
 
