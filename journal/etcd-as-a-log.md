@@ -25,7 +25,7 @@ as every other link. A client spends about 0.2 ms of CPU for each entry that it 
 | 2 | 1.7 | 2.9 | 17 ms |
 | 2, with `GOGC=400` | 1.7 | 2.9 | 23 ms |
 
-We use 2. Having fewer servers watch, and pass the log on in batches, has not been tried.
+We use 2. [Bundles](bundles.md) have since taken most of these writes away.
 
 **Failing over.** A proposal that a follower forwards to a dead leader is dropped without an answer,
 so one long timeout is too slow and one short one fails on a busy disk. Instead a write is *also* sent
