@@ -13,6 +13,7 @@ from typing import Any
 import msgspec
 import pytest
 
+from splitledger.concurrency import now_s
 from splitledger.hospital.books import Books, Standing
 from splitledger.hospital.errands import Errands
 from splitledger.hospital.node import Hospital
@@ -26,6 +27,7 @@ from splitledger.trunk import copies, tally
 from splitledger.trunk.copies import Copies
 from splitledger.trunk.peers import Peers
 from splitledger.trunk.repair import Repair
+from splitledger.trunk.scribe import Scribe
 from splitledger.trunk.tally import Tally
 from tests.simulation.disk import Shelf
 from tests.simulation.run import simulate
@@ -142,6 +144,17 @@ def commit_after_expiry(patch: Patch) -> None:
     @around(patch, Lease, "proposal")
     def _(true, self, result, state, now_s):
         return true(result, state, -math.inf)
+
+    @around(patch, Scribe, "propose")
+    async def _(true, self, save, expires_s):
+        await true(save, math.inf if now_s() >= expires_s else expires_s)
+
+
+@breaks("leases")
+def scribe_outlasts_the_lease(patch: Patch) -> None:
+    @around(patch, Scribe, "take")
+    def _(true, self, granter, handed):
+        true(granter, msgspec.structs.replace(handed, lease_left_s=3600.0))
 
 
 @breaks("order", "replay")

@@ -4,6 +4,7 @@ It never asks a node what it believes. Each complaint begins with the promise th
 """
 
 import collections
+import math
 from dataclasses import dataclass, field
 
 from splitledger.config.job import Job
@@ -62,7 +63,7 @@ class Oracle:
         self._world, self._require = world, world.require
         self._links = [first_link(RUN)]
         self._grants: dict[StepId, tuple[Process, float]] = {}
-        self._handed: dict[tuple[str, StepId], Save] = {}  # to a scribe
+        self._handed: dict[tuple[Process, Save], float] = {}  # to a scribe, and until when
         self._dismissed: set[str] = set()  # by the operator
         self._votes: set[StepId] = set()
         self._held_bytes: dict[Process, dict[End, int]] = collections.defaultdict(dict)
@@ -76,6 +77,8 @@ class Oracle:
     def sent(self, end: End, message: Message | None, payload: bytes) -> None:
         if message is None:
             self._held_bytes[end.process].pop(end, None)
+            if isinstance(handed := end.opening, messages.HandIn):  # which it has just taken
+                self._handed[end.process, handed.save] = end.process.time() + handed.lease_left_s
             return
         if self._world.trace is not None and not isinstance(message, _CHATTER):
             self._world.note(end.process.host, "to", end.peer, message)
@@ -92,7 +95,6 @@ class Oracle:
                 self._held_bytes[end.process].pop(end, None)
             case messages.HandIn(save=save):
                 self._check_lease(end.process, save.step.id, message.lease_left_s)
-                self._handed[end.peer, save.step.id] = save
             case messages.Vote():
                 self._votes.add(message.step.id)
             case messages.Propose(entry=Retire(node=node)):
@@ -167,7 +169,7 @@ class Oracle:
                 self._check_lease(process, step.id)
             case Bundle(saves=saves):
                 for save in saves:
-                    if self._handed.get((process.name, save.step.id)) != save:
+                    if process.time() >= self._handed.get((process, save), -math.inf):
                         self._check_lease(process, save.step.id)
             case Retire(node=node) if node not in self._dismissed:
                 self._check_absence(node, process.name)
