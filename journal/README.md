@@ -11,6 +11,8 @@ versions are measured against it.
 | [deciding](deciding.md) | etcd only orders; a pure function decides |
 | [witnesses](witnesses.md) | when a hospital may be told |
 | [etcd as a log](etcd-as-a-log.md) | the client, and what it costs |
+| [bundles](bundles.md) | a write to the ledger for each step, or for many |
+| [hubs](hubs.md) | heartbeats, choosing a server, and other costs that grew with the square |
 | [the ledger's gate](ledger-gate.md) | no member votes on a disk that it found |
 | [rounds](rounds.md) | who closes one, and how large it is |
 | [nodes](nodes.md) | coroutines over ports, and one connection for each conversation |

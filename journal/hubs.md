@@ -1,0 +1,52 @@
+# What every server did for every other
+
+## The problem
+
+Besides [the ledger's writes](bundles.md), several costs grew with servers times servers, or with servers
+times hospitals. They were found by reading the code with 400 hospitals and 64 servers in mind, and by
+timing each task of the event loop under `python -m benchmarks.control`. They were mended together
+(91a57ec, 1db7098, c288a42), so [the measured gain](bundles.md#result) is not split among them.
+
+| | was | is |
+|---|---|---|
+| heartbeats on 64 servers | 8,064 a second | 512 |
+| a hospital without news asks again | four times a second | once, or when the ready servers change |
+| a write of the log touches | a page for each hospital with news | the log's last pages; indexes go with checkpoints |
+| a write of the log that nobody waits for | ten a second | two |
+| a server's witness | the next in the ring | one for eight servers, and another after 0.25 s |
+| who is live | worked out at each question | eight times a second |
+| the median size of gradients | sorted for each step on each server | kept in order |
+
+## Heartbeats
+
+- **Fewer of them.** That would lengthen the gap after every fault.
+- **Gossip with random peers.** News takes several rounds to arrive, and how many is a matter of chance.
+- **Two hubs, and a direct call when in doubt.** Chosen. News is two heartbeats old at most, and carries
+  its age, so a silent server is given up after the same 1.5 s. Hearsay never makes a witness.
+
+The first version counted a peer as live when it had been heard *from*. A server that woke from a pause
+then called nobody, as none was in doubt, and believed itself cut off for good. Two of the first 200
+simulated seeds showed it.
+
+Doubt has a price on a machine that is far too small: with 400 hospitals and 64 servers on cores at a
+load average of 150, all news was late, everyone called everyone, and hardly a step was saved.
+
+## Choosing a server
+
+A hospital compared two servers by load times the pace that it had seen there, and forgot a pace after
+30 s. An unknown pace counted as zero, so that the server was tried. Among 64 servers nearly all are
+unknown, so load would have counted for nothing, and most steps would have begun with a TLS handshake.
+Now a hospital has eight favourites, and an unknown one counts as just quicker than the quickest.
+
+The share of all cores' time that goes into steps, in the simulation (`use_of_cores` in
+`tests/test_capacity.py`, one seed each). Equal shares of the steps would give 0.40 in the first two columns.
+
+| | six servers of 1 core and six of 4, `threads` to match | the same, `threads` alike | 16 of 1 core |
+|---|---|---|---|
+| before: the better of 2 of all | 0.77 | 0.72 | 0.92 |
+| the better of 2 favourites | 0.81 | 0.78 | 0.88 |
+| **the best of 3** | 0.81 | 0.84 | 0.90 |
+| the best of all 8 | 0.63 | 0.75 | 0.88 |
+
+We had expected more choice to be better. But loads are up to a second old, and all hospitals rush to
+the server that was idle then.
