@@ -1,0 +1,69 @@
+"""What the egress record costs a step, by which of its lines are synced.
+
+python -m benchmarks.egress
+"""
+
+import asyncio
+import contextlib
+import os
+import tempfile
+import time
+from pathlib import Path
+
+from splitledger.concurrency import Waits
+from splitledger.hospital.boundary import Outlet, Parcel
+from splitledger.hospital.egress import EgressFile
+from splitledger.protocol.messages import Activations, Ask, FeatureGradient, Follow, Memo, Vote
+from splitledger.protocol.steps import Step, StepId
+
+STEPS = 300
+
+
+class Nowhere:
+    """A channel that goes nowhere, and a record that syncs as it is told to."""
+
+    peer = "trunk-0"
+
+    def __init__(self, record: EgressFile, synced: str) -> None:
+        self._record, self._synced = record, synced
+
+    async def send(self, *_) -> None:
+        pass
+
+    async def note(self, departure, durable: bool) -> None:
+        choices = {"none": False, "payloads": durable, "all": True}
+        await self._record.note(departure, choices[self._synced])
+
+
+async def send_steps(nowhere: Nowhere) -> None:
+    activations, gradient = Parcel.of(bytes(16 << 20)), bytes(16 << 10)
+    for number in range(STEPS):
+        step = Step(StepId("hospital-0", 1, number), number)
+        sizes = {Activations: len(activations.data), FeatureGradient: len(gradient)}
+        outlet = Outlet("hospital-0", nowhere, nowhere, sizes)
+        await outlet.send(Ask(step, number))
+        await outlet.send(Activations(), activations)
+        await outlet.send(FeatureGradient(), Parcel.of(gradient))
+        await outlet.send(Vote(step, 0, bytes(16), 0))
+        await outlet.send(Follow(0, 0, bytes(16), Memo(0, (step,) * 4)))
+
+
+def main() -> None:
+    for synced in ("none", "payloads", "all"):
+        with tempfile.TemporaryDirectory() as folder:
+            path = Path(folder, "egress.log")
+            with contextlib.closing(EgressFile(path, b"secret", Waits())) as record:
+                cpu_s, wall_s = time.process_time(), time.monotonic()
+                asyncio.run(send_steps(Nowhere(record, synced)))
+                cpu_s, wall_s = time.process_time() - cpu_s, time.monotonic() - wall_s
+            cost = f"{cpu_s / STEPS * 1e3:.2f} CPU-ms, {wall_s / STEPS * 1e3:.1f} ms"
+            print(f"{synced} synced: {cost} and {path.stat().st_size // STEPS} bytes a step")
+    payloads = [os.urandom(16 << 20) for _ in range(8)]
+    cpu_s = time.process_time()
+    for payload in payloads:
+        Parcel.of(payload)
+    print(f"digest of 16 MiB: {(time.process_time() - cpu_s) / len(payloads) * 1e3:.1f} CPU-ms")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,75 @@
+# Hostile peers
+
+Until now a peer was slow, dead or right. [The threat model](../docs/threat-model.md) has the limits;
+this is how we came to them.
+
+## Enormous gradients
+
+Non-finite ones were refused already, but a norm of 10¹⁸ was accepted. The plan was to clip at a fixed
+norm. Honest norms are too varied for a tight one: on the synthetic studies their median was 0.14 to
+0.29 over a short run, and 0.5 to 0.8 with `label_epsilon = 1`, with a largest of 4.6; a user's network
+may be anywhere.
+
+So `Save` names the norm, and the log's reader weighs the step by it, as it does by staleness. No
+gradient is changed, and replay needs nothing new. The bound follows the median *site*, not the median
+step, or the fastest site would set it.
+
+`python -m benchmarks.poison JOB --scale S --rule R`, with examples/pneumonia.toml at 4 epochs. The
+largest of 8 sites, a quarter of all steps, sends noise. Mean AUROC of the other seven, one run each:
+
+| noise, as a multiple of the true gradient | no rule | fixed bound of 100 | **8 × the median site** |
+|---|---|---|---|
+| honest | 0.934 | | 0.934 |
+| 5 | 0.928 | | 0.928 |
+| 30 | 0.925 | 0.925 | 0.926 |
+| 10⁶ | 0.749 | 0.927 | 0.935 |
+
+We expected noise at 30 times to do real harm, and the fixed bound to fail. Neither happened: Muon
+takes a step of the same length whatever it is given, and the task is easy. The median's gain over a
+fixed bound is thus small here; it is kept because it needs no number that suits the network.
+
+It does not quite leave honest training alone. With nobody hostile it weighed down 1 step of 592, which
+moved the AUROC by 0.00001. Beside an attacker it weighed down none of 444 honest steps.
+
+## Taking room and sending nothing
+
+We first gave each site at most half of a server's memory, and thought that enough. On a real cluster
+with a flooding site the others did finish, on a machine too busy to tell what it cost them. The
+simulator could tell. A site borrows 16 passes at each server, ticks, and hangs up after a while.
+Seconds for the other three to save 300 steps, 7.7 without it (`pytest -s
+tests/boundary/test_squatting.py`, at 26c258d and with its rules taken out):
+
+| it holds each pass for | no share | half of the bytes (4beec98) | **and half of the slots** |
+|---|---|---|---|
+| 0.3 s | over 600 | over 600 | 9.2 |
+| 0.9 s | over 600 | over 600 | 9.3 |
+| 9 s | 13.2 | 8.6 | 7.8 |
+
+The brief squatter is the dangerous one. A pass counts against the slots for its first second, and the
+site with the most work left gets in most easily, which one that never trains soon is. Now one site
+counts against the others for half of the slots at most, and can be overtaken in the queue.
+
+## Floods
+
+A site over its rate is kept waiting, not refused: a refusal closes the connection, and the next
+handshake costs the server more than the request did. `Propose` was not the only way to write to the
+ledger. So were a failed `Ask`, a `Follow` from a position in the future, and any message from a
+hospital that is not admitted. All four draw on one allowance.
+
+Denormal activations or gradients, which slow some processors a hundredfold, made no difference to a
+pass on ours (31 ms either way), so nothing is done about them.
+
+## Fuzzing
+
+Spoilt frames sent cold rarely get past a conversation's first message. So real hospitals talk to a
+real server, and a share of what each says is spoilt on its way into TLS. Most spoilt frames end their
+connection, and a frame costs some 10 ms for that; this is why only a tenth of the cases are frames.
+
+| found | mend |
+|---|---|
+| One frame of 3 KB from any hospital **stopped any server**: msgspec skips an unknown field by recursion, and `RecursionError` was not caught. In a log entry, it would have depended on each reader's stack. | Unknown fields are errors. |
+| `Failure("non-finite")` in answer to a `Propose` stopped a hospital with a traceback. | It counts only in a pass. |
+
+Facts that no log could hold, and a list of servers without end, were mended from reading the code,
+before the fuzzer ran. The first mutator did not find the second bug in 18,000 frames, as it seldom
+made a valid message of another type.
