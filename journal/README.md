@@ -17,6 +17,8 @@ versions are measured against it.
 | [rounds](rounds.md) | who closes one, and how large it is |
 | [nodes](nodes.md) | coroutines over ports, and one connection for each conversation |
 | [memory](memory.md) | keeping RSS within the budget |
+| [egress](egress.md) | one way out of a hospital, its record, and the site's policy |
+| [hostile peers](hostile-peers.md) | shares, enormous gradients, and what fuzzing found |
 
 | learning | |
 |---|---|

@@ -57,7 +57,7 @@ ledger. So were a failed `Ask`, a `Follow` from a position in the future, and an
 hospital that is not admitted. All four draw on one allowance.
 
 Denormal activations or gradients, which slow some processors a hundredfold, made no difference to a
-pass on ours (31 ms either way), so nothing is done about them.
+pass on ours (30 to 33 ms either way), so nothing is done about them.
 
 ## Fuzzing
 
@@ -70,6 +70,6 @@ connection, and a frame costs some 10 ms for that; this is why only a tenth of t
 | One frame of 3 KB from any hospital **stopped any server**: msgspec skips an unknown field by recursion, and `RecursionError` was not caught. In a log entry, it would have depended on each reader's stack. | Unknown fields are errors. |
 | `Failure("non-finite")` in answer to a `Propose` stopped a hospital with a traceback. | It counts only in a pass. |
 
-Facts that no log could hold, and a list of servers without end, were mended from reading the code,
-before the fuzzer ran. The first mutator did not find the second bug in 18,000 frames, as it seldom
-made a valid message of another type.
+Facts that no log could hold, and a list of servers without end, were found by reading the code,
+not by the fuzzer. The second bug was missed by the first 18,000 frames, as a valid
+`Failure` was seldom drawn. One now is in 6% of them.
