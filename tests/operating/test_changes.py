@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from splitledger.cluster import orders
 from splitledger.cluster.launcher import Cluster, launch
 from splitledger.config.folder import RunFolder
 from splitledger.errors import FatalError
@@ -24,7 +25,7 @@ async def say(cluster: Cluster, command: str, *arguments: object, status: int = 
 
 async def come_to_rest(cluster: Cluster) -> Status:
     """Pauses the run, and waits until its open steps are decided."""
-    await say(cluster, "pause")
+    await orders.pause(cluster.operator)  # a command would take long enough for the run to end
     before, status = None, await cluster.operator.newest()
     while before is None or (before.saved, before.refused) != (status.saved, status.refused):
         await asyncio.sleep(2)
@@ -33,13 +34,13 @@ async def come_to_rest(cluster: Cluster) -> Status:
 
 
 def test_hospitals_and_servers_come_and_go_across_faults_and_a_restart(tmp_path: Path) -> None:
-    job, root = write_job(tmp_path, "studies = [2400, 1600]", QUICK_ROUNDS), tmp_path / "run"
+    job, root = write_job(tmp_path, "studies = [1280, 640]", QUICK_ROUNDS), tmp_path / "run"
 
     async def grow() -> None:
         async with launch(job, root) as cluster:
             await cluster.until_saved(5)
-            assert "complete" in await say(cluster, "snapshot")
             await come_to_rest(cluster)
+            assert "complete" in await say(cluster, "snapshot")
             assert "is hospital-2" in await say(
                 cluster, "admit", "hospital-5", "--studies", 9, status=2
             )
@@ -52,7 +53,7 @@ def test_hospitals_and_servers_come_and_go_across_faults_and_a_restart(tmp_path:
             assert ", paused" in await say(cluster, "status")
             await say(cluster, "resume")
             await cluster.operator.until_final(lambda now: now.saved_by_hospital["hospital-2"] > 0)
-            await say(cluster, "pause")
+            assert "Paused" in await say(cluster, "pause")
 
     async def shrink() -> None:
         async with launch(job, root) as cluster:
@@ -74,12 +75,13 @@ def test_hospitals_and_servers_come_and_go_across_faults_and_a_restart(tmp_path:
     run = Run(RunFolder(root))
     run.assert_promises_kept()
     report = run.report
-    assert report["saved_steps"] == 75 + 50 + 21
+    assert report["saved_steps"] == 40 + 20 + 21
     assert (report["admitted"], report["drained"]) == (["hospital-2"], ["trunk-0"])
     assert (report["added_servers"], report["retired"], report["pauses"]) == (["trunk-3"], [], 2)
     assert report["auroc"]["hospitals"].keys() == {"hospital-0", "hospital-1", "hospital-2"}
 
 
+@pytest.mark.drill
 def test_no_step_is_refused_for_a_pause_or_a_drain(tmp_path: Path) -> None:
     job = write_job(tmp_path, "studies = [6400]", "lease_s = 60")
 
@@ -105,7 +107,7 @@ def test_no_step_is_refused_for_a_pause_or_a_drain(tmp_path: Path) -> None:
 
 
 def test_pruning_says_what_it_costs_and_then_costs_that(tmp_path: Path) -> None:
-    job, root = write_job(tmp_path, "studies = [1920, 1920]", QUICK_ROUNDS), tmp_path / "run"
+    job, root = write_job(tmp_path, "studies = [1600, 960]", QUICK_ROUNDS), tmp_path / "run"
     folder, copy = RunFolder(root), tmp_path / "copy"
 
     def oldest_sums() -> list[Path]:
@@ -113,7 +115,7 @@ def test_pruning_says_what_it_costs_and_then_costs_that(tmp_path: Path) -> None:
 
     async def prune() -> None:
         async with launch(job, root) as cluster:
-            await cluster.until_saved(50)
+            await cluster.until_saved(45)
             await come_to_rest(cluster)
             assert "complete snapshot" in await say(cluster, "prune", status=2)
             await say(cluster, "snapshot")

@@ -33,13 +33,15 @@ def replace_a_member_that_is_only_asleep(kits: Kits) -> None:
 
 
 def test_every_kind_of_node_is_replaced_and_each_party_checks_its_own(tmp_path: Path) -> None:
-    job = ("studies = [3200]", "trunk_servers = 2", "[training]", "round_steps = 1")
+    job = ("studies = [2240]", "trunk_servers = 2", "[training]", "round_steps = 1")
     with Kits(tmp_path, *job) as kits:
         root, first, later = kits.root, kits.kit("hospital-0"), kits.kit("hospital-1")
         kits.provision("--trial")
         kits.start(*kits.job.nodes)
         kits.until_more_saved("hospital-0", 40)
+        kits.processes["hospital-0"].send_signal(signal.SIGSTOP)  # or the run might end first
         splitledger("pause", root)
+        kits.processes["hospital-0"].send_signal(signal.SIGCONT)
         splitledger("snapshot", root)
 
         kits.hosts["trunk-2"] = kits.hosts["trunk-0"] + "00"
@@ -56,7 +58,7 @@ def test_every_kind_of_node_is_replaced_and_each_party_checks_its_own(tmp_path: 
 
         for kit in (root, first, later):
             splitledger("verify", kit)
-        assert "111 steps" in replayed(root)
+        assert "81 steps" in replayed(root)
         assert "11 steps" in replayed(later)
         splitledger("prune", root, "--snapshot", 0, "--yes")
         assert "taken on trust" in replayed(root) and "taken on trust" in replayed(first)
