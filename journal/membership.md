@@ -31,7 +31,14 @@ in its feed, so at most `in_flight` more are decided. `verify` and the simulator
 machine is only asleep: it and ledger-1 are a quorum, and so are its successor and ledger-0. Shutting
 it out by its certificate would need both other members to remember that across a lost disk. The log
 remembers instead, and [the gate](../docs/ledger.md#replacing-a-member) asks the trunk servers before
-and after it takes a place. The price is that a member joins only while some trunk server is ready.
+it takes a place. The price is that a member joins only while some trunk server is ready.
+
+The second plan (5a28858) let the successor strike the old member off, if two other voters remained. It
+cost no outage, passed its test on real processes, and was wrong. `spec/replacing.pml` gave a run of 14
+steps: the successor counts the voters; ledger-1 restarts and strikes off its own old identity; the old
+member, still awake, helps to commit its own removal; ledger-0 now commits alone while the other two
+found a cluster. Striking off only a *learner* that the old member had left failed too. So nobody
+strikes off a seat at another address, and the ledger is founded anew instead (443,041 states, no error).
 
 **What the simulator found,** with these orders added to its nemesis:
 

@@ -58,6 +58,7 @@ def test_every_kind_of_node_is_replaced_and_each_party_checks_its_own(tmp_path: 
 
         for kit in (root, first, later):
             splitledger("verify", kit)
+        assert splitledger("log", root).stdout.count(" saved ") == 81
         assert "81 steps" in replayed(root)
         assert "11 steps" in replayed(later)
         splitledger("prune", root, "--snapshot", 0, "--yes")

@@ -46,7 +46,7 @@ class Core(contextlib.ExitStack):
 
     async def verify(self) -> tuple[Log, Findings]:
         findings = Findings()
-        log = await self._read(findings)
+        log = await self.read(findings)
         findings.notes += changes(log)
         findings.problems += broken_promises(log, Trunk(log.job).cut)
         servers = log.remaining(log.job.servers)
@@ -59,7 +59,7 @@ class Core(contextlib.ExitStack):
 
     async def replay(self, on_round: Callable[[int, int], None]) -> Replayed:
         findings = Findings()
-        log, trunk = await self._read(findings), Trunk(self._job)
+        log, trunk = await self.read(findings), Trunk(self._job)
         assert log.state.terms is not None
         log.state.terms.require(own_terms(self._job, digest(state := trunk.initial_state())))
         rounds, first = log.facts(Closed), checkpoint_of(log.state.pruned)
@@ -92,7 +92,7 @@ class Core(contextlib.ExitStack):
                 result.differences.append(f"the trunk's part of snapshot {number} differs")
         return result
 
-    async def _read(self, findings: Findings) -> Log:
+    async def read(self, findings: Findings) -> Log:
         """The log as far as it is final, with its hash chain made afresh and held to each server's.
 
         What the servers hold is asked last, so that in a live run it lacks nothing that is named.

@@ -8,7 +8,7 @@ from splitledger.audit.findings import Findings
 from splitledger.audit.log import Log
 from splitledger.audit.replay import Replayed
 from splitledger.audit.site import Site
-from splitledger.config.folder import RunFolder, load_kit
+from splitledger.config.folder import OPERATOR, RunFolder, load_kit
 from splitledger.config.node import role_of
 from splitledger.errors import BadInputError
 
@@ -27,6 +27,16 @@ def replay(kit: RunFolder, on_progress: Callable[[int, int], None]) -> Replayed:
             return await checker.replay(on_progress)
 
     return asyncio.run(check())
+
+
+def read_log(kit: RunFolder) -> Log:
+    """Only an operator may."""
+
+    async def fetch() -> Log:
+        with Core(kit.job(), kit.node(OPERATOR)) as core:
+            return await core.read(Findings())
+
+    return asyncio.run(fetch())
 
 
 def _checker(kit: RunFolder) -> Site | Core:

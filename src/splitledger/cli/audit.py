@@ -11,13 +11,13 @@ from typing import Annotated
 
 import typer
 
-from splitledger.config.folder import RunFolder
+from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import load_job
 from splitledger.errors import BadInputError
 from splitledger.learning import numerics
 
 app = typer.Typer()
-Folder = Annotated[Path, typer.Argument(help="The run's folder.", metavar="DIR")]
+Folder = Annotated[Path, typer.Argument(help="The run's folder, or a kit.", metavar="DIR")]
 AsJson = Annotated[bool, typer.Option("--json", help="Print JSON, for scripts.")]
 _PANEL = "Check a run"
 _MOST_SHOWN = 20
@@ -28,8 +28,15 @@ def log(folder: Folder, as_json: AsJson = False) -> None:
     """Print the decided steps, in the log's order."""
     from splitledger.audit.log import decided_steps, read_facts
 
+    run = RunFolder(folder)
+    if run.lone_node() and run.node_file(OPERATOR).exists():
+        from splitledger.audit.kits import read_log
+
+        facts = read_log(run)
+    else:
+        facts = read_facts(run)
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)  # `| head` is no error
-    for step in decided_steps(read_facts(RunFolder(folder))):
+    for step in decided_steps(facts):
         if as_json:
             print(json.dumps(step))
             continue

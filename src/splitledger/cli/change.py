@@ -119,12 +119,7 @@ def replace(root: Root, member: Annotated[str, typer.Argument(metavar="MEMBER")]
     if member not in members:
         raise BadInputError(f"{member} is not a ledger member. Name one of {', '.join(members)}.")
 
-    async def move(operator: "Operator") -> None:
-        status = await _in_time(orders.move(operator, member, members[member]))
-        why = "Too few trunk servers have heard of it. Start or retire those that are down"
-        await _in_time(orders.until_widely_known(operator, status.position), why=why)
-
-    as_operator(folder, move)
+    as_operator(folder, lambda operator: _in_time(orders.move(operator, member, members[member])))
     print(f"{member} is now at {members[member].client}. Start its kit there.")
 
 

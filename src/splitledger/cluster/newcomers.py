@@ -11,7 +11,7 @@ from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.protocol.messages import Status
 from splitledger.transport.authorities import Authorities
-from splitledger.transport.identity import Credentials
+from splitledger.transport.identity import Credentials, write_private
 
 
 def grown(job: Job, status: Status) -> Job:
@@ -26,6 +26,9 @@ def set_up(job: Job, status: Status, folder: RunFolder, memory: Memory, links: L
     for name in job.nodes:
         if not Credentials(folder.credentials(name)).certificate.exists():
             Authorities(folder.authorities).issue(name, folder.credentials(name))
+    if start := Credentials(folder.credentials(job.servers[0])).starting_weights():
+        for server in job.servers[job.trunk_servers :]:
+            write_private(Credentials(folder.credentials(server)).start, start)
     for server, place in status.roster.places.items():
         if place.address:
             links.listens.setdefault(server, place.address)

@@ -76,8 +76,16 @@ async def drain(operator: Operator, server: str) -> None:
         raise FatalError(too_few)
 
 
-async def move(operator: Operator, member: str, to: Member) -> Status:
-    last = (await operator.newest()).moves.get(member)
+async def move(operator: Operator, member: str, to: Member) -> None:
+    """Returns once every server has it on disk, so that no later founding can miss it."""
+    before, statuses = await operator.newest(), await operator.survey()
+    servers = before.roster.at("added", "serving", "draining")
+    if silent := [name for name in servers if not statuses.get(name)]:
+        raise FatalError(
+            f"The ledger will be founded anew, for which it must hear {', '.join(silent)}. "
+            "Start or retire every trunk server that is down."
+        )
+    last = before.moves.get(member)
     is_new = last is None or (last.client, last.peer) != (to.client, to.peer)
     entry = Move(member, (last.generation if last else 0) + is_new, to.client, to.peer)
     after = await operator.propose(
@@ -85,18 +93,9 @@ async def move(operator: Operator, member: str, to: Member) -> Status:
     )
     if after.moves[member] != entry:
         raise FatalError(f"Someone has just moved {member} to {after.moves[member].client}.")
-    return after
-
-
-async def until_widely_known(operator: Operator, position: int) -> None:
-    """Any half of the servers can then tell a founding of it, even if one has lost its disk."""
-    while True:
-        servers = (await operator.newest()).roster.at("serving", "draining")
-        statuses = filter(None, map((await operator.survey()).get, servers))
-        knowing = sum(status.durable >= position for status in statuses)
-        if knowing >= min(len(servers), len(servers) // 2 + 2):
-            return
-        await asyncio.sleep(0.25)
+    for server in servers:
+        while not ((now := await operator.inspect(server)) and now.durable >= after.position):
+            await asyncio.sleep(0.25)
 
 
 def snapshot_to_prune_to(status: Status, number: int | None) -> int:

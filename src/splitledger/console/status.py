@@ -53,7 +53,8 @@ def describe_pruning(status: Status, number: int) -> Iterator[str]:
         f"Pruning to snapshot {number} (step {snapshot.steps:,}) frees the sums and checkpoints of "
         f"{rounds:,} of the run's {status.version:,} rounds. The log and every snapshot stay."
     )
-    if exposed := [name for name in snapshot.parts if name in status.saved_by_hospital]:
+    hospitals = [name for name in status.saved_by_hospital if name not in status.retired]
+    if exposed := [name for name in hospitals if name in snapshot.parts]:
         yield (
             f"- These could no longer rebuild from an empty disk: {', '.join(exposed)}. "
             "Each should first copy its state folder. Any copy made since the snapshot will do."

@@ -103,36 +103,37 @@ class Gate:
             await asyncio.sleep(RETRY_S)
 
     async def _be_admitted(self, member: Gateway) -> Admission:
-        """A member that has been replaced finds out before it strikes off its successor.
+        """We strike off only identities at our own address, which are dead for certain.
 
-        If it is replaced later than that, either the successor strikes off its learner or it finds
-        out when it asks again, before that learner has started.
+        We ask where the members are once more before our learner starts, in case we have been
+        replaced meanwhile. If that happens later still, the others see our seat and found anew.
         """
-        before = await asyncio.wait_for(member.peers(), 3 * _WRITE_S)
         await self._refresh()
-        names = {peer_url(self._config, name): name for name in self._config.members}
         url = peer_url(self._config, self._config.name)
         async with asyncio.timeout(3 * _WRITE_S):
-            for peer in self._forerunners(before, names):
-                await member.remove(peer.id)
-            peers = {peer.urls[0]: peer.id for peer in await member.add_learner(url)}
+            for peer in self._known(await member.peers()).values():
+                if url in peer.urls:
+                    await member.remove(peer.id)
+            peers = self._known(await member.add_learner(url))
         await self._refresh()
-        if strangers := peers.keys() - names.keys():
-            raise MemberError(f"the node file's `members` lacks {', '.join(strangers)}")
-        return Admission([names[peer] for peer in peers], peers[url])
+        return Admission(list(peers), peers[self._config.name].id)
 
-    def _forerunners(self, peers: list[Peer], names: dict[str, str]) -> list[Peer]:
-        """Our earlier identities, and any learner that a replaced member has left."""
-        name = self._config.name
-        ours = [peer for peer in peers if name in (peer.name, names.get(peer.urls[0]))]
-        if any(peer.urls[0] not in names for peer in ours) and name not in self._whereabouts.moves:
-            raise FatalError(
-                f"The ledger knows {name} at another address. Run `splitledger replace` first."
-            )
-        if sum(not peer.learner for peer in peers if peer not in ours) < 2:
-            raise MemberError("it commits with the member that this one replaces")
-        strays = (peer for peer in peers if peer.learner and peer.urls[0] not in names)
-        return ours + [peer for peer in strays if peer not in ours]
+    def strangers(self, peers: list[Peer]) -> list[Peer]:
+        """Those that are not where any member now is."""
+        urls = {peer_url(self._config, name) for name in self._config.members}
+        return [peer for peer in peers if peer.urls[0] not in urls]
+
+    def _known(self, peers: list[Peer]) -> dict[str, Peer]:
+        """By name. Nobody joins a cluster that has a stranger."""
+        own = self._config.name
+        for stranger in self.strangers(peers):
+            if stranger.name == own and own not in self._whereabouts.moves:
+                raise FatalError(
+                    f"The ledger knows {own} at another address. Run `splitledger replace` first."
+                )
+            raise MemberError(f"its cluster has a member at {stranger.urls[0]}, where none is")
+        names = {peer_url(self._config, name): name for name in self._config.members}
+        return {names[peer.urls[0]]: peer for peer in peers}
 
     async def _refresh(self) -> None:
         try:

@@ -155,6 +155,8 @@ class _Member:
                     break
             if settling.done():
                 self._say_waiting(None if committed else "a second ledger member")
+            if committed and await self._has_a_replaced_member():
+                return "its cluster has a member that has been replaced"
             if committed:
                 turns_behind = turns_apart = 0
                 await asyncio.sleep(_PROBE_EVERY_S)
@@ -185,6 +187,11 @@ class _Member:
             1 + _REVOKING_TURN_S * sorted(self._config.members).index(self._config.name)
         )
         return "a certificate has been revoked, whose holder may be connected to it"
+
+    async def _has_a_replaced_member(self) -> bool:
+        """It may only be asleep, so striking it off could leave one member to commit alone."""
+        peers = await self._briefly(self._own.peers) if self._whereabouts.moves else None
+        return bool(peers and self._gate.strangers(peers))
 
     async def _another_runs(self) -> bool:
         return any(

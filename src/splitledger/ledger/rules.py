@@ -10,8 +10,8 @@ hold every entry that anyone has acted on, and there are two ways to show that a
   The most recent copy, by Raft's own measure, holds it. Half of the servers must still agree, only
   so that the loss of more disks than the model allows is noticed.
 
-A member that replaces another may stand for it only once it has a copy of the log: it got that by
-joining, which struck the other off, or by founding with both the rest.
+A member that replaces another may stand for it only once it has a copy of the log: it got that in a
+cluster that the other was no part of.
 """
 
 import itertools
