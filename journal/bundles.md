@@ -50,5 +50,5 @@ paused costs each step that meets it 0.4 s.
 
 - That a faster event loop would help. With uvloop, in two runs side by side on a crowded machine
   (20 hospitals, 8 servers, 60 steps a second), a step cost 27.8 CPU-ms against 28.2.
-- That a few ms were within reach. A step is still some twenty messages and seven fsyncs, each of which
+- That a few ms were within reach. A step is still some twenty messages and half a dozen fsyncs, each of which
   wakes a thread.

@@ -29,7 +29,7 @@ then called nobody, as none was in doubt, and believed itself cut off for good. 
 simulated seeds showed it.
 
 Doubt has a price on a machine that is far too small: with 400 hospitals and 64 servers on cores at a
-load average of 150, all news was late, everyone called everyone, and hardly a step was saved.
+load average of 150, all news was late, everyone called everyone, and the benchmark gave no figure.
 
 ## Choosing a server
 
