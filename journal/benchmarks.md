@@ -6,7 +6,8 @@ this is how each reference came to be what it is.
 
 Unless said otherwise, a figure is one run on a quiet virtual machine with 32 cores, with 40 hospitals
 and 16 servers: `python -m benchmarks NAME --repeats 1 --seconds 12` at 64c640e. Single runs chose
-between ways that differ by tens of per cent; they are not the results.
+between ways that differ by tens of per cent; they are not the results. The words
+`few-threads` and `mapped` exist only at that commit.
 
 ## The frameworks' best shot
 

@@ -49,6 +49,16 @@ proportions, with a pass at 30 ms:
 
 The main job itself replayed in 298 s on 32 cores, with 29.6 of them busy. Its training took 1,046 s.
 
+## Will it stay ahead of training?
+
+Training got faster, so we looked for more. There is little: in a profile of the workers (`py-spy`,
+400 steps) the convolutions and their gradients took about 70%, and handing values on about 6%. The
+main job's 336 steps a second are already more than the 308 of the unsplit network in plain PyTorch on
+a machine of the same kind ([benchmarks](benchmarks.md)). Training does the same arithmetic and moves
+32 MiB besides, so on the same cores it cannot catch up, and we changed nothing. It can on separate
+machines, if replay is given fewer cores than they have. `python -m benchmarks splitledger --replay`
+times both: 212 steps a second against 82 for 4,000 steps at 64c640e, replay's start-up included.
+
 ## Memory
 
 No task starts more than 24 a worker ahead of the oldest unfinished one, and a value is freed after
