@@ -32,7 +32,7 @@ lint: install
 
 install: .venv/installed
 
-.venv/installed: pyproject.toml | system-packages
+.venv/installed: pyproject.toml src/splitledger/transport/pump.c | system-packages
 	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet torch==2.13.0
 	$(BIN)/pip install --quiet --editable '.[dev]'

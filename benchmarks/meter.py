@@ -17,6 +17,7 @@ MAIN, ENDED = "main", "ended threads"
 _THREAD_STAGES = {
     "passes": "arithmetic",
     "updates": "arithmetic",
+    "pumps": "moving",
     "rounds": "rounds",
     "blobs": "replication",
     "asyncio": "replication",

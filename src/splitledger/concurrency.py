@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
+from concurrent.futures import Future
 from typing import Any, TypeVar
 
 T = TypeVar("T")
@@ -82,6 +83,17 @@ async def stop(*tasks: asyncio.Future[Any]) -> None:
     for task in tasks:
         if not task.cancelled():
             task.exception()  # marks it as seen
+
+
+async def to_the_end(work: Future[T]) -> T:
+    """Waits for a thread's work. Cancelled, it returns only once that has let go of everything."""
+    try:
+        return await asyncio.wrap_future(work)
+    except asyncio.CancelledError:
+        while not work.cancel() and not work.done():
+            with contextlib.suppress(asyncio.CancelledError):
+                await asyncio.sleep(0.005)
+        raise
 
 
 def first_cause(error: BaseException) -> BaseException:

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from splitledger.concurrency import Waits, first_cause, race
+from splitledger.concurrency import Waits, first_cause, race, to_the_end
 from splitledger.learning.heap import Heap
 from splitledger.protocol.ports import Args, DamagedError, R
 from splitledger.storage.files import exclusive
@@ -27,13 +27,7 @@ class ThreadWorkers:
         self._pool = ThreadPoolExecutor(threads, name, _yield_by, (niceness,))
 
     async def run(self, function: Callable[[*Args], R], *args: *Args) -> R:
-        work = self._pool.submit(function, *args)
-        try:
-            return await asyncio.wrap_future(work)
-        except asyncio.CancelledError:
-            while not work.cancel() and not work.done():
-                await asyncio.sleep(0.005)
-            raise
+        return await to_the_end(self._pool.submit(function, *args))
 
 
 class PassWorkers(ThreadWorkers):

@@ -62,6 +62,9 @@ class RealBench:
     def cut(self, source: str) -> None:
         self._flowing[source].clear()
 
+    async def on_the_way(self, data: bytes) -> bytes:
+        return data
+
     def mend(self) -> None:
         for flowing in self._flowing.values():
             flowing.set()
@@ -99,7 +102,7 @@ class RealBench:
         ) -> None:
             while data := await source.read(1 << 16):
                 await self._flowing[name].wait()
-                sink.write(data)
+                sink.write(await self.on_the_way(data))
                 await sink.drain()
 
         with contextlib.closing(to_client), contextlib.suppress(OSError, asyncio.CancelledError):

@@ -108,6 +108,11 @@ def tap_tls(notebook: Notebook) -> None:
             self._in.feed(buffer[:count])
             return count
 
+        def _pump(self, direction, buffer):
+            count = super()._pump(direction, buffer)
+            (self._in if direction == "pump_in" else self._out).feed(buffer[:count])
+            return count
+
         def close(self):
             if self._line is not None:
                 notebook.note("closed", line=self._line)

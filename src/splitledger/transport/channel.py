@@ -44,6 +44,7 @@ class TlsChannel:
         self._payload_left = 0
         self._in_frame = False  # the peer's marker has been read, but not all of its frame
         self._mid_send = False  # anything else sent now would land inside a frame
+        self._is_tick_due = False  # the connection was with a pump
         self._moved: asyncio.Future[None] | None = None
         self._ticker: asyncio.TimerHandle | None = None
 
@@ -140,7 +141,10 @@ class TlsChannel:
     async def _read_into(self, buffer: memoryview) -> None:
         done = 0
         while done < len(buffer):
-            if not (count := self._socket.read_into(buffer[done:])):
+            count = await self._socket.pump("pump_in", buffer[done:])
+            if self._is_tick_due and not self._mid_send:
+                self._send_tick()
+            if not (count := count or self._socket.read_into(buffer[done:])):
                 await self._wait(write=False)
                 continue
             self._heard_s = now_s()
@@ -150,7 +154,11 @@ class TlsChannel:
     async def _write(self, data: Buffer) -> None:
         view, done = memoryview(data), 0
         while done < len(view) or not self._socket.flush():
-            if done < len(view) and (count := self._socket.write(view[done:])):
+            if count := await self._socket.pump("pump_out", view[done:]):
+                done += count
+                if done < len(view) and self._skip_ticks():
+                    await self.receive(Failure)
+            elif done < len(view) and (count := self._socket.write(view[done:])):
                 done += count
                 await _take_turns(done, count)
             elif self._skip_ticks():
@@ -197,8 +205,11 @@ class TlsChannel:
     def _tick(self) -> None:
         self._ticker = self._loop.call_later(TICK_S, self._tick)
         if not self._mid_send and not self._is_deaf():
-            with contextlib.suppress(OSError):
-                self._socket.write(memoryview(_TICK))
+            self._send_tick()
+
+    def _send_tick(self) -> None:
+        with contextlib.suppress(OSError):
+            self._is_tick_due = not self._socket.write(memoryview(_TICK))
 
     def _is_deaf(self) -> bool:
         """Ticking on, it would keep the peer waiting for an answer to what never arrived."""

@@ -5,22 +5,27 @@ reads and writes memory instead, and the socket is fed a *chunk* of records at a
 to stay in the processor's cache. The OpenSSL is the one that comes with `cryptography`, whose AES
 is twice as fast as that of older systems. journal/transport.md has the measurements.
 
-No call blocks. One that can do nothing yet says so, and all failures are `OSError`s.
+No call blocks. One that can do nothing yet says so, and all failures are `OSError`s. The bulk of a
+large payload goes through `pump.py`.
 """
 
 import contextlib
 import socket
+import threading
 from collections.abc import Iterator
 from typing import Any
 
 from OpenSSL import SSL, crypto
 from OpenSSL._util import ffi, lib  # its own `recv_into` and `bio_read` each copy once more
 
+from splitledger.concurrency import to_the_end
 from splitledger.errors import BadInputError
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.release import RELEASE
+from splitledger.transport import pump
 from splitledger.transport.certificates import Certificate
 from splitledger.transport.identity import Credentials
+from splitledger.transport.pump import Direction
 
 CHUNK_BYTES = 1 << 18
 _RECORD_BYTES = 1 << 14
@@ -84,13 +89,19 @@ class TlsSocket:
         self._connection = connection
         self._ssl = connection._ssl
         self._unsent: Buffer = b""  # records that the socket has not taken yet
+        self._is_pumping = False  # the connection is then another thread's, and takes no call
+        self._pump_lock = threading.Lock()
         self._attach_buffers()
 
     def fileno(self) -> int:
         return self._plain.fileno()
 
     def close(self) -> None:
-        self._plain.close()
+        if self._is_pumping:
+            with contextlib.suppress(OSError):
+                self._plain.shutdown(socket.SHUT_RDWR)
+        with self._pump_lock:  # or the pump could go on with the next socket to get this number
+            self._plain.close()
 
     @property
     def peer_release(self) -> str | None:
@@ -117,6 +128,8 @@ class TlsSocket:
 
     def read_into(self, buffer: memoryview) -> int:
         """Reads what has come, but of the socket no more than a chunk. Returns how much."""
+        if self._is_pumping:
+            return 0
         done = self._decrypt_into(buffer)
         if done < len(buffer) and self._fill(len(buffer) - done):
             done += self._decrypt_into(buffer[done:])
@@ -124,7 +137,7 @@ class TlsSocket:
 
     def write(self, data: memoryview) -> int:
         """Takes a chunk at most, or nothing while the last has not left. `flush` after the last."""
-        if not self.flush():
+        if self._is_pumping or not self.flush():
             return 0
         count: int = lib.SSL_write(self._ssl, ffi.from_buffer(data), min(len(data), CHUNK_BYTES))
         if count <= 0:
@@ -132,6 +145,16 @@ class TlsSocket:
         self._has_grown |= count > 2 * _RECORD_BYTES
         self.flush()
         return count
+
+    async def pump(self, direction: Direction, buffer: memoryview) -> int:
+        """Like `read_into` or `write`, but much more at a time. It leaves a little to those."""
+        if not pump.library or len(buffer) < pump.FEWEST_BYTES or not self.flush():
+            return 0
+        self._is_pumping = self._has_grown = True
+        try:
+            return await to_the_end(pump.threads.submit(self._pump, direction, buffer))
+        finally:
+            self._is_pumping = False
 
     def flush(self) -> bool:
         """Returns whether the socket has taken all that was written."""
@@ -150,6 +173,11 @@ class TlsSocket:
         self._attach_buffers()
         if unread:
             lib.BIO_write(self._incoming, ffi.from_buffer(unread), len(unread))
+
+    def _pump(self, direction: Direction, buffer: memoryview) -> int:
+        with self._pump_lock:
+            tls = self._ssl, self._incoming, self._outgoing
+            return pump.run(direction, tls, self._plain.fileno(), buffer)
 
     def _attach_buffers(self) -> None:
         self._has_grown = False

@@ -1,0 +1,79 @@
+"""Large payloads, which a thread moves in turns, on links that misbehave in the middle of one."""
+
+import asyncio
+from pathlib import Path
+
+import pytest
+
+from splitledger.protocol.ports import SILENCE_S, LinkError
+from splitledger.transport import pump
+from tests.contracts.benches import CLIENT, RealBench
+from tests.contracts.test_network import echo, echoed
+
+PAYLOAD = bytes(range(251)) * (4 * pump.FEWEST_BYTES // 251)
+
+
+class Meddler(RealBench):
+    carried_bytes = 0
+
+    def is_at_a_quarter(self, data: bytes) -> bool:
+        self.carried_bytes += len(data)
+        return self.carried_bytes - len(data) <= len(PAYLOAD) // 4 < self.carried_bytes
+
+
+class Flipping(Meddler):
+    async def on_the_way(self, data: bytes) -> bytes:
+        return bytes([data[0] ^ 1]) + data[1:] if self.is_at_a_quarter(data) else data
+
+
+class Cutting(Meddler):
+    async def on_the_way(self, data: bytes) -> bytes:
+        if self.is_at_a_quarter(data):
+            self.cut(CLIENT)
+        return data
+
+
+class Slow(RealBench):
+    async def on_the_way(self, data: bytes) -> bytes:
+        await asyncio.sleep(2 * SILENCE_S * len(data) / len(PAYLOAD))
+        return data
+
+
+@pytest.fixture(autouse=True, params=["compiled", "not compiled"])
+def _both_ways(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch):
+    assert pump.library, "run `make install`"
+    turns, run = [], pump.run
+    monkeypatch.setattr(pump, "run", lambda *arguments: turns.append(0) or run(*arguments))
+    if request.param == "not compiled":
+        monkeypatch.setattr(pump, "library", None)
+    yield
+    assert bool(turns) == (request.param == "compiled")
+
+
+async def go_and_return(bench: RealBench) -> None:
+    async with bench.served_by(echo) as network:
+        assert await echoed(network, PAYLOAD) == CLIENT.encode() + PAYLOAD
+
+
+def test_a_payload_may_take_longer_than_the_peer_s_patience(tmp_path: Path) -> None:
+    Slow(tmp_path).run(go_and_return)
+
+
+def test_one_changed_bit_ends_the_conversation(tmp_path: Path) -> None:
+    async def test(bench: RealBench) -> None:
+        async with bench.served_by(echo) as network:
+            with pytest.raises(LinkError):
+                await echoed(network, PAYLOAD)
+            assert await echoed(network, PAYLOAD) == CLIENT.encode() + PAYLOAD
+
+    Flipping(tmp_path).run(test)
+
+
+def test_a_payload_that_stops_halfway_is_given_up(tmp_path: Path) -> None:
+    async def test(bench: RealBench) -> None:
+        async with bench.served_by(echo) as network:
+            with pytest.raises(LinkError, match="silent"):
+                await echoed(network, PAYLOAD)
+            bench.mend()
+
+    Cutting(tmp_path).run(test)
