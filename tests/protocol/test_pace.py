@@ -23,5 +23,10 @@ def test_nobody_waits_for_a_hospital_that_has_stalled(pace: Pace) -> None:
     assert not pace.holds_back("small", later_s, later_s)
 
 
+def test_a_small_lead_is_no_reason_to_wait(pace: Pace) -> None:
+    pace.observe({"large": Batches(1000, 200), "small": Batches(100, 21)}, now_s=10)
+    assert not pace.holds_back("small", 10, now_s=10)
+
+
 def test_nobody_waits_for_long(pace: Pace) -> None:
     assert not pace.holds_back("small", asked_s=10 - LONGEST_WAIT_S, now_s=10)

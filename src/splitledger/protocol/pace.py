@@ -13,6 +13,10 @@ from splitledger.protocol.state import Batches
 BEHIND_SHARE = 1 / 3  # of the job: the hospitals that have come the least far, and never wait
 MOVING_S = 0.25  # they are making use of the room if one has saved a step this lately
 LONGEST_WAIT_S = 2.5  # for a hospital of no size at all; the largest never waits
+# How far a hospital may lead before it waits. Without a lead they would all march in step, and
+# none could make up for a moment's delay: the job would go at the pace of everyone's bad luck.
+LEAD_SHARE = 0.01  # of its own steps
+LEAD_STEPS = 12  # of the largest's, if that is more
 
 
 class Pace:
@@ -41,7 +45,9 @@ class Pace:
 
     def holds_back(self, hospital: str, asked_s: float, now_s: float) -> bool:
         batches = self._training.get(hospital)
-        if batches is None or _done(batches) <= self._front or now_s - self._moved_s >= MOVING_S:
+        if batches is None or now_s - self._moved_s >= MOVING_S:
+            return False
+        if _done(batches) <= self._front + max(LEAD_SHARE, LEAD_STEPS / self._largest):
             return False
         return now_s - asked_s < LONGEST_WAIT_S * (1 - batches.total / self._largest)
 
