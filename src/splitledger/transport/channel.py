@@ -28,6 +28,7 @@ _TICK, _FRAME = b"\0", b"\1"
 _LENGTHS = struct.Struct("!II")
 _BURST_BYTES = 1 << 20  # after this much, other conversations get their turn
 _SMALL_BYTES = 1 << 15  # a payload this small is sent in one write with its message
+_BACKLOG_BYTES = 1 << 19
 _decode = msgspec.msgpack.Decoder(Message).decode
 
 
@@ -95,8 +96,13 @@ class TlsChannel:
         head = _FRAME + _LENGTHS.pack(len(body), len(payload)) + body
         self._mid_send = True
         with _as_link_error():
-            for piece in [head + payload] if len(payload) <= _SMALL_BYTES else [head, payload]:
-                await self._write(piece)
+            if len(payload) <= _SMALL_BYTES:
+                await self._write(head + payload)
+            else:
+                # So that this returns when most has left, and a thin link's next upload waits.
+                self._socket.limit_backlog(max(_BACKLOG_BYTES, len(payload) // 6))
+                await self._write(head)
+                await self._write(payload)
         self._socket.shrink()
         self.payload_bytes_sent += len(payload)
         self._mid_send = False

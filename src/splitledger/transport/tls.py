@@ -156,6 +156,10 @@ class TlsSocket:
         finally:
             self._is_pumping = False
 
+    def limit_backlog(self, size_bytes: int) -> None:
+        """The kernel is to take no more than this beyond what it has put on the wire."""
+        self._plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, size_bytes)
+
     def flush(self) -> bool:
         """Returns whether the socket has taken all that was written."""
         with contextlib.suppress(BlockingIOError):
