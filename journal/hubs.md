@@ -50,3 +50,17 @@ The share of all cores' time that goes into steps, in the simulation (`use_of_co
 
 We had expected more choice to be better. But loads are up to a second old, and all hospitals rush to
 the server that was idle then.
+
+## What still grows with the square
+
+Each was timed alone, in one process, on a crowded machine. The last column is for 5,000 steps a second.
+
+| on every server | 400 hospitals | 4,000 | cores a server, at 4,000 |
+|---|---|---|---|
+| reading a step into the state and onto disk | 0.085 ms | 0.049 ms | 0.25 |
+| taking in a hub's answer, with every hospital's memo | 2.1 ms, 46 KB | 39 ms, 483 KB | 0.16 |
+| a look at the pace, ten times a second | 0.4 ms | 4.4 ms | 0.04 |
+
+The hubs would break first. With 640 servers each would encode that answer 1,280 times a second, at 2 ms a
+time: 2.5 cores and 5 Gbit/s, on one event loop. Memos would have to be asked for instead. Next is the
+scribe: 20 bundles of 256 a second are 5,120 steps, and it has a message to take for each.
