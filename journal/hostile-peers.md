@@ -73,3 +73,10 @@ connection, and a frame costs some 10 ms for that; this is why only a tenth of t
 Facts that no log could hold, and a list of servers without end, were found by reading the code,
 not by the fuzzer. The second bug was missed by the first 18,000 frames, as a valid
 `Failure` was seldom drawn. One now is in 6% of them.
+
+After both mends, `python -m tests.fuzzing --cases 1000000 --jobs 8` at 8d29313 took 513 s. Nothing
+failed, and no process took more than 116 MiB. The nodes train hashes there, so PyTorch is not fuzzed.
+
+| frames to a server | to a hospital | log entries | SQLite files | blobs | memos | egress records |
+|---|---|---|---|---|---|---|
+| 57,691 | 44,627 | 500,000 | 100,000 | 50,000 | 100,000 | 150,000 |
