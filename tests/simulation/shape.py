@@ -25,6 +25,7 @@ _CONSTANTS: dict[tuple[str, ...], list[float]] = {
     ("trunk.closer.CHECKPOINT_ROUNDS", "protocol.rounds.CHECKPOINT_ROUNDS"): [1, 3, 16],
     ("trunk.tally._SUBTOTALS_AT_ONCE", "trunk.tally._GRADIENTS_AT_ONCE"): [1, 4],
     ("protocol.window.FEWEST_PLACES",): [1, 8],
+    ("trunk.tally._BATCH_BYTES",): [1, 24 << 20],
     ("trunk.versions.FAN_OUT",): [1, 4],
     ("trunk.versions._STATES_KEPT",): [1, 4],
     ("trunk.peers.ABSENT_S",): [3.0, 6.0],

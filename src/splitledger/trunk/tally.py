@@ -13,7 +13,7 @@ import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
 
-from splitledger.concurrency import Waits, every
+from splitledger.concurrency import Waits, every, race
 from splitledger.protocol.entries import Saved
 from splitledger.protocol.messages import AddUp, Content
 from splitledger.protocol.models import TrunkModel
@@ -23,7 +23,9 @@ from splitledger.trunk.copies import Copies, patience_s
 from splitledger.trunk.peers import Peers
 
 _SUBTOTALS_AT_ONCE = 12
-_GRADIENTS_AT_ONCE = 4
+# Every batch waits twice for a busy event loop, so a small trunk's steps are read all at once.
+_BATCH_BYTES = 24 << 20
+_GRADIENTS_AT_ONCE = 4  # at least
 
 
 class Tally:
@@ -40,6 +42,7 @@ class Tally:
     ) -> None:
         self._model = model
         self._gradient_bytes = gradient_bytes
+        self._batch_steps = max(_GRADIENTS_AT_ONCE, _BATCH_BYTES // gradient_bytes)
         self._peers = peers
         self._copies = copies
         self._blobs = blobs
@@ -60,24 +63,34 @@ class Tally:
         await channel.send(Content(), await self._add_up(request.steps, self._read))
 
     async def _subtotal(self, steps: list[Saved]) -> bytes:
-        summer, peers = steps[0].save.shard[0], self._peers
-        if summer != peers.name and peers.is_live(summer) and not peers.is_shunned(summer):
-            # Reading a gradient takes a fraction of the time that storing it did.
-            timeout_s = patience_s(len(steps) * self._gradient_bytes // 4)
-            with contextlib.suppress(LinkError, TimeoutError):
-                async with asyncio.timeout(timeout_s), self._network.dial(summer) as channel:
+        """A slow summer is not given up on, but raced: fetching its steps is slower still."""
+        summer, has_failed = steps[0].save.shard[0], asyncio.Event()
+        if summer == self._peers.name or not self._peers.is_live(summer):
+            return await self._add_up(steps, self._fetch)
+
+        async def stand_in() -> bytes:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(patience_s(len(steps) * self._gradient_bytes // 2)):
+                    await has_failed.wait()
+            return await self._add_up(steps, self._fetch)
+
+        async def ask() -> bytes:
+            with contextlib.suppress(LinkError):
+                async with self._network.dial(summer) as channel:
                     await channel.send(AddUp(steps))
                     await channel.receive(Content)
                     return bytes(await channel.receive_payload())
-            peers.shun(summer)
-        return await self._add_up(steps, self._fetch)
+            has_failed.set()
+            return await asyncio.Future()
+
+        return await race(ask(), stand_in())
 
     async def _add_up(
         self, steps: list[Saved], gradient_of: Callable[[Saved], Awaitable[bytes]]
     ) -> bytes:
         total = None
-        for start in range(0, len(steps), _GRADIENTS_AT_ONCE):
-            some = steps[start : start + _GRADIENTS_AT_ONCE]
+        for start in range(0, len(steps), self._batch_steps):
+            some = steps[start : start + self._batch_steps]
             gradients = await every(map(gradient_of, some))
             terms = [(saved.weight, each) for saved, each in zip(some, gradients, strict=True)]
             total = await self._workers.run(self._model.add, total, terms)
@@ -92,6 +105,6 @@ class Tally:
     async def _fetch(self, saved: Saved) -> bytes:
         shard = saved.save.shard
         with self._waits.on(f"a server that holds a step's gradient ({', '.join(shard)})"):
-            while not (gradient := await self._copies.fetch(saved.save.blob, shard)):
+            while not (gradient := await self._copies.fetch(saved.save.blob, shard[::-1])):
                 await asyncio.sleep(0.1)
         return gradient
