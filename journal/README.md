@@ -15,6 +15,8 @@ versions are measured against it.
 | [hubs](hubs.md) | heartbeats, choosing a server, and other costs that grew with the square |
 | [the ledger's gate](ledger-gate.md) | no member votes on a disk that it found |
 | [rounds](rounds.md) | who closes one, and how large it is |
+| [summers](summers.md) | summing a round where its gradients lie, so that no one server limits |
+| [replication](replication.md) | each step's gradient or only the sums, and what a copy costs |
 | [nodes](nodes.md) | coroutines over ports, and one connection for each conversation |
 | [memory](memory.md) | keeping RSS within the budget |
 | [egress](egress.md) | one way out of a hospital, its record, and the site's policy |

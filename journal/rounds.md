@@ -34,10 +34,10 @@ the processors idle. A round's 63 gradients took 660 to 870 ms to gather, agains
 The first two together gave 70 steps/s; see [the results](../docs/results.md) for the end of it. These
 were single runs on a shared machine.
 
-## What is left
+## Since then
 
-All gradients still pass through one server: 1.15 MB a step for the stand-in network. For a much
-larger trunk, or many more servers, the sum should be made in a tree, or in slices.
+All gradients passed through the closer, 1.15 MB a step for the stand-in network. They are now
+[summed where they lie](summers.md).
 
 ## What is kept
 

@@ -38,6 +38,27 @@ perhaps because it also weighs down ordinary steps and cuts their look-ahead sho
 rounds are worth more (0.905 in the first table). So the bound is a guard against a backlog of rounds, and
 is set well above the usual staleness.
 
+## 400 hospitals
+
+The bound above caps the steps that wait for a round. It did not cap those in flight, of which 400
+hospitals have 1,600. `protocol/window.py` now does.
+
+At 500 steps a second we expect a pass to last about 250 steps and a round 100. A million steps were too
+many to simulate, so these runs are a fiftieth of that job (the main job's sites at a fifth of their
+size, 20,000 steps), with passes and rounds a quarter as long. For its length that job is twelve times
+as stale as the real one, so it ranks the choices but overstates each loss. Seed 123, one run each, with
+`round_steps` set and a bound of six rounds:
+
+| stands for | `round_steps`, `--pass-ticks`, `--round-ticks` | median staleness | mean AUROC |
+|---|---|---|---|
+| the window, and rounds of 128 (the defaults) | 32, 62, 25 | 102 | 0.843 |
+| the window, and rounds of 32 from a closer twice as fast | 8, 62, 12 | 83 | 0.856 |
+| no window: all 1,600 in flight (`in_flight = 16`) | 32, 400, 25 | 462 | 0.734 |
+
+The window is what matters. We had guessed that larger rounds would help, by making a step fewer rounds
+stale. In a job this short they do not: more updates are worth more. So rounds grow only as far as the
+closer needs, to twice the servers, and never beyond a 200th of the job.
+
 ## A site that is always late
 
 With each of its steps 5,000 late, hospital-0 has almost no say in the trunk, and does most of its work

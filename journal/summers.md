@@ -1,0 +1,45 @@
+# Summing a round where its gradients lie
+
+## The problem
+
+One closer fetched every gradient. Moving a megabyte costs a small server about 3 ms of processor time,
+so at 500 steps a second the closer would need nearly two cores in its event loop alone, and a 28 MB
+trunk would hold any cluster to about 12 steps a second. Each version also goes to every server: with 64
+servers and rounds of 32, that is two more transfers for each step.
+
+## Options
+
+| | transfers into the closer, a round | more transfers a step | |
+|---|---|---|---|
+| the closer fetches all (until e1e8f5d) | one a step | nearly 1 | |
+| each granting server sums its own | one a server | about 0.5 | built as part of [57f21ec](replication.md) |
+| a group of √*N* servers gives one copy to the same summer | √*N* | √*N* / round | chosen |
+| a slice of the tensors for each server | none | 1, in *N* messages | not built: a conversation costs 0.5 to 1 ms |
+| sums in fixed point, so that any grouping gives the same bits | | | not built: twice the bytes |
+
+A gradient has to reach two other servers anyway, so making one of them the summer costs nothing. The
+summer is the first name in the `Save`'s shard, so the log fixes the order of every addition, and servers
+may disagree about who is alive without changing a bit. Summers keep nothing between requests.
+
+With it came rounds of twice the servers (32 at least), versions that spread while the ledger takes
+their round, and timeouts that grow with the trunk's bytes.
+
+## Measured
+
+`python -m benchmarks.rounds --servers 64 --hospitals 100 --blocks 3 --steps 6000`, at 9e9f30f, one run, with
+all 167 nodes on 32 cores: 134 steps/s, of whose 194 ms of processor time rounds took 7.3. The busiest
+server used 0.53 of a core and the median 0.23. But rounds averaged 240 steps and 1.8 s, and the median
+staleness was 850. So the rounds' *latency* limited that run, though no server's processor did.
+
+## What we got wrong
+
+- **A late summer was given up on,** and shunned for 10 s. Under load that hands all its work back to the
+  closer, which is the likely cause of those slow rounds. A summer is now raced, and reads a small
+  trunk's gradients in one batch (2eee30b).
+- **A turn of 1.5 s** is shorter than a round of a 28 MB trunk. On an overloaded machine one server after
+  another took over, and all summed the same round. A turn now grows with the trunk, and with the time
+  that the last round took.
+
+## What is left
+
+One server still takes each optimiser step, on all its threads, and sends the version to four others.
