@@ -72,7 +72,7 @@ def main() -> None:
     own = authorities.issue(config.name, Path(config.credentials), ["127.0.0.1"])  # gRPC checks it
     keys = tuple(path.read_bytes() for path in (own.core_authority, own.certificate, own.key))
     if role == "trunk":
-        lanes = job.in_flight * len(parties.hospitals_of(job, config.name))
+        lanes = max(1, job.in_flight * len(parties.hospitals_of(job, config.name)))
         flwr.server.start_server(
             server_address=config.listen,
             server=Driver(parties.Server(config, job), lanes),
