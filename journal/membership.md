@@ -46,3 +46,6 @@ strikes off a seat at another address, and the ledger is founded anew instead (4
   read: 18 of the first 1,000 seeds.
 - Worse, it took that hospital's steps for *over*, as "unknown" had always meant "retired", and deleted
   their gradients. None of those 1,000 seeds showed it; seed 124 did after other changes.
+
+After those two, 3,000 seeds passed (`python -m tests.simulation --seeds 1000:4000`), of which 277 admitted
+a hospital, 371 added a server, 221 drained one and 89 pruned.

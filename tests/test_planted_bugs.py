@@ -117,6 +117,14 @@ def lost_copies_not_made_again(patch: Patch) -> None:
 # Deciding.
 
 
+@breaks("pausing")
+def a_pause_not_heeded(patch: Patch) -> None:
+    @around(patch, Hospital, "_may_submit")
+    def _(true, self):
+        self.standing.paused = False
+        return true()
+
+
 @breaks("order")
 def no_fence(patch: Patch) -> None:
     @around(patch, State, "_save")
