@@ -30,6 +30,7 @@ versions are measured against it.
 | [synthetic studies](synthetic-studies.md) | how hard they are, and why |
 | [numerics](numerics.md) | the same bits everywhere |
 | [plain modules](plain-modules.md) | a user's network as pure functions: weights, dropout and BatchNorm |
+| [compression](compression.md) | what a smaller cut gains and costs |
 
 | running and checking | |
 |---|---|

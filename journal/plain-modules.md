@@ -82,3 +82,10 @@ Comparing input with output misses a permutation, and comparing sorted values mi
 beside other channels, as in a dense block. So the check follows 64 pixels through 16 random scans, and
 looks for any activation whose correlation with one is above 0.999. It does not catch a bottom that is
 merely invertible, as the stand-in's is to anyone who knows its weights.
+
+## A large trunk's round
+
+One round of DenseNet-121 takes 0.8 to 0.9 s of CPU, two-thirds of it in Newton–Schulz steps. No weight's
+step depends on another's, so a server's threads share them, with the same bits. That leaves 0.25 s on the
+calling thread. On a machine with two runnable threads to a core, two threads took 0.75 s against 0.93
+for one, and four took 0.92 (medians of 9). The gain on idle cores has not been measured.
