@@ -21,7 +21,7 @@ from splitledger.concurrency import Signal, Waits
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy
-from splitledger.data.hospital import open_hospital
+from splitledger.data.hospital import open_unchanged
 from splitledger.errors import FatalError
 from splitledger.hospital.books import Standing
 from splitledger.hospital.boundary import Boundary
@@ -30,6 +30,7 @@ from splitledger.hospital.errands import Errands, PrunedError
 from splitledger.hospital.rebuilding import Rebuilder
 from splitledger.hospital.servers import Servers
 from splitledger.learning.code import code_digest
+from splitledger.learning.hospital import Hospital
 from splitledger.learning.terms import own_terms
 from splitledger.process import ThreadWorkers
 from splitledger.protocol.entries import (
@@ -57,13 +58,13 @@ class Site(contextlib.ExitStack):
     def __init__(self, folder: RunFolder, config: NodeConfig) -> None:
         super().__init__()
         self._folder, self._config, self._name = folder, config, config.name
-        self._job = job = folder.job().grown(config.admitted)
+        self._job = job = config.own_job()
         policy, credentials = config.policy or Policy(), Credentials(Path(config.credentials))
         policy.require(job, code_digest(job.network))
         self._secret = secret = credentials.secret()
-        self._model = model = open_hospital(
-            job, config.name, secret, credentials.starting_weights()
-        )
+        studies = open_unchanged(job, config.name, secret, config.fingerprint_path)
+        start = credentials.starting_weights()
+        self._model = model = Hospital(job, config.name, secret, studies, start)
         egress = EgressFile(config.checks_egress_path, secret, waits := Waits())
         self._network = network = TlsNetwork(credentials, config.servers, proxy=config.proxy)
         self.callback(egress.close)

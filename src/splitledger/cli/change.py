@@ -57,10 +57,13 @@ def admit(
 
     async def let_in(operator: "Operator") -> None:
         if folder.launcher.exists():  # which would stop the run if it could not start the hospital
-            from splitledger.data.hospital import check_data
+            from splitledger.data.hospital import check_data, open_studies
 
             job, known = folder.job(), (await operator.newest()).studies_by_hospital
-            check_data(job.grown([*(known | {hospital: count}).values()][len(job.studies) :]))
+            job = job.grown([*(known | {hospital: count}).values()][len(job.studies) :])
+            check_data(job)
+            if job.scans and hospital in job.hospitals:
+                open_studies(job, hospital)
         await orders.admit(operator, hospital, count)
 
     as_operator(folder, lambda operator: _in_time(let_in(operator)))

@@ -80,7 +80,7 @@ def _overhear(source: Path, name: str | None, steps: int) -> tuple[str, list["Vi
         node = load_kit(source)
         if role_of(node.name) != "hospital" or name not in (None, node.name):
             raise BadInputError(f"{source} is the kit of {node.name}. Name the hospital's own.")
-        job, name = load_job(Path(node.job)).grown(node.admitted), node.name
+        job, name = node.own_job(), node.name
         (node.policy or Policy()).require(job, code_digest(job.network))
     else:
         job = load_job(source)

@@ -21,7 +21,7 @@ from typing import Literal, NamedTuple
 import psutil
 
 from splitledger.cluster.sounding import Sounding, sound
-from splitledger.config.job import Job, load_job
+from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig, role_of, split_address
 from splitledger.config.policy import Policy
 from splitledger.errors import BadInputError, FatalError
@@ -76,7 +76,7 @@ class _Machine:
     def __init__(self, config: NodeConfig) -> None:
         self._config = config
         self._credentials = Credentials(Path(config.credentials))
-        self._job: Job = load_job(Path(config.job)).grown(config.admitted)
+        self._job: Job = config.own_job()
         self._findings: int | None = None
 
     def checks(self) -> dict[str, _Check]:
@@ -175,10 +175,14 @@ class _Machine:
         return f"allows this job, whose network is {code}"
 
     def _data(self) -> str:
-        from splitledger.data.hospital import open_studies
+        from splitledger.data.hospital import open_unchanged
 
-        self._findings = len(open_studies(self._job, self._config.name).findings)
-        return f"{self._job.studies_of(self._config.name):,} studies, {self._findings} findings"
+        job, name, kept = self._job, self._config.name, self._config.fingerprint_path
+        secret = self._credentials.secret() if kept.exists() else b""  # it may have none yet
+        studies = open_unchanged(job, name, secret, kept)
+        self._findings = len(studies.findings)
+        count = f"{job.studies_of(name):,} studies, {self._findings} findings"
+        return f"{count}, and {studies.held_out_count:,} more held out"
 
     def _network(self) -> str:
         from splitledger.learning.check import check_network

@@ -9,6 +9,8 @@ import math
 from collections.abc import Iterator
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from splitledger.cluster.inheritance import inherited_files
 from splitledger.cluster.links import Links
 from splitledger.cluster.machine import HOST, usable_cores
@@ -18,7 +20,7 @@ from splitledger.config.files import write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Job, load_job
 from splitledger.config.node import Member, role_of
-from splitledger.data.hospital import check_data
+from splitledger.data.hospital import check_data, open_studies
 from splitledger.errors import BadInputError
 from splitledger.ledger.etcd import find_etcd
 from splitledger.storage.files import exclusive
@@ -37,6 +39,8 @@ def prepared(job_file: Path, folder: RunFolder) -> Iterator[tuple[Job, Memory]]:
         try:
             stack.enter_context(exclusive(folder.launcher))
             _check_folder(job, job_file, folder)  # another launcher may have been quicker
+            if not memory_path(folder).exists():
+                _check_scans(job, folder)
             if not (folder.job_file.exists() and folder.job_file.samefile(job_file)):
                 write_toml(folder.job_file, job)
             if not memory_path(folder).exists():
@@ -62,6 +66,19 @@ def _check_job(job: Job, job_file: Path) -> None:
         raise BadInputError(f"{job_file}: {error}") from None
     check_budget(job, job_file)
     _check_links(job, job_file)
+
+
+def _check_scans(job: Job, folder: RunFolder) -> None:
+    """Fills the hospitals' caches too. The job may still be mended, as the run is not founded."""
+    problems = []
+    for name in job.hospitals if job.data.findings else ():
+        try:
+            scans = job.scans and job.scans.cached_in(folder.cache(name))
+            open_studies(replace(job, scans=scans), name)
+        except BadInputError as error:
+            problems.append(str(error))
+    if problems:
+        raise BadInputError("\n".join(problems if job.scans else problems[:1]))
 
 
 def _check_links(job: Job, job_file: Path) -> None:
@@ -92,7 +109,7 @@ def _check_folder(job: Job, job_file: Path, folder: RunFolder) -> None:
         own = [job_file, Path(job.data.npz or job_file)]
         if folder.launcher.exists():  # an earlier preparation was cut short
             own += [folder.launcher, folder.job_file, folder.credentials(OPERATOR).parent]
-            own += [folder.authorities]
+            own += [folder.authorities, folder.cache(OPERATOR).parent]
         if foreign := {path.resolve() for path in root.iterdir()} - {p.resolve() for p in own}:
             raise BadInputError(
                 f"{root} holds {min(foreign).name}, and is not the folder of a run. "
@@ -127,6 +144,8 @@ def write_node_files(job: Job, run: str, folder: RunFolder, links: Links) -> Non
             listen_peer=links.peer_listens.get(name),
             threads=_threads(len(job.servers if role == "trunk" else job.hospitals)),
         )
+        if job.scans and role == "hospital":
+            config = replace(config, scans=job.scans.of(name))
         write_node_file(folder, config, job, is_trial=True)
 
 

@@ -14,11 +14,12 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from splitledger.config.alliance import Alliance, load_alliance
-from splitledger.config.files import write_toml
+from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Job
-from splitledger.config.node import Member, NodeConfig, load_node, role_of, split_address
+from splitledger.config.node import Member, NodeConfig, role_of, split_address
 from splitledger.config.policy import Policy
+from splitledger.config.scans import Scans
 from splitledger.errors import BadInputError
 from splitledger.learning.code import code_digest
 from splitledger.transport.authorities import Authorities
@@ -74,16 +75,27 @@ def node_config(
 
 
 def write_node_file(folder: RunFolder, config: NodeConfig, job: Job, is_trial: bool) -> None:
-    """A site's policy and proxy stay as they were written. Only in a trial do we speak for it."""
+    """What a site has written of itself stays as it is. Only in a trial do we speak for it."""
     if config.name not in job.grown(()).nodes and role_of(config.name) != "trunk":
         config = replace(config, admitted=job.admitted)
     path = folder.node_file(config.name)
     if path.exists() and path.stat().st_size:
-        written = load_node(path)
+        written = read_toml(path, NodeConfig)
         config = replace(config, policy=written.policy, proxy=written.proxy)
+        config = replace(config, scans=config.scans or written.scans)
     elif is_trial and role_of(config.name) == "hospital":
         config = replace(config, policy=Policy(model_code=(code_digest(job.network),)))
+    if job.data.findings and role_of(config.name) == "hospital" and not config.scans:
+        config = replace(config, scans=_in_kit(job, config.name, Path(".."), is_trial))
     write_toml(path, config)
+
+
+def _in_kit(job: Job, hospital: str, root: Path, is_trial: bool) -> Scans:
+    """Where a kit's scans are, until its hospital says otherwise."""
+    if job.scans and job.scans.dataset and is_trial:
+        return replace(job.scans, path=job.scans.path and str(root / _CODE), cache=None)
+    scans = Scans(folder=str(RunFolder(root).scans(hospital)))
+    return replace(scans, held_out_share=(job.scans or scans).held_out_share)
 
 
 def _check_folder(folder: RunFolder, job: Job, alliance: Alliance) -> None:
@@ -126,7 +138,20 @@ def _give_job(name: str, kit: RunFolder, job: Job, is_trial: bool) -> None:
         job = replace(job, data=replace(job.data, npz=source.name))
         if is_trial and role_of(name) == "hospital":
             shutil.copyfile(source, kit.root / source.name)
+    if job.scans is not None:
+        if is_trial and role_of(name) == "hospital":
+            _copy_scans(job.scans.of(name), kit, name)
+        job = replace(job, scans=_in_kit(job, "{hospital}", Path(), is_trial))
     write_toml(kit.job_file, job)
+
+
+def _copy_scans(scans: Scans, kit: RunFolder, hospital: str) -> None:
+    if scans.dataset and scans.path:
+        _copy_package(Path(scans.path), scans.dataset, kit.root / _CODE)
+    elif scans.folder and not kit.job_file.exists():
+        shutil.copytree(scans.folder, kit.scans(hospital), dirs_exist_ok=True)
+        if scans.labels:
+            shutil.copyfile(scans.labels, kit.scans(hospital) / "labels.csv")
 
 
 def _copy_package(source: Path, build: str, target: Path) -> None:

@@ -6,6 +6,8 @@
     nodes/NAME/               each node's state folder
     history/hospital-N.jsonl  what a hospital submitted and was told
     egress/hospital-N.log     all that left it
+    scans/hospital-N/         its scans and labels, unless its node file names another place
+    cache/hospital-N/         the same scans decoded, which may be removed at any time
     logs/NAME.log             what each node printed
     authorities/              what signs certificates, and all that it has signed
     kits/NAME/                what `provision` has made for each node
@@ -71,6 +73,12 @@ class RunFolder:
 
     def egress(self, hospital: str) -> Path:
         return self.root / "egress" / f"{hospital}.log"
+
+    def scans(self, hospital: str) -> Path:
+        return self.root / "scans" / hospital
+
+    def cache(self, hospital: str) -> Path:
+        return self.root / "cache" / hospital
 
     def log(self, name: str) -> Path:
         return self.root / "logs" / f"{name}.log"

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from splitledger.config import training
 from splitledger.config.files import Section, read_toml
 from splitledger.config.network import NetworkChoice
+from splitledger.config.scans import Scans
 from splitledger.config.training import Training
 from splitledger.errors import BadInputError
 
@@ -29,8 +30,15 @@ Action = Literal[
 
 
 class Data(Section, frozen=True, kw_only=True):
+    findings: tuple[str, ...] = ()  # if there are any, each hospital trains on its own scans
     npz: str | None = None
     held_out: Count | None = None  # synthetic studies that each hospital is scored on
+
+    def __post_init__(self) -> None:
+        if self.findings and (self.npz or self.held_out):
+            raise ValueError("`npz` and `held_out` do not go with `findings`. Remove them.")
+        if len({*self.findings, "file", "held_out"}) < len(self.findings) + 2:
+            raise ValueError("`findings` has a name twice, or `file` or `held_out`. Rename it.")
 
 
 class Privacy(Section, frozen=True, kw_only=True):
@@ -70,6 +78,7 @@ class Job(Section, frozen=True, kw_only=True):
     start: Start | None = None
     network: NetworkChoice = msgspec.field(default_factory=NetworkChoice)
     data: Data = Data()
+    scans: Scans | None = None  # for one machine: a hospital has its own, in its node file
     privacy: Privacy = Privacy()
     training: Training = Training()
     pace: tuple[Pace, ...] = ()
@@ -79,6 +88,8 @@ class Job(Section, frozen=True, kw_only=True):
     added_servers: int = 0
 
     def __post_init__(self) -> None:
+        if self.scans and not self.data.findings:
+            raise ValueError("`[scans]` needs the job's `data.findings`. Name the findings there.")
         if self.staleness_steps < self.round_steps - 1:
             raise ValueError(
                 "`training.staleness_steps` is too small for a round ever to fill. "
@@ -173,6 +184,8 @@ def load_job(path: Path) -> Job:
         )
     if job.data.npz is not None:
         job = replace(job, data=replace(job.data, npz=str((path.parent / job.data.npz).absolute())))
+    if job.scans is not None:
+        job = replace(job, scans=job.scans.within(path.parent))
     if job.network.path is not None:
         folder = str((path.parent / job.network.path).absolute())
         job = replace(job, network=replace(job.network, path=folder))

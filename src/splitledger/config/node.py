@@ -7,7 +7,10 @@ import msgspec
 from msgspec import Meta
 
 from splitledger.config.files import Section, read_toml
+from splitledger.config.job import Job, load_job
 from splitledger.config.policy import Policy
+from splitledger.config.scans import Scans
+from splitledger.errors import BadInputError
 
 Address = Annotated[str, Meta(pattern=r"^.+:[0-9]{1,5}$", max_length=300)]
 Proxy = Annotated[
@@ -38,6 +41,21 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     proxy: Proxy | None = None  # through which trunk servers are dialled, by HTTP CONNECT
     threads: Annotated[int, Meta(ge=1)] = 2  # how many passes are computed at once
     policy: Policy | None = None  # hospitals only
+    scans: Scans | None = None  # hospitals only
+
+    def own_job(self) -> Job:
+        """The job as it is at this node, whose own word alone says where its scans are."""
+        job = load_job(Path(self.job)).grown(self.admitted)
+        if self.scans and not job.data.findings:
+            raise BadInputError(
+                f"{self.name}'s node file has `[scans]`, but {self.job} has no `data.findings`, "
+                "and so would not train on them. Ask for a job that has, or remove the table."
+            )
+        return msgspec.structs.replace(job, scans=self.scans)
+
+    @property
+    def fingerprint_path(self) -> Path:
+        return Path(self.credentials, "studies.fingerprint")
 
     @property
     def egress_path(self) -> Path:
@@ -58,7 +76,8 @@ def load_node(path: Path) -> NodeConfig:
         for field in ("job", "credentials", "state", "history", "egress")
         if (value := getattr(node, field)) is not None
     }
-    return msgspec.structs.replace(node, **paths)
+    scans = node.scans and node.scans.cached_in(Path("../cache", node.name)).within(path.parent)
+    return msgspec.structs.replace(node, scans=scans, **paths)
 
 
 def role_of(name: str) -> str:

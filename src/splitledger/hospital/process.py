@@ -6,15 +6,15 @@ from contextlib import closing
 from pathlib import Path
 
 from splitledger.concurrency import Waits, race
-from splitledger.config.job import load_job
 from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy
-from splitledger.data.hospital import open_hospital
+from splitledger.data.hospital import open_unchanged
 from splitledger.hospital.diary import DiaryFiles
 from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.node import Hospital, HospitalPorts
 from splitledger.learning.check import check_network
 from splitledger.learning.code import code_digest
+from splitledger.learning.hospital import Hospital as Model
 from splitledger.learning.terms import own_terms
 from splitledger.process import PassWorkers, ThreadWorkers, live_in
 from splitledger.storage.files import PartFiles
@@ -30,7 +30,7 @@ _TENSORS_A_STEP = 6
 
 
 async def run_hospital(config: NodeConfig) -> None:
-    job = load_job(Path(config.job)).grown(config.admitted)
+    job = config.own_job()
     policy = config.policy or Policy()
     policy.require(job, code_digest(job.network))
     log.info("its site's %s", policy)
@@ -39,7 +39,8 @@ async def run_hospital(config: NodeConfig) -> None:
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
     history = Path(config.history) if config.history else state / "history.jsonl"
     secret = credentials.secret()
-    model = open_hospital(job, config.name, secret, credentials.starting_weights())
+    studies = open_unchanged(job, config.name, secret, config.fingerprint_path, is_training=True)
+    model = Model(job, config.name, secret, studies, credentials.starting_weights())
     check_network(job, len(model.findings))
     terms = own_terms(job)
     step_bytes = job.largest_batch * model.cut.activation_bytes

@@ -1,0 +1,77 @@
+"""Decoded scans, a file for each, so that a step decodes nothing and memory holds one batch.
+
+A file is a stamp of what it was made from, the digest of the scan, and the scan. Nothing is synced
+and nothing is trusted: a scan is handed out only if it has the digest that is asked for. So any
+number of processes may share the cache, and to lose or damage it costs only time.
+"""
+
+import atexit
+import contextlib
+import os
+import shutil
+import tempfile
+from pathlib import Path
+
+import numpy as np
+from blake3 import blake3
+
+from splitledger.errors import BadInputError
+from splitledger.learning.studies import Floats
+
+_DIGEST_BYTES = 16
+
+
+def digest_of(content: bytes) -> bytes:
+    return blake3(content).digest(_DIGEST_BYTES)
+
+
+class Cache:
+    def __init__(self, folder: str | None) -> None:
+        """Without a folder, it lasts as long as this process."""
+        if folder is None:
+            folder = tempfile.mkdtemp(prefix="splitledger-scans-")
+            atexit.register(shutil.rmtree, folder, ignore_errors=True)
+        self._folder = Path(folder)
+
+    def known(self, name: str, stamp: bytes) -> bytes | None:
+        """The digest of the scan that was made from the source with this stamp."""
+        header = self._content(name, 2 * _DIGEST_BYTES)
+        digest = header[_DIGEST_BYTES:]
+        return digest if header == _header(stamp, digest) else None
+
+    def read(self, name: str, digest: bytes) -> Floats | None:
+        """As a flat array."""
+        scan = self._content(name)[2 * _DIGEST_BYTES :]
+        return np.frombuffer(scan, np.float32) if digest_of(scan) == digest else None
+
+    def write(self, name: str, stamp: bytes, scan: Floats) -> bytes:
+        """Returns the scan's digest."""
+        path, content = self._path(name), scan.tobytes()
+        digest = digest_of(content)
+        try:
+            self._folder.mkdir(0o700, parents=True, exist_ok=True)  # it holds patient data
+            path.parent.mkdir(exist_ok=True)
+            descriptor, draft = tempfile.mkstemp(dir=path.parent)
+            with os.fdopen(descriptor, "wb") as file:
+                file.write(_header(stamp, digest) + content)
+            Path(draft).replace(path)
+        except OSError as error:
+            raise BadInputError(
+                f"{self._folder}: {error.strerror}. Set `scans.cache` to a folder that this user "
+                f"can write to, with {len(content) // 1024} KiB free for each study."
+            ) from None
+        return digest
+
+    def _content(self, name: str, length_bytes: int = -1) -> bytes:
+        with contextlib.suppress(OSError), self._path(name).open("rb", buffering=0) as file:
+            return file.read(length_bytes)
+        return b""
+
+    def _path(self, name: str) -> Path:
+        spelt = digest_of(name.encode()).hex()
+        return self._folder / spelt[:2] / spelt[2:]
+
+
+def _header(stamp: bytes, digest: bytes) -> bytes:
+    """The stamp is digested with the digest, so that a damaged header matches no source."""
+    return digest_of(stamp + digest) + digest

@@ -1,0 +1,139 @@
+"""A hospital's own studies: all read and checked before training, and then served from the cache.
+
+The digest of each decoded scan is held from then on. If the cache fails, the scan is decoded again
+and must give the same digest. So nothing that happens to the files can change a batch.
+"""
+
+import functools
+import logging
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+
+from splitledger.config.job import Job
+from splitledger.config.scans import Scans
+from splitledger.data import sources
+from splitledger.data.cache import Cache, digest_of
+from splitledger.data.images import Shape
+from splitledger.data.sources import Study, why
+from splitledger.errors import BadInputError, FatalError
+from splitledger.learning import draws
+from splitledger.learning.studies import Batch, Floats, Indices, Studies
+
+log = logging.getLogger(__name__)
+
+DECODERS = min(8, len(os.sched_getaffinity(0)))  # each may hold a full-size picture several times
+_STUDIES_AT_ONCE = 256
+_SAY_EVERY_S = 10
+
+
+class OwnStudies:
+    """Raises `BadInputError` with all that is wrong with any of them."""
+
+    def __init__(self, job: Job, hospital: str, scans: Scans, shape: Shape) -> None:
+        self._job, self._hospital, self._shape = job, hospital, shape
+        self._cache = Cache(scans.cache)
+        self.origin, listed, problems = (
+            sources.list_folder(scans, job.data.findings, shape)
+            if scans.folder
+            else sources.list_dataset(scans, hospital, job.data.findings, shape)
+        )
+        self.digests: dict[str, bytes] = {}  # of the decoded scans, by the study's name
+        # A `Dataset` need not be safe to share between threads.
+        problems += self._decode_all(listed, DECODERS if scans.folder else 1)
+        if problems:
+            heading = f"{self.origin}: {len(problems):,} of {hospital}'s studies cannot be used."
+            raise BadInputError("\n  ".join([heading, *problems]))
+        self.training, self.held_out = _divide(listed, scans.held_out_share)
+
+    def studies(self) -> Studies:
+        self._check_count()
+        return Studies(
+            findings=self._job.data.findings,
+            training=functools.partial(self._read, self.training),
+            held_out=functools.partial(self._read, self.held_out),
+            held_out_count=len(self.held_out),
+        )
+
+    def _decode_all(self, listed: list[Study], threads: int) -> list[str]:
+        problems: list[str] = []
+        said_s = time.monotonic()
+        with ThreadPoolExecutor(threads, "decoders") as pool:
+            for done in range(0, len(listed), _STUDIES_AT_ONCE):
+                problems += filter(None, pool.map(self._decode, listed[done:][:_STUDIES_AT_ONCE]))
+                if time.monotonic() - said_s > _SAY_EVERY_S:
+                    said_s = time.monotonic()
+                    log.info("has read %d of its %d scans", done + _STUDIES_AT_ONCE, len(listed))
+        return problems
+
+    def _decode(self, study: Study) -> str | None:
+        """Returns what is wrong with it, if anything."""
+        key = self._key(study)
+        try:
+            stamp = study.stamp() if study.stamp else b""
+            if not (digest := stamp and self._cache.known(key, stamp)):
+                if not np.isfinite(scan := study.decode()).all():
+                    raise ValueError("it has pixels that are not finite")
+                digest = self._cache.write(key, stamp, scan)
+        except BadInputError:
+            raise
+        except Exception as error:
+            return f"{study.name}: cannot be read ({why(error)}). Replace it, or leave it out."
+        self.digests[study.name] = digest
+        return None
+
+    def _check_count(self) -> None:
+        wanted, has, spare = (
+            self._job.studies_of(self._hospital),
+            len(self.training),
+            len(self.held_out),
+        )
+        is_by_share = any(study.is_held_out is None for study in self.training + self.held_out)
+        if not spare:
+            raise BadInputError(f"{self.origin}: no study is held out. Hold some out to score on.")
+        if has != wanted:
+            mend = f"add {wanted - has:,}" if has < wanted else f"hold out {has - wanted:,} more"
+            if is_by_share and wanted < has + spare:
+                mend = f"set `scans.held_out_share = {1 - wanted / (has + spare):.7g}`"
+            raise BadInputError(
+                f"{self.origin}: {self._hospital} has {has:,} studies to train on, beside "
+                f"{spare:,} held out, but the job's `studies` says {wanted:,}. "
+                f"Either {mend}, or have the job say {has}."
+            )
+
+    def _read(self, studies: list[Study], indices: Indices) -> Batch:
+        chosen = [studies[index] for index in indices]
+        scans = [self._scan(study).reshape(-1, *self._shape[1:]) for study in chosen]
+        return Batch(
+            np.stack([np.broadcast_to(scan, self._shape) for scan in scans]),
+            np.stack([study.labels for study in chosen]),
+        )
+
+    def _scan(self, study: Study) -> Floats:
+        key, digest = self._key(study), self.digests[study.name]
+        if (scan := self._cache.read(key, digest)) is not None:
+            return scan
+        try:
+            stamp, scan = study.stamp() if study.stamp else b"", study.decode()
+        except Exception as error:
+            problem = f"can no longer be read ({why(error)})"
+        else:
+            if digest_of(scan.tobytes()) == digest:
+                self._cache.write(key, stamp, scan)
+                return scan
+            problem = "has changed since training began"
+        raise FatalError(f"{self.origin}: {study.name} {problem}. Restore it, and start again.")
+
+    def _key(self, study: Study) -> str:
+        return f"{self._hospital}/{study.name}"
+
+
+def _divide(studies: list[Study], share: float) -> tuple[list[Study], list[Study]]:
+    """Those to train on, and those held out."""
+    drawn = set(draws.permutation(len(studies), "held out")[: round(share * len(studies))].tolist())
+    parts: tuple[list[Study], list[Study]] = ([], [])
+    for index, study in enumerate(studies):
+        parts[index in drawn if study.is_held_out is None else study.is_held_out].append(study)
+    return parts

@@ -1,0 +1,144 @@
+"""The two places that a hospital's own studies come from: a folder of files, and a `Dataset`."""
+
+import csv
+import functools
+import importlib
+import math
+import sys
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from splitledger.config.scans import Scans
+from splitledger.data import images
+from splitledger.data.images import Shape
+from splitledger.errors import BadInputError
+from splitledger.learning.studies import Floats
+
+_LABELS = {"1": 1.0, "1.0": 1.0, "0": 0.0, "0.0": 0.0, "": math.nan, "na": math.nan}
+_IS_HELD_OUT = {"1": True, "0": False, "": False}
+
+
+class Study(NamedTuple):
+    name: str  # for the hospital's own people. It never leaves.
+    labels: Floats
+    is_held_out: bool | None  # None leaves it to `held_out_share`
+    decode: Callable[[], Floats]
+    stamp: Callable[[], bytes] | None  # changes if the scan does, and is quicker than decoding
+
+
+class Listing(NamedTuple):
+    origin: str
+    studies: list[Study]
+    problems: list[str]
+
+
+def list_folder(scans: Scans, findings: tuple[str, ...], shape: Shape) -> Listing:
+    """In the order of the files' names, so that sorting the rows changes nothing."""
+    folder = Path(str(scans.folder))
+    table = Path(scans.labels or folder / "labels.csv")
+    studies: dict[str, Study] = {}
+    problems = []
+    for line, row in _rows(table, findings):
+        name = row["file"]
+        path, place = folder / name, f"line {line}, {name}"
+        cells = {finding: (row[finding].lower(), _LABELS) for finding in findings}
+        cells["held_out"] = (row.get("held_out", ""), _IS_HELD_OUT)
+        if wrong := [column for column, (cell, known) in cells.items() if cell not in known]:
+            cell = row[wrong[0]]
+            problems.append(f"{place}: `{wrong[0]}` cannot be {cell!r}. Write 1, 0 or nothing.")
+        elif name in studies:
+            problems.append(f"{place}: an earlier row has this file too. Remove one.")
+        elif not path.is_file():
+            problems.append(f"{place}: no such file in {folder}. Put it there, or remove the row.")
+        else:
+            studies[name] = Study(
+                name,
+                np.array([_LABELS[row[finding].lower()] for finding in findings], np.float32),
+                _IS_HELD_OUT[row["held_out"]] if "held_out" in row else None,
+                functools.partial(images.read_scan, path, shape),
+                functools.partial(_stamp, path, shape),
+            )
+    return Listing(str(table), [studies[name] for name in sorted(studies)], problems)
+
+
+def _rows(table: Path, findings: tuple[str, ...]) -> list[tuple[int, dict[str, str]]]:
+    try:
+        with table.open(encoding="utf-8-sig", newline="") as file:
+            delimiter = max(",;\t", key=file.readline().count)
+            file.seek(0)
+            reader = csv.reader(file, delimiter=delimiter)
+            columns = [column.strip() for column in next(reader, [])]
+            rows = [(reader.line_num, [cell.strip() for cell in row]) for row in reader]
+    except OSError as error:
+        raise BadInputError(
+            f"{table}: {error.strerror}. Put the scans and their labels there, or say where they "
+            "are with `folder` and `labels` in `[scans]`: see docs/scans.md."
+        ) from None
+    except (UnicodeDecodeError, csv.Error):
+        raise BadInputError(f"{table}: not CSV in UTF-8. Save it as that.") from None
+    if missing := [column for column in ("file", *findings) if column not in columns]:
+        raise BadInputError(
+            f"{table}: its first line lacks {', '.join(f'`{each}`' for each in missing)}. Name "
+            "`file` and each of the job's `data.findings` there. A finding's column may be empty."
+        )
+    blanks = [""] * len(columns)
+    return [(n, dict(zip(columns, row + blanks, strict=False))) for n, row in rows if any(row)]
+
+
+def _stamp(path: Path, shape: Shape) -> bytes:
+    """A program can set a file's time of modification back, but not its time of change."""
+    status = path.stat()
+    return repr((str(path), status.st_size, status.st_mtime_ns, status.st_ctime_ns, shape)).encode()
+
+
+def list_dataset(scans: Scans, hospital: str, findings: tuple[str, ...], shape: Shape) -> Listing:
+    origin = f"`scans.dataset` ({scans.dataset})"
+    studies, problems = [], []
+    for kind, is_held_out, dataset in _datasets(scans, hospital, origin):
+        for index in range(len(dataset)):
+            name, decode = f"{kind} {index}", functools.partial(_scan_of, dataset, index, shape)
+            try:
+                labels = np.array(dataset[index][1], np.float32).reshape(-1)
+                if len(labels) != len(findings) or ((labels < 0) | (labels > 1)).any():
+                    raise ValueError(f"it needs {len(findings)} labels, each 1, 0 or NaN")
+                if index < 8 and decode().tobytes() != decode().tobytes():
+                    raise ValueError("it differs each time: move augmentation into the bottom")
+                studies.append(Study(name, labels, is_held_out, decode, None))
+            except Exception as error:
+                problems.append(f"{name}: {why(error)}. Mend it, or leave it out.")
+    return Listing(origin, studies, problems)
+
+
+def _datasets(scans: Scans, hospital: str, origin: str) -> list[tuple[str, bool | None, Any]]:
+    module, _, function = str(scans.dataset).partition(":")
+    if scans.path and scans.path not in sys.path:
+        sys.path.append(scans.path)
+    try:
+        made = getattr(importlib.import_module(module), function)(hospital)
+        if isinstance(made, tuple):
+            training, held_out = made
+            len(training), len(held_out)
+            return [("item", False, training), ("held-out item", True, held_out)]
+        len(made)
+        return [("item", None, made)]
+    except Exception as error:
+        raise BadInputError(
+            f"{origin}: {why(error)}. Install it, or name its folder in `scans.path`. It takes the "
+            "hospital's name, and returns a `Dataset` with a length, or one to train on and one to "
+            "hold out."
+        ) from error
+
+
+def _scan_of(dataset: Any, index: int, shape: Shape) -> Floats:
+    scan = np.asarray(dataset[index][0], np.float32)
+    planes = [scan] if scan.ndim == 2 else list(scan)
+    if scan.ndim not in (2, 3) or len(planes) not in (1, shape[0]):
+        raise ValueError(f"its scan is {scan.shape}, not 1 or {shape[0]} channels × height × width")
+    return images.resized(planes, shape)
+
+
+def why(error: Exception) -> str:
+    return " ".join(str(error).split()).rstrip(".") or type(error).__name__
