@@ -15,9 +15,10 @@ from splitledger.audit.dataflow import run_tasks
 from splitledger.audit.log import Log, hospitals_in, read_facts
 from splitledger.audit.tasks import gradients_of, served_at, state_of, sum_through
 from splitledger.config.folder import RunFolder
-from splitledger.data.hospital import open_hospital
+from splitledger.data.hospital import open_unchanged
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.books import Standing
+from splitledger.learning.hospital import Hospital
 from splitledger.learning.terms import own_terms
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.entries import TRUNK, Closed, Filed, Saved, encode
@@ -122,7 +123,9 @@ def _open_hospitals(
     for name in log.job.hospitals:
         try:
             secrets[name] = disks.secret_of(folder, name)
-            models[name] = open_hospital(log.job, name, secrets[name], _start_of(folder, name))
+            kept = Credentials(folder.credentials(name)).studies
+            studies = open_unchanged(log.job, name, secrets[name], kept)
+            models[name] = Hospital(log.job, name, secrets[name], studies, _start_of(folder, name))
         except BadInputError:
             if name not in log.state.retired:
                 raise

@@ -62,7 +62,7 @@ class Site(contextlib.ExitStack):
         policy, credentials = config.policy or Policy(), Credentials(Path(config.credentials))
         policy.require(job, code_digest(job.network))
         self._secret = secret = credentials.secret()
-        studies = open_unchanged(job, config.name, secret, config.fingerprint_path)
+        studies = open_unchanged(job, config.name, secret, credentials.studies)
         start = credentials.starting_weights()
         self._model = model = Hospital(job, config.name, secret, studies, start)
         egress = EgressFile(config.checks_egress_path, secret, waits := Waits())

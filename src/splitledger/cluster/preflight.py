@@ -177,12 +177,11 @@ class _Machine:
     def _data(self) -> str:
         from splitledger.data.hospital import open_unchanged
 
-        job, name, kept = self._job, self._config.name, self._config.fingerprint_path
+        job, name, kept = self._job, self._config.name, self._credentials.studies
         secret = self._credentials.secret() if kept.exists() else b""  # it may have none yet
         studies = open_unchanged(job, name, secret, kept)
         self._findings = len(studies.findings)
-        count = f"{job.studies_of(name):,} studies, {self._findings} findings"
-        return f"{count}, and {studies.held_out_count:,} more held out"
+        return f"{job.studies_of(name):,} studies, {self._findings} findings"
 
     def _network(self) -> str:
         from splitledger.learning.check import check_network

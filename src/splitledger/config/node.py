@@ -54,10 +54,6 @@ class NodeConfig(Section, frozen=True, kw_only=True):
         return msgspec.structs.replace(job, scans=self.scans)
 
     @property
-    def fingerprint_path(self) -> Path:
-        return Path(self.credentials, "studies.fingerprint")
-
-    @property
     def egress_path(self) -> Path:
         """By default with the credentials, as it too must outlast the state folder."""
         return Path(self.egress or Path(self.credentials, "egress.log"))

@@ -13,7 +13,7 @@ import numpy as np
 import pydicom
 from numpy.typing import NDArray
 from PIL import Image, ImageOps, UnidentifiedImageError
-from pydicom import pixels
+from pydicom.pixels import processing
 
 from splitledger.learning.studies import Floats
 
@@ -55,7 +55,7 @@ def _from_picture(path: Path) -> NDArray[Any]:
     if picture.has_transparency_data:
         black = Image.new("RGBA", picture.size, "black")
         picture = Image.alpha_composite(black, picture.convert("RGBA"))
-    return np.asarray(picture.convert("L" if picture.mode in ("1", "L") else "RGB")) / 255
+    return _shares(np.asarray(picture.convert("L" if picture.mode in ("1", "L") else "RGB")), 255)
 
 
 def _from_dicom(path: Path) -> NDArray[Any]:
@@ -69,11 +69,11 @@ def _from_dicom(path: Path) -> NDArray[Any]:
         study.file_meta.TransferSyntaxUID = pydicom.uid.ImplicitVRLittleEndian
     stored, kind = study.pixel_array, study.PhotometricInterpretation
     if kind == "PALETTE COLOR":
-        coloured = pixels.apply_color_lut(stored, study)[..., :3]
-        return np.divide(coloured, np.iinfo(coloured.dtype).max)  # type: ignore[no-any-return]
+        coloured = processing.apply_color_lut(stored, study)[..., :3]
+        return _shares(coloured, np.iinfo(coloured.dtype).max)
     if stored.ndim == 3:
-        return np.divide(stored, 2**study.BitsStored - 1)  # type: ignore[no-any-return]
-    shown = _windowed(pixels.apply_modality_lut(stored, study), study)
+        return _shares(stored, 2**study.BitsStored - 1)
+    shown = _windowed(processing.apply_modality_lut(stored, study), study)
     return 1 - shown if kind == "MONOCHROME1" else shown
 
 
@@ -92,7 +92,7 @@ def _windowed(values: NDArray[Any], study: pydicom.Dataset) -> NDArray[Any]:
                 shown = np.clip((offsets + 0.5) / (width - 1) + 0.5, 0, 1)
     elif tables := study.get("VOILUTSequence"):
         white = 2 ** tables[0].LUTDescriptor[2] - 1
-        shown = pixels.apply_voi(np.rint(values).astype(np.int64), study) / white
+        shown = processing.apply_voi(np.rint(values).astype(np.int64), study) / white
     else:
         shown = values / 255 if values.dtype == np.uint8 else _stretched(values)
     return shown
@@ -100,4 +100,9 @@ def _windowed(values: NDArray[Any], study: pydicom.Dataset) -> NDArray[Any]:
 
 def _stretched(values: NDArray[Any]) -> NDArray[Any]:
     darkest, brightest = float(values.min()), float(values.max())
-    return (values - darkest) / (brightest - darkest or 1)
+    return _shares(values - darkest, brightest - darkest or 1)
+
+
+def _shares(values: NDArray[Any], white: float) -> NDArray[Any]:
+    shares: NDArray[Any] = values / white
+    return shares

@@ -62,7 +62,9 @@ class OwnStudies:
         said_s = time.monotonic()
         with ThreadPoolExecutor(threads, "decoders") as pool:
             for done in range(0, len(listed), _STUDIES_AT_ONCE):
-                problems += filter(None, pool.map(self._decode, listed[done:][:_STUDIES_AT_ONCE]))
+                problems += filter(
+                    None, pool.map(self._decode, listed[done : done + _STUDIES_AT_ONCE])
+                )
                 if time.monotonic() - said_s > _SAY_EVERY_S:
                     said_s = time.monotonic()
                     log.info("has read %d of its %d scans", done + _STUDIES_AT_ONCE, len(listed))
@@ -85,11 +87,8 @@ class OwnStudies:
         return None
 
     def _check_count(self) -> None:
-        wanted, has, spare = (
-            self._job.studies_of(self._hospital),
-            len(self.training),
-            len(self.held_out),
-        )
+        wanted = self._job.studies_of(self._hospital)
+        has, spare = len(self.training), len(self.held_out)
         is_by_share = any(study.is_held_out is None for study in self.training + self.held_out)
         if not spare:
             raise BadInputError(f"{self.origin}: no study is held out. Hold some out to score on.")

@@ -18,7 +18,7 @@ from splitledger.errors import BadInputError
 from splitledger.learning.studies import Floats
 
 _LABELS = {"1": 1.0, "1.0": 1.0, "0": 0.0, "0.0": 0.0, "": math.nan, "na": math.nan}
-_IS_HELD_OUT = {"1": True, "0": False, "": False}
+_IS_HELD_OUT = {"1": True, "true": True, "0": False, "false": False, "": False}
 
 
 class Study(NamedTuple):
@@ -44,9 +44,9 @@ def list_folder(scans: Scans, findings: tuple[str, ...], shape: Shape) -> Listin
     for line, row in _rows(table, findings):
         name = row["file"]
         path, place = folder / name, f"line {line}, {name}"
-        cells = {finding: (row[finding].lower(), _LABELS) for finding in findings}
-        cells["held_out"] = (row.get("held_out", ""), _IS_HELD_OUT)
-        if wrong := [column for column, (cell, known) in cells.items() if cell not in known]:
+        wrong = [finding for finding in findings if row[finding].lower() not in _LABELS]
+        wrong += ["held_out"] if row.get("held_out", "").lower() not in _IS_HELD_OUT else []
+        if wrong:
             cell = row[wrong[0]]
             problems.append(f"{place}: `{wrong[0]}` cannot be {cell!r}. Write 1, 0 or nothing.")
         elif name in studies:
@@ -57,7 +57,7 @@ def list_folder(scans: Scans, findings: tuple[str, ...], shape: Shape) -> Listin
             studies[name] = Study(
                 name,
                 np.array([_LABELS[row[finding].lower()] for finding in findings], np.float32),
-                _IS_HELD_OUT[row["held_out"]] if "held_out" in row else None,
+                _IS_HELD_OUT[row["held_out"].lower()] if "held_out" in row else None,
                 functools.partial(images.read_scan, path, shape),
                 functools.partial(_stamp, path, shape),
             )
@@ -101,7 +101,7 @@ def list_dataset(scans: Scans, hospital: str, findings: tuple[str, ...], shape: 
         for index in range(len(dataset)):
             name, decode = f"{kind} {index}", functools.partial(_scan_of, dataset, index, shape)
             try:
-                labels = np.array(dataset[index][1], np.float32).reshape(-1)
+                labels = np.asarray(dataset[index][1], np.float32).flatten()
                 if len(labels) != len(findings) or ((labels < 0) | (labels > 1)).any():
                     raise ValueError(f"it needs {len(findings)} labels, each 1, 0 or NaN")
                 if index < 8 and decode().tobytes() != decode().tobytes():

@@ -39,7 +39,7 @@ async def run_hospital(config: NodeConfig) -> None:
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
     history = Path(config.history) if config.history else state / "history.jsonl"
     secret = credentials.secret()
-    studies = open_unchanged(job, config.name, secret, config.fingerprint_path, is_training=True)
+    studies = open_unchanged(job, config.name, secret, credentials.studies, is_training=True)
     model = Model(job, config.name, secret, studies, credentials.starting_weights())
     check_network(job, len(model.findings))
     terms = own_terms(job)

@@ -46,6 +46,11 @@ class Credentials:
         return self.folder / "certificate.pem"
 
     @property
+    def studies(self) -> Path:
+        """The fingerprint of a hospital's own studies."""
+        return self.folder / "studies.fingerprint"
+
+    @property
     def core_authority(self) -> Path:
         return self.folder / "core-authority.pem"
 
