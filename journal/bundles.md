@@ -42,9 +42,25 @@ pass to the hospital's applying the step.
 
 "400 on 64, before" is one run: the other two gave no figure within 45 s.
 
-The price is 20 ms more for a decision on 16 servers. A hospital's steps are still decided one after
-another, so that allows it about 25 a second, and the largest site's link carries 7.4. A scribe that is
+The price is a slower decision, and it is set by how long the scribe collects. One run each of
+`python -m benchmarks.control --seconds 5`, with `EVERY_S_A_SERVER` changed:
+
+| it collects for | 0 | **16 ms** | 32 ms, as above | 64 ms |
+|---|---|---|---|---|
+| CPU-ms a step | 30.4 | 24.7 | 26.0 | 21.2 |
+| decided, median and 99th percentile | 17, 33 ms | 27, 51 ms | 41, 87 ms | 64, 226 ms |
+
+So it is now 1 ms a server, which leaves 64 servers at 50 ms. A hospital's steps are still decided one
+after another, which allows it over 30 a second; the largest site's link carries 7.4. A scribe that is
 paused costs each step that meets it 0.4 s.
+
+## Memory
+
+Over 80,000 steps (`--hospitals 200 --rate 800 --seconds 18 --repeats 8`, which reached 560 a second),
+the largest trunk server went from 126 to 133 MiB, a process of ten hospitals from 88 to 94, and a ledger
+member from 142 to 163. All three were slowing, but none had stopped. `tracemalloc` found no Python
+object that piles up in 4,000 steps, and the archive alone stays at 33 MiB from 100,000 steps to 200,000.
+What is known to grow is repair's record of each round, and etcd's Raft log up to its next snapshot.
 
 ## Wrong guesses
 

@@ -22,7 +22,7 @@ from splitledger.trunk.archive import Archive
 from splitledger.trunk.follower import Follower
 from splitledger.trunk.peers import Peers
 
-EVERY_S_A_SERVER = 0.002  # the more servers a write wakes, the longer the scribe collects for it
+EVERY_S_A_SERVER = 0.001  # the more servers a write wakes, the longer the scribe collects for it
 LONGEST_EVERY_S = 0.05
 PATIENCE_S = 0.4
 MOST_SAVES = 256  # in a bundle
