@@ -29,6 +29,8 @@ versions are measured against it.
 | [pace](pace.md) | keeping the sites together |
 | [synthetic studies](synthetic-studies.md) | how hard they are, and why |
 | [numerics](numerics.md) | the same bits everywhere |
+| [label protection](label-protection.md) | three defences compared, and holes between runs |
+| [leakage](leakage.md) | playing a curious trunk, and a poor defence for scans |
 | [plain modules](plain-modules.md) | a user's network as pure functions: weights, dropout and BatchNorm |
 | [compression](compression.md) | what a smaller cut gains and costs |
 

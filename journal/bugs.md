@@ -194,3 +194,8 @@ failure only on the code of its day: any change to the nodes moves every later r
 - **Cause.** A step counted as over if the log had no account for its hospital. That was right until
   hospitals could be admitted: a server that had lost its log had not read that far yet.
 - **Fix.** Only retirement ends all of a hospital's steps.
+
+## Two runs with different ε gave labels away for certain
+
+- **Symptom.** None. It was found by asking what `[start]` with another `label_epsilon` reveals.
+- **Cause and fix.** See [label protection](label-protection.md).

@@ -1,0 +1,60 @@
+# Protecting labels
+
+A trunk solves the feature gradient for every label (AUROC 1.000). Three defences were built, and
+attacked as [docs/privacy.md](../docs/privacy.md) describes.
+
+## Three defences
+
+A tenth of the main job, one seed. The losers are in ea1398f, and were removed by 2086768.
+
+```sh
+git checkout ea1398f
+python -m benchmarks.privacy examples/alliance.toml --every 8 "" "secret_heads = true" \
+    "label_epsilon = "{2,1} "gradient_noise = "{0.6,1.15}
+```
+
+| | model | known head | the best that is not told the head | guarantee |
+|---|---|---|---|---|
+| none | 0.858 | 1.000 | 0.975 | |
+| secret heads | 0.843 | 1.000 | 0.985 | none |
+| randomised response, ε = 2 | 0.765 | 0.881 | 0.837 | ε |
+| gradient noise, σ = 0.6 | 0.769 | 0.876 | 0.772 | none |
+| randomised response, ε = 1 | 0.694 | 0.731 | 0.690 | ε |
+| gradient noise, σ = 1.15 | 0.701 | 0.724 | 0.675 | none |
+
+**Secret heads** stop only the attack that assumes the public head (0.971 to 0.554). A few known labels
+find the directions again, and the model loses 0.015.
+
+**Gradient noise** is like Marvell in that it lies only along the directions that tell the classes apart,
+and the head learns from true labels. It does not solve Marvell's problem for each batch's covariance.
+Each σ was chosen to match an ε against the known head. We expected it to lose, as it has more variance
+for the same leak (0.36 against 0.18 at ε = 2). **It did not**: the two tie, and it does better against
+the weaker attacks. Perhaps its clean head makes up the difference; we did not test that.
+
+**Randomised response stays for its guarantee**, not for its curve. With gradient noise the head is
+trained on true labels, and every later gradient passes through that head, so nothing can be proved. A
+hostile trunk chooses the features, and no average over honest runs says what it could then learn.
+
+## The guarantee had holes between runs
+
+Within a run it was sound: digests, refusals and a step's size all follow from the flipped labels. But a
+label was flipped if a coin, keyed by secret, seed and study number, fell below 1 / (1 + e^ε).
+
+- **Another ε showed labels for certain.** With the same coin, answers at ε = 1 and 2 differ only when
+  the first is flipped and the second is not. Of 70,000 labels 15% differed, and for every one of those
+  the second answer was true. `[start]` keeps the secret, so a user would have met this.
+- **Another seed, or a study added to the list,** drew the coins afresh, so the ε's added up.
+- A label corrected between runs is a case that the mend had to mind: with one coin for both values, an
+  answer that changes is a true one.
+
+Putting ε in the key would have cost ε₁ + ε₂. Instead the answers for all ε form a Markov chain, so any
+number of runs cost the largest (025b7ba). Coins are keyed by the scan's pixels, the finding's name and
+the label. That takes 1.6 ms a step. `tests/learning/test_privacy.py` measures the odds of each pair.
+
+## A tenth is not the whole
+
+We expected a tenth of the job to show the whole one's curve, a little lower. But ε = 2 costs 0.093
+there, and the smallest site falls below training alone. So the recommendation depends on the job's size.
+
+The simulated runs were trained by a draft of this code, started before the attacks were written, and
+attacked by 1fc43c4's.
