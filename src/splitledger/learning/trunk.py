@@ -8,7 +8,6 @@ difference is the *lead*, and is kept with the optimiser's state.
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
-import torch
 from blake3 import blake3
 from torch import Tensor
 
@@ -98,18 +97,16 @@ class _Pass:
         received = network.wire.unpack(activations).requires_grad_()
         # A hospital that rebuilds its weights names no step, but it does send the same activations.
         key = blake3(activations).digest() if network.trunk.is_random else b""
-        with torch.no_grad():
-            forward = network.trunk.train(weights, received, key)
+        forward = network.trunk.train(weights, received, key)
         # Every activation reaches every feature of its study, so 16 MiB need not be searched.
         require_finite("the activations or the trunk's features are", [forward.output])
-        self._held = [(received, weights, key)]
+        self._held = [(received, forward)]
         self._network = network
         self.size = 0.0
         self.features = bytes(to_wire(forward.output))
 
     def backward(self, feature_gradient: Buffer) -> tuple[memoryview, bytes]:
-        received, weights, key = self._held.pop()
-        forward = self._network.trunk.train(weights, received, key)
+        received, forward = self._held.pop()
         pulled = from_wire(feature_gradient, self._network.feature_shape)
         gradients = forward.gradients(forward.output, pulled, activations=received)
         activation_gradient = gradients.pop("activations")
