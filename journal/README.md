@@ -18,7 +18,10 @@ versions are measured against it.
 | [summers](summers.md) | summing a round where its gradients lie, so that no one server limits |
 | [replication](replication.md) | each step's gradient or only the sums, and what a copy costs |
 | [nodes](nodes.md) | coroutines over ports, and one connection for each conversation |
-| [memory](memory.md) | keeping RSS within the budget |
+| [transport](transport.md) | moving 16 MiB through TLS cheaply, on many cores |
+| [long links](long-links.md) | filling 1 Gbit/s at 20 ms |
+| [memory](memory.md) | keeping RSS within the budget, without paying for every page again |
+| [holding](holding.md) | the autograd graph, or computing it again |
 | [egress](egress.md) | one way out of a hospital, its record, and the site's policy |
 | [hostile peers](hostile-peers.md) | shares, enormous gradients, and what fuzzing found |
 

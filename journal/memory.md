@@ -40,3 +40,20 @@ At full size the closer still rose 189 MiB above idle on a budget of 128: the sm
 what summing for 16 servers takes. A quarter of a large budget covers that, but not of a small one. So a
 budget below 256 MiB now gives up the difference (128 leaves 96 for passes), and the closer fetches fewer
 gradients at once. A budget of about one step cannot keep within its quarter.
+
+## Mapping afresh was the largest cost of all
+
+"A tenth more CPU" was measured on a machine with memory to spare. A virtual machine hands free pages
+back to its host, and then a fresh 16 MiB costs up to hundreds of milliseconds. With 15 hospitals and 6
+servers (`python -m benchmarks splitledger`), single runs:
+
+| | CPU ms a step | of which in the kernel | hospital RSS |
+|---|---|---|---|
+| mapped afresh | 216, 307, 362 | 66, 147, 213 | about 400 MiB |
+| all on the heap, without a limit | 228 | 73 | 510 to 770 |
+| **on the heap, trimmed beyond an allowance** (b4d0357) | 198, 205 | 52, 54 | 535 to 680 |
+
+So nodes keep freed memory again, and each pass first hands it back if the process has outgrown its
+allowance: three quarters of the budget at a server, six tensors for each step in flight at a hospital.
+A small budget is thus trimmed all the time, as before, and a large one seldom. An allocator with size
+classes, such as jemalloc, would need less for the same effect, but has to be loaded before Python.

@@ -1,0 +1,56 @@
+# Filling a long link
+
+**The problem.** The largest hospital has 5,625 steps, and its 1 Gbit/s link can carry 7.45 a second.
+On 59 virtual machines with 20 ms between hospitals and servers it saved 3.6 to 4.0, while no processor
+was half busy. That is 24 minutes for the epoch.
+
+We noted the time at each point of a step. Median ms at the largest hospital:
+
+| waiting for the uplink | ask | upload | until features | until the gradient is down | backward, fsync | until told |
+|---|---|---|---|---|---|---|
+| 188 | 27 | 166 | 59 | 289 | 18 | 69 |
+
+The wire needs 134 ms each way. A program that only moved the bytes, on four plain TCP connections,
+reached 6.2 to 6.4 steps/s on the same links, so that is what there was to get.
+
+## Options
+
+Runs of 50 s, in which eight hospitals of the largest size each tried a variant. Steps saved in that
+time, to the nearest 20:
+
+| | steps |
+|---|---|
+| the best of three servers for each step, among 8 favourites | 200 |
+| the same, and the next upload begins when this one is half done (18f7d07) | 200 |
+| … a quarter done | 180 |
+| among 3 favourites | 240 |
+| among 3, with a send buffer of 8 MiB | 200 |
+| **the server that has just finished a step** (3f126c3) | 220 to 240 |
+| the same, with 8 MiB at the server, or overlapping the last 15% | 200 to 240 |
+
+**Our first guess was wrong:** we took the pause between uploads for the loss. Overlapping them only
+lengthened the uplink's queue, in which the downloads' acknowledgements wait too. The loss was in cold
+connections. A hospital that chose afresh for every step had some twenty, each used every few seconds;
+a new one takes 500 ms for its first payload, and TCP's estimate of an idle one goes stale. So a step
+now follows its predecessor, and changes servers only for one that promises to be twice as quick. Three
+fixed favourites did as well, but leave the servers' loads to luck.
+
+## Then the pace held everyone
+
+In the first whole epoch the largest hospital ran at 5.35 steps/s, and after 700 s had done 67% of its
+steps. All the other 39 had done 53%, to within a few steps of each other. [The pace](pace.md) made each
+wait as soon as it was ahead at all, so nobody could build up a lead against its next delay, and the
+job moved at the sum of everyone's bad luck. We stopped that run. A hospital may now lead by 1% of its
+steps (af5b02b), and the cluster went from 76 steps/s to 110.
+
+## Thin links
+
+An upload used to count as done when the kernel had taken it. A compressed one fits the kernel's
+buffer whole, so four went up together and then came down together. `TCP_NOTSENT_LOWAT` (9d939b0)
+took `examples/thin-link.toml` with 8-bit activations from 0.31–0.37 steps/s to 0.54.
+
+## What is left
+
+A payload still takes 180 to 215 ms and not 134. The links of these machines are tunnels that lose up
+to 2% of a busy server's packets, and Linux lets a connection have 4 MiB unacknowledged, which is
+little more than such a link holds once its queues are counted.
