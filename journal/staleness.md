@@ -51,13 +51,18 @@ as stale as the real one, so it ranks the choices but overstates each loss. Seed
 
 | stands for | `round_steps`, `--pass-ticks`, `--round-ticks` | median staleness | mean AUROC |
 |---|---|---|---|
+| hardly any staleness, for reference | 16, 8, 4 | 19 | 0.887 |
 | the window, and rounds of 128 (the defaults) | 32, 62, 25 | 102 | 0.843 |
+| the window, and rounds of 256 | 64, 62, 25 | 119 | 0.838 |
 | the window, and rounds of 32 from a closer twice as fast | 8, 62, 12 | 83 | 0.856 |
 | no window: all 1,600 in flight (`in_flight = 16`) | 32, 400, 25 | 462 | 0.734 |
 
 The window is what matters. We had guessed that larger rounds would help, by making a step fewer rounds
 stale. In a job this short they do not: more updates are worth more. So rounds grow only as far as the
 closer needs, to twice the servers, and never beyond a 200th of the job.
+
+Even with the window this short job loses 0.043, so a run of a few minutes on 64 servers will learn
+noticeably less than it could. The full job should lose far less, but that is not measured.
 
 ## A site that is always late
 

@@ -31,6 +31,22 @@ all 167 nodes on 32 cores: 134 steps/s, of whose 194 ms of processor time rounds
 server used 0.53 of a core and the median 0.23. But rounds averaged 240 steps and 1.8 s, and the median
 staleness was 850. So the rounds' *latency* limited that run, though no server's processor did.
 
+A trunk of 28 MB: `python -m benchmarks.rounds --servers 16 --hospitals 8 --in-flight 1 --steps 240`, one run
+each. The machine was overloaded by other work, more so in the second, and the commits differ in much
+else. So compare the servers within a column, not the columns' speeds.
+
+| | before e1e8f5d | 96cd7ea |
+|---|---|---|
+| cores used by the busiest server, and by the median | 1.01, 0.27 | 0.49, 0.36 |
+| processor time a step: replication, rounds, ledger, in ms | 114, 40, 52 | 183, 36, 65 |
+| steps a second | 11.4 | 9.1 |
+| steps a round, and median staleness | 30, 37 | 30, 37 |
+| peak RSS of a server | 1,734 MiB | 1,663 MiB |
+
+Rounds kept their least size, so the closer kept up. With 160 steps in flight on 32 cores, at 9e9f30f, 800
+steps were not done after 90 s. That was before both of the mends below, and has not been run again; nor
+has the run on 64 servers.
+
 ## What we got wrong
 
 - **A late summer was given up on,** and shunned for 10 s. Under load that hands all its work back to the
