@@ -6,6 +6,7 @@ must have the digests in the log, which shows that these are the bits that were 
 """
 
 import collections
+import dataclasses
 import math
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -18,8 +19,9 @@ from splitledger.audit.baseline import THREADS, central_job, secret_of, train, t
 from splitledger.audit.log import Log, read_facts
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import BATCH_STUDIES, Job
-from splitledger.data.hospital import open_studies
+from splitledger.data.hospital import open_studies, open_unchanged
 from splitledger.errors import BadInputError, FatalError
+from splitledger.learning import draws
 from splitledger.learning.hospital import Hospital
 from splitledger.learning.studies import Studies
 from splitledger.learning.terms import own_terms
@@ -79,7 +81,10 @@ def rehearse(job: Job, name: str | None, steps: int) -> Victim:
     count = min(job.studies_of(name), steps * BATCH_STUDIES)
     epochs = min(job.epochs, steps * BATCH_STUDIES // count)
     alone = replace(central_job(replace(job, epochs=epochs), count), privacy=job.privacy)
-    victim = Victim(alone, "hospital-0", secret_of(job, name), open_studies(job, name))
+    # Drawn from all, since a site's list may be sorted by finding.
+    studies, drawn = open_studies(job, name), draws.permutation(job.studies_of(name), "rehearsal")
+    some = dataclasses.replace(studies, training=lambda numbers: studies.training(drawn[numbers]))
+    victim = Victim(alone, "hospital-0", secret_of(job, name), some)
     with ThreadPoolExecutor(THREADS) as threads:
         train(alone, victim, Trunk(alone), threads)
     return victim
@@ -112,7 +117,8 @@ def _check_name(job: Job, name: str | None) -> None:
 
 def _open_victim(folder: RunFolder, job: Job, name: str) -> Victim:
     own = Credentials(folder.credentials(name))
-    return Victim(job, name, own.secret(), open_studies(job, name), own.starting_weights())
+    studies = open_unchanged(job, name, own.secret(), own.studies)
+    return Victim(job, name, own.secret(), studies, own.starting_weights())
 
 
 def _recompute(
