@@ -65,7 +65,8 @@ A profiler that samples from outside sees where threads are, but on a saturated 
 processor they get. The kernel's account of each thread is exact and free. It cannot see inside an
 event loop, which is half of our cost, so there we time one callback in sixteen with the thread's own
 clock. At 64c640e, of 287 ms a step: arithmetic 112, moving 115, replication 24, rounds 5, ledger 14,
-other 17.
+other 17. At 2ad6808 (`--steps 5000 --seconds 10`), of 236: 96, 81, 23, 5, 15 and 17. That made 114.0
+steps a second and kept 27 cores busy, where `bare` made 157.0 at 198 ms and kept 31 busy.
 
 A wrong guess: that pinned numerics would cost the unsplit network a quarter of its speed, as they
 did on an Intel machine. On this AMD one they cost 1%.
