@@ -26,7 +26,7 @@ def replace_a_member_that_is_only_asleep(kits: Kits) -> None:
     kits.provision("--trial", admitted=(330,))
     splitledger("replace", kits.root, "ledger-2")
     kits.start("ledger-2")
-    wait_until(lambda: kits.said_by("ledger-2").count("voting") >= 2)
+    wait_until(lambda: kits.said_by("ledger-2").count("ledger-2: voting") >= 2)
     os.killpg(old.pid, signal.SIGCONT)
     assert old.wait(60) == 1 and "has been replaced" in kits.said_by("ledger-2")
     os.killpg(kits.processes["ledger-0"].pid, signal.SIGKILL)  # now nothing commits without it
@@ -49,8 +49,8 @@ def test_every_kind_of_node_is_replaced_and_each_party_checks_its_own(tmp_path: 
         splitledger("admit", root, "hospital-1")
         splitledger("add-server", root, "trunk-2")
         kits.start("trunk-2", "hospital-1")
-        replace_a_member_that_is_only_asleep(kits)
         wait_until(lambda: "trunk-2: ready" in splitledger("status", root).stdout)
+        replace_a_member_that_is_only_asleep(kits)
         splitledger("resume", root)
         splitledger("drain", root, "trunk-0")
         assert kits.processes["trunk-0"].wait(60) == 0

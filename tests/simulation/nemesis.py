@@ -42,6 +42,7 @@ class Nemesis:
             *(self.wipe, self.roll_back, self.damage, self.vanish, self.retire, self.twin),
             *(self.blackout, self.ledger_outage, self.flaky_ledger, self.snapshot, self.testimony),
             *(self.admit, self.add_server, self.drain, self.pause_run, self.prune),
+            self.retire_with_steps_on_their_way,
         ]
 
     async def rage(self) -> None:
@@ -184,6 +185,15 @@ class Nemesis:
             machine.is_gone = True
             for gone in [machine, *(each for each in self._alliance.servers if each.is_gone)]:
                 self._operator.retire(gone.name)
+
+    def retire_with_steps_on_their_way(self, _: Machine) -> None:
+        """So that a `Save` lands when its step is fenced, which is otherwise very rare."""
+
+        def overtake(hospital: Machine) -> None:
+            self._for_a_while(self._alliance.log, "flakiness", 0.75)
+            self.retire(hospital)
+
+        self._armed["hospital.recorded"] = overtake
 
     # Links.
 
