@@ -19,7 +19,7 @@ _STEP = r"\[\[H N N\] N\]"
 _STEPS = rf"\[({_STEP} ?){{0,64}}\]"
 _SAYINGS = re.compile(
     rf"\[(Ask {_STEP} N|Borrow N N (True|False)|Activations|FeatureGradient|Vote {_STEP} N D N"
-    rf"|Follow N N D \[heard N open {_STEPS}\]|AskRevoked|Failure R"
+    rf"|Follow N N D \[heard N open {_STEPS}\]|AskRevoked|AskSnapshots|Failure R"
     rf"|Propose \[(Refuse {_STEP} R|Part N H N D|Join H N D {_STEPS})\])\]"
 )
 _REASONS = {

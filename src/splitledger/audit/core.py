@@ -67,13 +67,13 @@ class Core(contextlib.ExitStack):
         result.notes.append("each round is taken from its stored sum: hospitals replay the steps")
         if checkpoint := first and rounds[first - 1].round.state_blob:
             result.notes.append(f"history is pruned: version {first} is taken on trust")
-            state = await self._fetch(checkpoint)
+            state = await self.fetch(checkpoint)
         states = {first: digest(state)}
-        total = await self._fetch(rounds[first].round.sum_blob) if rounds[first:] else b""
+        total = await self.fetch(rounds[first].round.sum_blob) if rounds[first:] else b""
         for closed, following in itertools.zip_longest(rounds[first:], rounds[first + 1 :]):
             state, total = await both(
                 asyncio.to_thread(trunk.advance, state, total, closed.facts),
-                self._fetch(following.round.sum_blob) if following else asyncio.sleep(0, b""),
+                self.fetch(following.round.sum_blob) if following else asyncio.sleep(0, b""),
             )
             closing, served = closed.round, digest(trunk.served(state))
             states[closing.version] = digest(state)
@@ -136,7 +136,7 @@ class Core(contextlib.ExitStack):
             for blob in msgspec.msgpack.decode(listed, type=list[Blob]):
                 self._holders[blob].append(server)
 
-    async def _fetch(self, blob: Blob) -> bytes:
+    async def fetch(self, blob: Blob) -> bytes:
         for server in dict.fromkeys([*self._holders[blob], *self._statuses]):
             with contextlib.suppress(LinkError):
                 _, data = await self._ask(server, Fetch(blob), Content)

@@ -60,7 +60,7 @@ class NodeConfig(Section, frozen=True, kw_only=True):
 
     @property
     def checks_egress_path(self) -> Path:
-        """`verify` and `replay` keep a record of their own, as the hospital may be running."""
+        """Commands like `verify` keep a record of their own, as the hospital may be running."""
         return self.egress_path.with_suffix(".checks.log")
 
 

@@ -27,6 +27,11 @@ def open_studies(job: Job, name: str) -> Studies:
     return medmnist.open_studies(job, name)
 
 
+def findings_of(job: Job, name: str) -> tuple[str, ...]:
+    """Without reading a hospital's own scans."""
+    return job.data.findings or open_studies(job, name).findings
+
+
 def open_unchanged(
     job: Job, name: str, secret: bytes, kept: Path, is_training: bool = False
 ) -> Studies:

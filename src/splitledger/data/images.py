@@ -5,6 +5,7 @@ from its darkest pixel to its brightest. The picture is then resized to the netw
 keeping its proportions. It is grey unless the network takes three channels and the file has colour.
 """
 
+import os
 import warnings
 from pathlib import Path
 from typing import Any
@@ -19,17 +20,23 @@ from splitledger.learning.studies import Floats
 
 Shape = tuple[int, ...]  # channels, height, width
 
+_SUFFIXES = (".png", ".jpg", ".jpeg", ".jp2", ".tif", ".tiff")
 _LUMA = (0.299, 0.587, 0.114)
 
 # Real files break the standard in small ways, and each would be remarked on.
 warnings.filterwarnings("ignore", module="pydicom")
 
 
+def is_scan(path: Path) -> bool:
+    """Whether it is meant to be one, among the other things that lie in a folder."""
+    if not path.is_file() or path.name.startswith(".") or path.name == "DICOMDIR":
+        return False
+    return path.suffix.lower() in _SUFFIXES or not os.access(path, os.R_OK) or _is_dicom(path)
+
+
 def read_scan(path: Path, shape: Shape) -> Floats:
     """Has one channel or `shape`'s three. A bad file may raise anything."""
-    with path.open("rb") as file:
-        is_dicom = file.read(132)[128:] == b"DICM" or path.suffix.lower() == ".dcm"
-    picture = _from_dicom(path) if is_dicom else _from_picture(path)
+    picture = _from_dicom(path) if _is_dicom(path) else _from_picture(path)
     planes = [picture] if picture.ndim == 2 else list(np.moveaxis(picture, -1, 0))
     if len(planes) == 3 and shape[0] != 3:
         planes = [sum(share * plane for share, plane in zip(_LUMA, planes, strict=True))]
@@ -41,6 +48,11 @@ def resized(planes: list[Any], shape: Shape) -> Floats:
     pictures = (Image.fromarray(np.asarray(plane, np.float32)) for plane in planes)
     size = (shape[2], shape[1])
     return np.stack([np.asarray(each.resize(size, Image.Resampling.BILINEAR)) for each in pictures])
+
+
+def _is_dicom(path: Path) -> bool:
+    with path.open("rb") as file:
+        return file.read(132)[128:] == b"DICM" or path.suffix.lower() == ".dcm"
 
 
 def _from_picture(path: Path) -> NDArray[Any]:

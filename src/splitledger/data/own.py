@@ -67,7 +67,8 @@ class OwnStudies:
                 )
                 if time.monotonic() - said_s > _SAY_EVERY_S:
                     said_s = time.monotonic()
-                    log.info("has read %d of its %d scans", done + _STUDIES_AT_ONCE, len(listed))
+                    # A warning, so that `preflight` and `run`, which keep no log, show it too.
+                    log.warning("read %d of %d scans", len(self.digests), len(listed))
         return problems
 
     def _decode(self, study: Study) -> str | None:
@@ -76,9 +77,7 @@ class OwnStudies:
         try:
             stamp = study.stamp() if study.stamp else b""
             if not (digest := stamp and self._cache.known(key, stamp)):
-                if not np.isfinite(scan := study.decode()).all():
-                    raise ValueError("it has pixels that are not finite")
-                digest = self._cache.write(key, stamp, scan)
+                digest = self._cache.write(key, stamp, sources.finite(study.decode()))
         except BadInputError:
             raise
         except Exception as error:

@@ -97,9 +97,9 @@ def _stamp(path: Path, shape: Shape) -> bytes:
 def list_dataset(scans: Scans, hospital: str, findings: tuple[str, ...], shape: Shape) -> Listing:
     origin = f"`scans.dataset` ({scans.dataset})"
     studies, problems = [], []
-    for kind, is_held_out, dataset in _datasets(scans, hospital, origin):
+    for kind, is_held_out, dataset in datasets(scans, hospital, origin):
         for index in range(len(dataset)):
-            name, decode = f"{kind} {index}", functools.partial(_scan_of, dataset, index, shape)
+            name, decode = f"{kind} {index}", functools.partial(scan_of, dataset, index, shape)
             try:
                 labels = np.asarray(dataset[index][1], np.float32).flatten()
                 if len(labels) != len(findings) or ((labels < 0) | (labels > 1)).any():
@@ -112,7 +112,7 @@ def list_dataset(scans: Scans, hospital: str, findings: tuple[str, ...], shape: 
     return Listing(origin, studies, problems)
 
 
-def _datasets(scans: Scans, hospital: str, origin: str) -> list[tuple[str, bool | None, Any]]:
+def datasets(scans: Scans, hospital: str, origin: str) -> list[tuple[str, bool | None, Any]]:
     module, _, function = str(scans.dataset).partition(":")
     if scans.path and scans.path not in sys.path:
         sys.path.append(scans.path)
@@ -132,12 +132,18 @@ def _datasets(scans: Scans, hospital: str, origin: str) -> list[tuple[str, bool 
         ) from error
 
 
-def _scan_of(dataset: Any, index: int, shape: Shape) -> Floats:
+def scan_of(dataset: Any, index: int, shape: Shape) -> Floats:
     scan = np.asarray(dataset[index][0], np.float32)
     planes = [scan] if scan.ndim == 2 else list(scan)
     if scan.ndim not in (2, 3) or len(planes) not in (1, shape[0]):
         raise ValueError(f"its scan is {scan.shape}, not 1 or {shape[0]} channels × height × width")
     return images.resized(planes, shape)
+
+
+def finite(scan: Floats) -> Floats:
+    if not np.isfinite(scan).all():
+        raise ValueError("it has pixels that are not finite")
+    return scan
 
 
 def why(error: Exception) -> str:

@@ -22,6 +22,7 @@ from splitledger.protocol.messages import (
     Activations,
     Ask,
     AskRevoked,
+    AskSnapshots,
     Borrow,
     Done,
     Failure,
@@ -32,6 +33,7 @@ from splitledger.protocol.messages import (
     News,
     Propose,
     Revoked,
+    Snapshots,
     Vote,
     may_propose,
 )
@@ -41,7 +43,16 @@ from splitledger.protocol.ports import Channel, DeclinedError, Departure, Egress
 from splitledger.protocol.steps import StepId, digest
 
 Outgoing = (
-    Ask | Borrow | Activations | FeatureGradient | Vote | Follow | Propose | AskRevoked | Failure
+    Ask
+    | Borrow
+    | Activations
+    | FeatureGradient
+    | Vote
+    | Follow
+    | Propose
+    | AskRevoked
+    | AskSnapshots
+    | Failure
 )
 
 _decode = msgspec.msgpack.Decoder(Outgoing).decode
@@ -206,6 +217,11 @@ class Boundary:
         async with self._dial(server, {}) as (outlet, channel):
             await outlet.send(Propose(entry))
             await channel.receive(Done)
+
+    async def snapshots(self, server: str) -> Snapshots:
+        async with self._dial(server, {}) as (outlet, channel):
+            await outlet.send(AskSnapshots())
+            return await channel.receive(Snapshots)
 
     async def revoked(self, server: str) -> Revoked:
         async with self._dial(server, {}) as (outlet, channel):

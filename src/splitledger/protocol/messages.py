@@ -139,6 +139,17 @@ class News(Tagged, frozen=True):
     addresses: dict[str, Address] = {}  # of the servers that were added to the run
 
 
+class AskSnapshots(Tagged, frozen=True):
+    """Before a snapshot is used, as a feed does not show whether other hospitals' parts are in."""
+
+
+class Snapshots(Tagged, frozen=True):
+    """As far as the log is witnessed, and naming no other hospital."""
+
+    terms: Begin | None
+    snapshots: list[Snapshot]
+
+
 # Between trunk servers.
 
 
@@ -323,6 +334,8 @@ Message = (
     | Propose
     | Follow
     | News
+    | AskSnapshots
+    | Snapshots
     | Heartbeat
     | Witness
     | HandIn
@@ -349,7 +362,7 @@ Message = (
 
 # Which conversations each role may open, beside those that anyone may.
 OPENINGS: dict[str, tuple[type[Message], ...]] = {
-    "hospital": (Ask, Borrow, Follow, Propose),
+    "hospital": (Ask, Borrow, Follow, Propose, AskSnapshots),
     "trunk": (Heartbeat, Witness, HandIn, Store, Fetch, AddUp, FetchVersion, FetchLog),
     "ledger": (
         Testify,

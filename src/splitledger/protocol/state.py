@@ -121,6 +121,11 @@ class Snapshot(msgspec.Struct):
         part = self.parts.get(TRUNK)
         return Blob("state", str(self.version), part) if part else None
 
+    def as_told_to(self, hospital: str) -> "Snapshot":
+        parts = {party: part for party, part in self.parts.items() if party in (TRUNK, hospital)}
+        awaited = [] if self.complete else ["someone"]
+        return Snapshot(self.steps, self.final, self.version, awaited, parts)
+
 
 class State(msgspec.Struct):
     position: int

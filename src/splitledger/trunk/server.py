@@ -148,6 +148,8 @@ class TrunkServer:
                 await self._passes.lend(channel, opening)
             case messages.Follow():
                 await channel.send(await self._news(channel.peer, opening))
+            case messages.AskSnapshots():
+                await channel.send(await self._snapshots_for(channel.peer))
             case messages.Propose():
                 await self._propose_for(channel, opening)
             case messages.Heartbeat() | messages.Witness():
@@ -209,6 +211,13 @@ class TrunkServer:
         loads = {name: load for name, load in loads.items() if not self._peers.is_draining(name)}
         addresses = archive.state.roster.addresses
         return News(items, more, self._attendance.memo(hospital), loads, addresses)
+
+    async def _snapshots_for(self, hospital: str) -> messages.Snapshots:
+        state = self.archive.state
+        told = [snapshot.as_told_to(hospital) for snapshot in state.snapshots]
+        if not (self._follower.ready and await self._peers.until_witnessed(state.position, LIVE_S)):
+            raise DeclinedError("not-ready")
+        return messages.Snapshots(state.terms, told)
 
     async def _propose_for(self, channel: Channel, request: Propose) -> None:
         entry, state = request.entry, self.archive.state

@@ -1,0 +1,52 @@
+"""What reading a hospital's own scans costs: at its first start, at a restart, and in a step.
+
+python -m benchmarks.scans
+"""
+
+import tempfile
+import time
+from collections.abc import Callable
+from importlib.resources import files
+from pathlib import Path
+
+import numpy as np
+from PIL import Image
+
+from splitledger.config.job import BATCH_STUDIES, Data, Job
+from splitledger.config.scans import Scans
+from splitledger.data.own import DECODERS, OwnStudies
+
+
+def timed(what: str, work: Callable[[], object]) -> None:
+    wall_s, cpu_s = time.perf_counter(), time.process_time()
+    work()
+    wall_s, cpu_s = time.perf_counter() - wall_s, time.process_time() - cpu_s
+    print(f"  {what:<12}{1e3 * wall_s:>10,.1f} ms{1e3 * cpu_s:>10,.1f} CPU-ms")
+
+
+def measure(home: Path, scan: Path, copies: int) -> None:
+    home.mkdir()
+    names = [f"{number}{scan.suffix}" for number in range(copies)]
+    for name in names:
+        (home / name).symlink_to(scan)
+    (home / "labels.csv").write_text("file,held_out,mass\n" + ",0,1\n".join(names) + ",1,1\n")
+    job = Job(studies=(copies - 1,), data=Data(findings=("mass",)))
+    scans = Scans(folder=str(home), cache=str(home / "cache"))
+
+    def start() -> OwnStudies:
+        return OwnStudies(job, "hospital-0", scans, (1, 128, 128))
+
+    print(f"{copies:,} of {scan.name}, on {DECODERS} threads")
+    timed("first start", start)
+    timed("restart", start)
+    studies = start().studies()
+    timed("a batch", lambda: studies.training(np.arange(BATCH_STUDIES)))
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as scratch:
+        for kind in ("UNCR", "J2KR"):
+            radiograph = Path(str(files("data_store") / "data" / f"RG1_{kind}.dcm"))
+            measure(Path(scratch, kind), radiograph, BATCH_STUDIES + 1)
+        Image.linear_gradient("L").save(small := Path(scratch, "small.png"))
+        measure(Path(scratch, "many"), small, 20_000)

@@ -1,0 +1,78 @@
+"""Scores new scans: they are prepared, and protected, as the hospital's held-out ones are."""
+
+import functools
+import itertools
+from collections.abc import AsyncIterator, Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+
+from splitledger.config.job import BATCH_STUDIES
+from splitledger.config.scans import Scans
+from splitledger.data import images, sources
+from splitledger.data.images import Shape
+from splitledger.data.own import DECODERS
+from splitledger.errors import BadInputError, FatalError
+from splitledger.learning import privacy
+from splitledger.learning.studies import Floats
+from splitledger.learning.tensors import decode, from_wire
+from splitledger.protocol.models import NonFiniteError
+from splitledger.results.holders import Holder
+
+NewScans = dict[str, Callable[[], Floats]]  # how to decode each, by name
+
+
+def in_files(paths: list[Path], shape: Shape) -> NewScans:
+    """A folder stands for all the scans in it and below it."""
+
+    def files() -> Iterator[Path]:
+        for path in paths:
+            found = sorted(filter(images.is_scan, path.rglob("*"))) if path.is_dir() else [path]
+            if not (found and path.exists()):
+                raise BadInputError(f"{path}: no DICOM, PNG or JPEG file there. Check the path.")
+            yield from found
+
+    return {str(path): functools.partial(images.read_scan, path, shape) for path in files()}
+
+
+def in_dataset(function: str, holder: Holder) -> NewScans:
+    own, shape = holder.config.scans, holder.network.input_shape
+    scans = Scans(dataset=function, path=own.path if own else None)
+    return {
+        f"{kind} {index}": functools.partial(sources.scan_of, dataset, index, shape)
+        for kind, _, dataset in sources.datasets(scans, holder.config.name, function)
+        for index in range(len(dataset))
+    }
+
+
+async def predict(
+    holder: Holder, scans: NewScans, is_parallel: bool
+) -> AsyncIterator[tuple[str, list[float] | str]]:
+    """Yields each scan's name with the probability of each finding, or with why it is unread."""
+
+    def read(name: str) -> Floats | str:
+        try:
+            return np.broadcast_to(sources.finite(scans[name]()), holder.network.input_shape)
+        except Exception as error:
+            return sources.why(error)
+
+    unread = iter(scans)
+    with ThreadPoolExecutor(DECODERS if is_parallel else 1, "decoders") as pool:
+        while names := list(itertools.islice(unread, BATCH_STUDIES)):
+            found = list(pool.map(read, names))
+            readable = [each for each in found if not isinstance(each, str)]
+            scores = iter(await _score(holder, np.stack(readable)) if readable else [])
+            for name, each in zip(names, found, strict=True):
+                yield name, each if isinstance(each, str) else next(scores)
+
+
+async def _score(holder: Holder, scans: Floats) -> list[list[float]]:
+    network, weights = holder.network, decode(holder.part)
+    veiled = privacy.veiled(scans, holder.job.privacy, holder.secret)
+    activations = network.wire.pack(holder.bottom.infer(weights, network.images(veiled)))
+    try:
+        features = from_wire(await holder.features(activations), network.feature_shape)
+    except NonFiniteError:
+        raise FatalError("The trunk's answer is not finite. Check the scans' scale.") from None
+    return network.head.infer(weights, features).sigmoid().tolist()
