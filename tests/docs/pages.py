@@ -1,0 +1,55 @@
+"""The documentation, read as the tests need it: its pages, their headings and their code blocks.
+
+A block that cannot run in a test has `<!-- not run: why -->` on the line before it. A block whose
+first line is a comment with a file's name, such as `# job.toml`, is that file.
+"""
+
+import re
+from dataclasses import dataclass
+from pathlib import Path
+
+ROOT = Path(__file__).parents[2]
+GUIDES = [ROOT / "README.md", ROOT / "deploy/README.md", *sorted(ROOT.glob("docs/*.md"))]
+
+_PIECE = re.compile(
+    r"^#+ (?P<heading>[^\n]+)"
+    r"|^(?P<excuse><!-- not run: [^\n]+ -->\n)?```(?P<language>\w*)\n(?P<text>.*?)^```",
+    re.MULTILINE | re.DOTALL,
+)
+
+
+@dataclass(frozen=True)
+class Block:
+    page: Path
+    heading: str
+    language: str
+    text: str
+    is_excused: bool
+
+    @property
+    def file(self) -> str | None:
+        named = re.match(r"# ([\w/.-]+\.(py|toml))\n", self.text)
+        return named[1] if named else None
+
+    def __str__(self) -> str:
+        return f"{self.page.relative_to(ROOT)}, under '{self.heading}':\n{self.text}"
+
+
+def blocks(page: Path) -> list[Block]:
+    found, heading = [], ""
+    for piece in _PIECE.finditer(page.read_text()):
+        if piece["heading"]:
+            heading = piece["heading"]
+        else:
+            is_excused = bool(piece["excuse"])
+            found.append(Block(page, heading, piece["language"], piece["text"], is_excused))
+    return found
+
+
+def headings(page: Path) -> list[str]:
+    return [piece["heading"] for piece in _PIECE.finditer(page.read_text()) if piece["heading"]]
+
+
+def prose(page: Path) -> str:
+    """The page without its code blocks."""
+    return _PIECE.sub(lambda piece: piece[0] if piece["heading"] else "", page.read_text())
