@@ -6,7 +6,7 @@ from pathlib import Path
 from tests.docs.reader import Reader
 
 PAGE = "docs/tutorial.md"
-SMALLER = {"1280": "96", "epochs = 10": "epochs = 8"}
+SMALLER = {"1280": "96", "epochs = 20": "epochs = 8"}
 
 
 def test_on_one_machine(tmp_path: Path) -> None:
@@ -22,6 +22,7 @@ def test_across_machines(tmp_path: Path) -> None:
         reader.follow(PAGE, "Scans", "Network", "Provision an alliance")
         for n in range(3):
             reader.follow(PAGE, "Start the servers", n=n)
+        reader.type("until splitledger status alliance; do sleep 1; done")
         reader.follow(PAGE, "Hold the run")
         for n in range(2):
             reader.follow(PAGE, "Enrol a hospital", n=n)
