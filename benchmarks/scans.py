@@ -14,14 +14,14 @@ from PIL import Image
 
 from splitledger.config.job import BATCH_STUDIES, Data, Job
 from splitledger.config.scans import Scans
-from splitledger.data.own import DECODERS, OwnStudies
+from splitledger.data.decoders import DECODERS
+from splitledger.data.own import OwnStudies
 
 
 def timed(what: str, work: Callable[[], object]) -> None:
-    wall_s, cpu_s = time.perf_counter(), time.process_time()
+    began_s = time.perf_counter()
     work()
-    wall_s, cpu_s = time.perf_counter() - wall_s, time.process_time() - cpu_s
-    print(f"  {what:<12}{1e3 * wall_s:>10,.1f} ms{1e3 * cpu_s:>10,.1f} CPU-ms")
+    print(f"  {what:<12}{1e3 * (time.perf_counter() - began_s):>10,.1f} ms")
 
 
 def measure(home: Path, scan: Path, copies: int) -> None:
@@ -36,7 +36,7 @@ def measure(home: Path, scan: Path, copies: int) -> None:
     def start() -> OwnStudies:
         return OwnStudies(job, "hospital-0", scans, (1, 128, 128))
 
-    print(f"{copies:,} of {scan.name}, on {DECODERS} threads")
+    print(f"{copies:,} of {scan.name}, on {DECODERS} cores")
     timed("first start", start)
     timed("restart", start)
     studies = start().studies()

@@ -46,5 +46,7 @@ versions are measured against it.
 | [membership](membership.md) | admitting, adding, draining, pausing and replacing in a live run |
 | [kits](kits.md) | provisioning, keys made on site, one port, and `preflight` |
 | [revocation](revocation.md) | a signed list, and what it takes to put a node out of etcd |
+| [scans](scans.md) | a hospital's own files: the cache, the fingerprint, and who says where they are |
+| [using the result](using-the-result.md) | how a hospital knows that a snapshot is complete, and what is exported |
 | [simulation](simulation.md) | the nodes on virtual time |
 | [bugs](bugs.md) | every one that was found |

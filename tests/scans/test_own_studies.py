@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 from pathlib import Path
 
 import numpy as np
@@ -57,6 +58,20 @@ def test_all_that_is_wrong_is_listed_at_once(tmp_path: Path) -> None:
         r"line 8, 5.png: an earlier row",
     ):
         raised.match(words)
+
+
+def crash_on_four(path: Path, shape: tuple[int, ...]) -> np.ndarray:
+    if path.name == "4.png":
+        os.kill(os.getpid(), signal.SIGKILL)
+    return np.zeros(shape, np.float32)
+
+
+def test_a_file_that_crashes_its_decoder_is_named(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(images, "read_scan", crash_on_four)
+    with pytest.raises(BadInputError, match=r": 1 of .*\n  4.png: .*decoder crashed"):
+        open_studies(small_site(tmp_path), NAME)
 
 
 def test_the_mend_for_a_wrong_count_works(tmp_path: Path) -> None:

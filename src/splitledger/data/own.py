@@ -6,9 +6,8 @@ and must give the same digest. So nothing that happens to the files can change a
 
 import functools
 import logging
-import os
 import time
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Iterator
 
 import numpy as np
 
@@ -16,16 +15,15 @@ from splitledger.config.job import Job
 from splitledger.config.scans import Scans
 from splitledger.data import sources
 from splitledger.data.cache import Cache, digest_of
+from splitledger.data.decoders import decoded, why
 from splitledger.data.images import Shape
-from splitledger.data.sources import Study, why
+from splitledger.data.sources import Study
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import draws
 from splitledger.learning.studies import Batch, Floats, Indices, Studies
 
 log = logging.getLogger(__name__)
 
-DECODERS = min(8, len(os.sched_getaffinity(0)))  # each may hold a full-size picture several times
-_STUDIES_AT_ONCE = 256
 _SAY_EVERY_S = 10
 
 
@@ -41,8 +39,7 @@ class OwnStudies:
             else sources.list_dataset(scans, hospital, job.data.findings, shape)
         )
         self.digests: dict[str, bytes] = {}  # of the decoded scans, by the study's name
-        # A `Dataset` need not be safe to share between threads.
-        problems += self._decode_all(listed, DECODERS if scans.folder else 1)
+        problems += self._decode_all(listed, in_parallel=scans.folder is not None)
         if problems:
             heading = f"{self.origin}: {len(problems):,} of {hospital}'s studies cannot be used."
             raise BadInputError("\n  ".join([heading, *problems]))
@@ -57,33 +54,28 @@ class OwnStudies:
             held_out_count=len(self.held_out),
         )
 
-    def _decode_all(self, listed: list[Study], threads: int) -> list[str]:
-        problems: list[str] = []
-        said_s = time.monotonic()
-        with ThreadPoolExecutor(threads, "decoders") as pool:
-            for done in range(0, len(listed), _STUDIES_AT_ONCE):
-                problems += filter(
-                    None, pool.map(self._decode, listed[done : done + _STUDIES_AT_ONCE])
-                )
-                if time.monotonic() - said_s > _SAY_EVERY_S:
-                    said_s = time.monotonic()
-                    # A warning, so that `preflight` and `run`, which keep no log, show it too.
-                    log.warning("read %d of %d scans", len(self.digests), len(listed))
-        return problems
-
-    def _decode(self, study: Study) -> str | None:
-        """Returns what is wrong with it, if anything."""
-        key = self._key(study)
-        try:
+    def _decode_all(self, listed: list[Study], in_parallel: bool) -> Iterator[str]:
+        """Those that the cache lacks. Yields what is wrong with any."""
+        lacking = []
+        for study in listed:
             stamp = study.stamp() if study.stamp else b""
-            if not (digest := stamp and self._cache.known(key, stamp)):
-                digest = self._cache.write(key, stamp, sources.finite(study.decode()))
-        except BadInputError:
-            raise
-        except Exception as error:
-            return f"{study.name}: cannot be read ({why(error)}). Replace it, or leave it out."
-        self.digests[study.name] = digest
-        return None
+            if digest := stamp and self._cache.known(self._key(study), stamp):
+                self.digests[study.name] = digest
+            else:
+                lacking.append((study, stamp))
+        scans, said_s = (
+            decoded([study.decode for study, _ in lacking], in_parallel),
+            time.monotonic(),
+        )
+        for (study, stamp), scan in zip(lacking, scans, strict=True):
+            if isinstance(scan, str):
+                yield f"{study.name}: cannot be read ({scan}). Replace it, or leave it out."
+            else:
+                self.digests[study.name] = self._cache.write(self._key(study), stamp, scan)
+            if time.monotonic() - said_s > _SAY_EVERY_S:
+                said_s = time.monotonic()
+                # A warning, so that `preflight` and `run`, which keep no log, show it too.
+                log.warning("read %d of %d scans", len(self.digests), len(listed))
 
     def _check_count(self) -> None:
         wanted = self._job.studies_of(self._hospital)

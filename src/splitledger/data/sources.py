@@ -4,6 +4,7 @@ import csv
 import functools
 import importlib
 import math
+import os
 import sys
 from collections.abc import Callable
 from pathlib import Path
@@ -13,6 +14,7 @@ import numpy as np
 
 from splitledger.config.scans import Scans
 from splitledger.data import images
+from splitledger.data.decoders import Decode, why
 from splitledger.data.images import Shape
 from splitledger.errors import BadInputError
 from splitledger.learning.studies import Floats
@@ -25,7 +27,7 @@ class Study(NamedTuple):
     name: str  # for the hospital's own people. It never leaves.
     labels: Floats
     is_held_out: bool | None  # None leaves it to `held_out_share`
-    decode: Callable[[], Floats]
+    decode: Decode
     stamp: Callable[[], bytes] | None  # changes if the scan does, and is quicker than decoding
 
 
@@ -51,8 +53,9 @@ def list_folder(scans: Scans, findings: tuple[str, ...], shape: Shape) -> Listin
             problems.append(f"{place}: `{wrong[0]}` cannot be {cell!r}. Write 1, 0 or nothing.")
         elif name in studies:
             problems.append(f"{place}: an earlier row has this file too. Remove one.")
-        elif not path.is_file():
-            problems.append(f"{place}: no such file in {folder}. Put it there, or remove the row.")
+        elif not (os.access(path, os.R_OK) and path.is_file()):
+            mend = "Put it there for this user to read, or remove the row."
+            problems.append(f"{place}: no such file in {folder}. {mend}")
         else:
             studies[name] = Study(
                 name,
@@ -138,13 +141,3 @@ def scan_of(dataset: Any, index: int, shape: Shape) -> Floats:
     if scan.ndim not in (2, 3) or len(planes) not in (1, shape[0]):
         raise ValueError(f"its scan is {scan.shape}, not 1 or {shape[0]} channels × height × width")
     return images.resized(planes, shape)
-
-
-def finite(scan: Floats) -> Floats:
-    if not np.isfinite(scan).all():
-        raise ValueError("it has pixels that are not finite")
-    return scan
-
-
-def why(error: Exception) -> str:
-    return " ".join(str(error).split()).rstrip(".") or type(error).__name__

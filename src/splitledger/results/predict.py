@@ -2,8 +2,7 @@
 
 import functools
 import itertools
-from collections.abc import AsyncIterator, Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
 import numpy as np
@@ -11,8 +10,8 @@ import numpy as np
 from splitledger.config.job import BATCH_STUDIES
 from splitledger.config.scans import Scans
 from splitledger.data import images, sources
+from splitledger.data.decoders import Decode, decoded
 from splitledger.data.images import Shape
-from splitledger.data.own import DECODERS
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import privacy
 from splitledger.learning.studies import Floats
@@ -20,7 +19,7 @@ from splitledger.learning.tensors import decode, from_wire
 from splitledger.protocol.models import NonFiniteError
 from splitledger.results.holders import Holder
 
-NewScans = dict[str, Callable[[], Floats]]  # how to decode each, by name
+NewScans = dict[str, Decode]  # by name
 
 
 def in_files(paths: list[Path], shape: Shape) -> NewScans:
@@ -47,24 +46,16 @@ def in_dataset(function: str, holder: Holder) -> NewScans:
 
 
 async def predict(
-    holder: Holder, scans: NewScans, is_parallel: bool
+    holder: Holder, scans: NewScans, in_parallel: bool
 ) -> AsyncIterator[tuple[str, list[float] | str]]:
     """Yields each scan's name with the probability of each finding, or with why it is unread."""
-
-    def read(name: str) -> Floats | str:
-        try:
-            return np.broadcast_to(sources.finite(scans[name]()), holder.network.input_shape)
-        except Exception as error:
-            return sources.why(error)
-
-    unread = iter(scans)
-    with ThreadPoolExecutor(DECODERS if is_parallel else 1, "decoders") as pool:
-        while names := list(itertools.islice(unread, BATCH_STUDIES)):
-            found = list(pool.map(read, names))
-            readable = [each for each in found if not isinstance(each, str)]
-            scores = iter(await _score(holder, np.stack(readable)) if readable else [])
-            for name, each in zip(names, found, strict=True):
-                yield name, each if isinstance(each, str) else next(scores)
+    results = zip(scans, decoded(list(scans.values()), in_parallel), strict=True)
+    while batch := list(itertools.islice(results, BATCH_STUDIES)):
+        shape = holder.network.input_shape
+        readable = [np.broadcast_to(each, shape) for _, each in batch if not isinstance(each, str)]
+        scores = iter(await _score(holder, np.stack(readable)) if readable else [])
+        for name, each in batch:
+            yield name, each if isinstance(each, str) else next(scores)
 
 
 async def _score(holder: Holder, scans: Floats) -> list[list[float]]:
