@@ -63,10 +63,8 @@ class OwnStudies:
                 self.digests[study.name] = digest
             else:
                 lacking.append((study, stamp))
-        scans, said_s = (
-            decoded([study.decode for study, _ in lacking], in_parallel),
-            time.monotonic(),
-        )
+        scans = decoded([study.decode for study, _ in lacking], in_parallel)
+        said_s = time.monotonic()
         for (study, stamp), scan in zip(lacking, scans, strict=True):
             if isinstance(scan, str):
                 yield f"{study.name}: cannot be read ({scan}). Replace it, or leave it out."
