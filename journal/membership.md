@@ -16,7 +16,7 @@ started holds up no step.
 
 **Copies mostly stay where they are.** Round *v* lay on the three servers from *v* mod *N*. With
 *N* + 1 that moves 16 rounds in 17 of a run on 16 servers. Now the new server takes one round in 17,
-and no other round's first holder changes (`tests/protocol/test_changes.py`).
+and no other round's first holder changes (`tests/protocol/test_membership.py`).
 
 **A draining server pushes.** Repair would pull its copies in time, but it could not tell when that was
 over without asking every server about every blob. It stores each blob that it holds on the servers
