@@ -10,12 +10,12 @@ MISSING = $(strip $(if $(shell command -v etcd),,etcd-server) \
 	$(if $(shell command -v gcc),,gcc libc6-dev) \
 	$(shell $(PYTHON) -c 'import ensurepip' 2>/dev/null || echo python3-venv))
 
-.PHONY: demo test drills bench lint install system-packages
+.PHONY: demo test drills bench lint install system-packages browser
 
 demo: install  ## trains a small alliance, kills nodes on the way, and checks the promises
 	$(BIN)/python examples/demo.py
 
-test: lint  ## everything but the full-size and timed checks
+test: lint browser  ## everything but the full-size and timed checks
 	$(BIN)/pytest -n $(WORKERS) --dist worksteal
 
 drills: install  ## the full-size and timed checks, one at a time so that their times mean something
@@ -42,3 +42,8 @@ system-packages:
 	$(if $(MISSING),$(SUDO) apt-get update -qq)
 	$(if $(MISSING),$(SUDO) env DEBIAN_FRONTEND=noninteractive \
 		apt-get install -qq --yes --no-install-recommends $(MISSING))
+
+browser: | system-packages  # the console is tested in a real one
+	command -v chromium || command -v chromium-browser || { $(SUDO) apt-get update -qq && \
+		$(SUDO) env DEBIAN_FRONTEND=noninteractive \
+		apt-get install -qq --yes --no-install-recommends chromium fonts-dejavu-core; }

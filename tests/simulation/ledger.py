@@ -8,6 +8,7 @@ import asyncio
 from collections.abc import AsyncIterator, Callable, Iterable
 from typing import Protocol
 
+from splitledger.protocol.messages import Office
 from splitledger.protocol.ports import LedgerUnavailableError, TrimmedError
 from tests.simulation.network import Wires
 from tests.simulation.world import Process, wake
@@ -82,6 +83,9 @@ class FakeLedger:
         if self._process.alive:
             self._log.onlooker.trimmed(through)
             self._log.trimmed = max(self._log.trimmed, through)
+
+    async def offices(self) -> dict[str, Office]:
+        return {}
 
     def learn(self, addresses: Iterable[str]) -> None:
         pass

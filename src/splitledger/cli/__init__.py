@@ -8,7 +8,18 @@ import sys
 
 import typer
 
-from splitledger.cli import alliance, audit, change, egress, leakage, nodes, operate, results, run
+from splitledger.cli import (
+    alliance,
+    audit,
+    change,
+    console,
+    egress,
+    leakage,
+    nodes,
+    operate,
+    results,
+    run,
+)
 from splitledger.errors import BadInputError, FatalError
 
 app = typer.Typer(
@@ -23,6 +34,7 @@ app.add_typer(egress.app)
 app.add_typer(run.app)
 app.add_typer(alliance.app)
 app.add_typer(operate.app)
+app.add_typer(console.app)
 app.add_typer(change.app)
 app.add_typer(results.app)
 app.add_typer(nodes.app)

@@ -1,7 +1,9 @@
 """The commands that run one node in the foreground."""
 
 import asyncio
+import contextlib
 import logging
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated
 
@@ -9,58 +11,78 @@ import typer
 
 from splitledger.config.folder import load_kit
 from splitledger.config.node import NodeConfig, role_of
-from splitledger.errors import BadInputError
+from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import numerics
+from splitledger.monitoring.logs import LogFormat, start_logging
 
 app = typer.Typer()
 Kit = Annotated[Path, typer.Argument(help="The node's kit, or its node file.", metavar="KIT")]
+Format = Annotated[
+    LogFormat,
+    typer.Option("--log-format", envvar="SPLITLEDGER_LOG_FORMAT", help="Of the node's log."),
+]
+MetricsFile = Annotated[
+    Path | None,
+    typer.Option(help="Where a hospital keeps metrics for node_exporter.", metavar="FILE.prom"),
+]
 _PANEL = "Run one node"
 
 
 @app.command(rich_help_panel=_PANEL)
-def start(kit: Kit) -> None:
+def start(kit: Kit, form: Format = "text", metrics_file: MetricsFile = None) -> None:
     """Run the node that a kit is for, whatever its role."""
     role = role_of(load_kit(kit).name)
-    if role not in (commands := {"hospital": hospital, "trunk": trunk, "ledger": ledger}):
+    if role == "hospital":
+        hospital(kit, form, metrics_file)
+    elif role not in (commands := {"trunk": trunk, "ledger": ledger}):
         raise BadInputError(f"{kit} is an operator's, and runs no node. Try `splitledger status`.")
-    commands[role](kit)
+    elif metrics_file:
+        raise BadInputError("`--metrics-file` is a hospital's. `splitledger console` has the rest.")
+    else:
+        commands[role](kit, form)
 
 
 @app.command(rich_help_panel=_PANEL)
-def hospital(kit: Kit) -> None:
+def hospital(kit: Kit, form: Format = "text", metrics_file: MetricsFile = None) -> None:
     """Run a hospital, until its studies are trained and its final snapshot is filed."""
-    config = _start("hospital", kit)
-    numerics.pin()
-    from splitledger.hospital.process import run_hospital
+    with _started("hospital", kit, form) as config:
+        numerics.pin()
+        from splitledger.hospital.process import run_hospital
 
-    asyncio.run(run_hospital(config))
+        asyncio.run(run_hospital(config, metrics_file))
 
 
 @app.command(rich_help_panel=_PANEL)
-def trunk(kit: Kit) -> None:
+def trunk(kit: Kit, form: Format = "text") -> None:
     """Run a trunk server."""
-    config = _start("trunk", kit)
-    numerics.pin()
-    from splitledger.trunk.process import run_server
+    with _started("trunk", kit, form) as config:
+        numerics.pin()
+        from splitledger.trunk.process import run_server
 
-    asyncio.run(run_server(config))
+        asyncio.run(run_server(config))
 
 
 @app.command(rich_help_panel=_PANEL)
-def ledger(kit: Kit) -> None:
+def ledger(kit: Kit, form: Format = "text") -> None:
     """Run a ledger member: etcd, behind a gate."""
-    config = _start("ledger", kit)
-    from splitledger.ledger.member import run_member
+    with _started("ledger", kit, form) as config:
+        from splitledger.ledger.member import run_member
 
-    asyncio.run(run_member(config))
+        asyncio.run(run_member(config))
 
 
-def _start(role: str, kit: Path) -> NodeConfig:
+@contextlib.contextmanager
+def _started(role: str, kit: Path, form: LogFormat) -> Iterator[NodeConfig]:
     config = load_kit(kit)
     if role_of(config.name) != role:
         raise BadInputError(f"{kit}: `name` is {config.name}. Use `splitledger start`.")
     from splitledger.transport.identity import Credentials
 
-    Credentials(Path(config.credentials)).require_valid(config.name)
-    logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {config.name}: %(message)s")
-    return config
+    start_logging(config.name, form)
+    try:
+        Credentials(Path(config.credentials)).require_valid(config.name)
+        yield config
+    except (BadInputError, FatalError) as error:
+        if form == "json":
+            logging.getLogger(__name__).error("%s", error)
+        raise

@@ -24,19 +24,25 @@ _PANEL = "Run an alliance on this machine"
 def run(
     job_file: JobFile,
     root: Annotated[Path, typer.Option("--dir", help="The run's folder.", metavar="DIR")],
+    console: Annotated[
+        str | None, typer.Option(help="Serve the console here.", metavar="127.0.0.1:PORT")
+    ] = None,
 ) -> None:
     """Start every node and train to the end. Run it again to resume."""
     numerics.pin()
     from splitledger.console.progress import Printer
     from splitledger.console.report import summary, write_report
+    from splitledger.console.web.page import write_page
 
     logging.basicConfig(level=logging.INFO, handlers=[Printer()])
     try:
-        asyncio.run(_train(job_file, root))
+        asyncio.run(_train(job_file, root, console))
     except (KeyboardInterrupt, asyncio.CancelledError):
         raise FatalError("Stopped, with nothing lost. Run the same command to resume.") from None
     folder = RunFolder(root)
-    print(*summary(write_report(folder)), f"The report is {folder.report}.", sep="\n")
+    print(*summary(write_report(folder)), sep="\n")
+    asyncio.run(write_page(folder, folder.page))
+    print(f"The report is {folder.report}. For a browser, there is {folder.page}.")
 
 
 @app.command(rich_help_panel=_PANEL)
@@ -57,9 +63,11 @@ def drill(
     print(f"Wrote {len(job.event)} events. Now: splitledger run {out} --dir DIR")
 
 
-async def _train(job_file: Path, root: Path) -> None:
+async def _train(job_file: Path, root: Path, console: str | None) -> None:
     from splitledger.cluster.launcher import launch
     from splitledger.console.progress import show_progress
+    from splitledger.console.web.site import serve
+    from splitledger.console.web.watch import keep_watch
 
     if task := asyncio.current_task():
         for number in (signal.SIGTERM, signal.SIGINT):  # a shell's `&` leaves SIGINT ignored
@@ -70,7 +78,8 @@ async def _train(job_file: Path, root: Path) -> None:
             return
         verb = "Resuming" if len(cluster.memory.stretches) > 1 else "Starting"
         print(f"{verb} run {cluster.memory.run} in {root}: {_describe(cluster.job)}", flush=True)
-        await race(cluster.finish(), show_progress(cluster))
+        serving = [serve(cluster.folder, console)] if console else []
+        await race(cluster.finish(), show_progress(cluster), keep_watch(cluster.folder), *serving)
 
 
 def _describe(job: Job) -> str:

@@ -12,7 +12,8 @@
     authorities/              what signs certificates, and all that it has signed
     kits/NAME/                what `provision` has made for each node
     launcher/                 what `run` itself remembers: its clock, the events it fired
-    report.json, curves.png   the results
+    console/                  what the console has seen, and its token
+    report.json, curves.png   the results, and console.html: the console's page as the run ended
 
 The node files name these by relative paths, so a copy of the folder works where it lands.
 A *kit* is such a folder with one node's things in it, so kits copied over each other make a run's.
@@ -47,6 +48,14 @@ class RunFolder:
     @property
     def curves(self) -> Path:
         return self.root / "curves.png"
+
+    @property
+    def console(self) -> Path:
+        return self.root / "console"
+
+    @property
+    def page(self) -> Path:
+        return self.root / "console.html"
 
     @property
     def authorities(self) -> Path:

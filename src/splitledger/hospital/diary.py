@@ -1,5 +1,6 @@
 """The files in which a hospital tells its own people how it is doing."""
 
+import collections
 import logging
 import os
 import time
@@ -8,6 +9,7 @@ from typing import Literal
 
 import msgspec
 
+from splitledger.monitoring.curves import Curves
 from splitledger.protocol.models import Scores
 from splitledger.protocol.steps import digest
 
@@ -24,10 +26,15 @@ class DiaryFiles:
         self._history = _open_lines(history)
         self._metrics = _open_lines(metrics_path(state))
         self._memo = os.open(state / "memo", os.O_RDWR | os.O_CREAT, 0o644)
+        self._curves = Curves(state / "tensorboard")
+        self.told: collections.Counter[str] = collections.Counter()
+        self.loss: float | None = None
+        self.auroc: float | None = None
 
     def tell(
         self, step_id: str, event: Literal["submitted", "saved", "refused"], memo: bytes
     ) -> None:
+        self.told[event] += 1
         sealed = digest(memo) + len(memo).to_bytes(2) + memo
         _append(self._history, {"time": time.time(), "step_id": step_id, "event": event})
         try:
@@ -42,14 +49,21 @@ class DiaryFiles:
 
     def note_loss(self, index: int, loss: float) -> None:
         _append(self._metrics, {"step": index, "loss": loss})
+        self._curves.add(index, {"training/loss": loss})
+        self.loss = loss
 
     def note_scores(self, epochs: int, version: int, final: bool, scores: Scores) -> None:
         line = {"epochs": epochs, "version": version, "final": final, "scores": scores}
         _append(self._metrics, line)
         os.fsync(self._metrics)
+        scalars = {"held_out/loss": scores.loss, "held_out/auroc": scores.auroc}
+        scalars |= {f"auroc/{finding}": area for finding, area in scores.auroc_by_finding.items()}
+        self._curves.add(epochs, {tag: each for tag, each in scalars.items() if each is not None})
+        self.auroc = scores.auroc
         log.info("after %d epochs: held-out AUROC %s, loss %.4f", epochs, scores.auroc, scores.loss)
 
     def close(self) -> None:
+        self._curves.close()
         for descriptor in (self._history, self._metrics, self._memo):
             os.close(descriptor)
 

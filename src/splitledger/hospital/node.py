@@ -253,7 +253,7 @@ class Hospital:
 
     def _drop(self, refused: Refused) -> None:
         step = refused.step
-        self._reports.decided(self.standing.heard, step, "refused")
+        self._reports.refused(self.standing.heard, step, refused.reason)
         if not self._close(step, cancel=True):
             return
         self._refusals = [*self._refusals, refused.reason][-_REFUSALS_WORTH_SAYING:]

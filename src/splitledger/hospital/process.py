@@ -29,7 +29,7 @@ log = logging.getLogger(__name__)
 _TENSORS_A_STEP = 6
 
 
-async def run_hospital(config: NodeConfig) -> None:
+async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> None:
     job = config.own_job()
     policy = config.policy or Policy()
     policy.require(job, code_digest(job.network))
@@ -59,6 +59,14 @@ async def run_hospital(config: NodeConfig) -> None:
                 network, records, parts, diary, egress, passes, updates, waits, chance
             )
             hospital = Hospital(config.name, config.run, job, terms, model, secret, ports, policy)
-            await race(hospital.run(), keep_up(network, waits, hospital.boundary.revoked))
+            work = [hospital.run(), keep_up(network, waits, hospital.boundary.revoked)]
+            if metrics_file:
+                from splitledger.hospital.gauges import Gauges  # Prometheus is slow to import
+
+                gauges = Gauges(
+                    metrics_file, config, hospital.standing, diary, network.trust, waits
+                )
+                work.append(gauges.keep_writing())
+            await race(*work)
 
     await live_in(state, train)

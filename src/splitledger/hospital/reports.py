@@ -6,6 +6,7 @@ in the trunk servers' memory. No decision rests on it: if both are lost, the las
 be repeated, and steps that were open are fenced without being named.
 """
 
+import logging
 from typing import Literal
 
 import msgspec
@@ -13,7 +14,9 @@ import msgspec
 from splitledger.protocol.entries import encode
 from splitledger.protocol.messages import Memo
 from splitledger.protocol.ports import Diary
-from splitledger.protocol.steps import Step
+from splitledger.protocol.steps import Reason, Step
+
+log = logging.getLogger(__name__)
 
 
 class Reports:
@@ -33,6 +36,12 @@ class Reports:
         earlier = (other for other in self.left_open(step.id.incarnation) if other.id < step.id)
         self.memo = Memo(self.memo.heard, (*earlier, step)[-64:])
         self._diary.tell(step.id.text(self._run), "submitted", encode(self.memo))
+
+    def refused(self, fact_number: int, step: Step, reason: Reason) -> None:
+        if fact_number >= self.memo.heard:
+            extra = {"step_id": step.id.text(self._run), "reason": reason}
+            log.info("step %(step_id)s is refused: %(reason)s", extra, extra=extra)
+        self.decided(fact_number, step, "refused")
 
     def decided(self, fact_number: int, step: Step, outcome: Literal["saved", "refused"]) -> None:
         if fact_number >= self.memo.heard:

@@ -21,6 +21,7 @@ from splitledger.errors import FatalError
 from splitledger.ledger import layout
 from splitledger.ledger.gateway import Changes, Gateway, Header, MemberError, Watch, open_session
 from splitledger.ledger.layout import Founding
+from splitledger.protocol.messages import Office
 from splitledger.protocol.ports import DamagedError, LedgerUnavailableError, TrimmedError
 
 HEDGE_S = 0.4
@@ -84,6 +85,26 @@ class EtcdLedger:
         except (MemberError, TimeoutError) as error:
             if "has been compacted" not in str(error):
                 raise LedgerUnavailableError(f"could not trim: {error}") from error
+
+    async def offices(self) -> dict[str, Office]:
+        answers = await asyncio.gather(*map(self._office_at, self._addresses))
+        return dict(filter(None, answers))
+
+    async def _office_at(self, address: str) -> tuple[str, Office] | None:
+        member = Gateway(self._session, address)
+        try:
+            async with asyncio.timeout(QUIET_S):
+                status, peers = await member.status(), await member.peers()
+        except (MemberError, TimeoutError):
+            return None
+        for peer in peers:
+            if peer.id == status.header.member_id:
+                if not status.leader:
+                    return peer.name, "leaderless"
+                if peer.id == status.leader:
+                    return peer.name, "leader"
+                return peer.name, "learner" if peer.learner else "follower"
+        return None
 
     def learn(self, addresses: Iterable[str]) -> None:
         self._addresses += [address for address in addresses if address not in self._addresses]

@@ -17,7 +17,7 @@ is followed by a payload of raw bytes. A step is this conversation:
 `Done` is not the outcome. A hospital learns outcomes in one way only, as `News` in log order.
 """
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -283,6 +283,9 @@ class Terms(Tagged, frozen=True):
 
 # From an operator to a trunk server.
 
+MAX_WAITING_CHARACTERS = 500
+Office = Literal["leader", "follower", "learner", "leaderless"]  # of a ledger member
+
 
 class Inspect(Tagged, frozen=True):
     """Declined as "forked" if the server's log has another link at a position seen earlier."""
@@ -317,6 +320,33 @@ class Status(Tagged, frozen=True):
     pruned: int  # the oldest version that is still served
     durable: int  # how much of the log is on this server's disk
     auroc_by_hospital: dict[str, float]  # of those that share it
+
+
+class Examine(Tagged, frozen=True):
+    """Answered with `Examined`. A console asks every server, and reads the rest in the log."""
+
+
+class Vitals(msgspec.Struct, frozen=True):
+    position: Number
+    witnessed: Number
+    ready: bool
+    load: Annotated[float, msgspec.Meta(ge=0, le=1e9)]
+    held_bytes: int
+    peak_held_bytes: int
+    waiting: Annotated[str, msgspec.Meta(max_length=MAX_WAITING_CHARACTERS)]
+
+
+class Examined(Tagged, frozen=True):
+    vitals: Vitals
+
+
+class LookAround(Tagged, frozen=True):
+    """Answered with `Surroundings`: the nodes that an operator cannot reach itself."""
+
+
+class Surroundings(Tagged, frozen=True):
+    hospitals: dict[str, Memo]  # that have lately followed the log, at any server
+    members: dict[str, Office]  # whose etcd answers
 
 
 Message = (
@@ -358,6 +388,10 @@ Message = (
     | Inspect
     | Inventory
     | Status
+    | Examine
+    | Examined
+    | LookAround
+    | Surroundings
 )
 
 # Which conversations each role may open, beside those that anyone may.
@@ -368,7 +402,7 @@ OPENINGS: dict[str, tuple[type[Message], ...]] = {
         Testify,
         Locate,
     ),
-    "operator": (Inspect, Inventory, Propose, FetchLog, Fetch),
+    "operator": (Inspect, Inventory, Examine, LookAround, Propose, FetchLog, Fetch),
 }
 
 

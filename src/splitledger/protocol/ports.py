@@ -16,7 +16,7 @@ from collections.abc import (
 from contextlib import AbstractAsyncContextManager, contextmanager
 from typing import Literal, NamedTuple, Protocol, TypeVar, TypeVarTuple
 
-from splitledger.protocol.messages import Message
+from splitledger.protocol.messages import Message, Office
 from splitledger.protocol.models import Buffer, NonFiniteError, Scores
 from splitledger.protocol.steps import Blob, Reason
 
@@ -116,6 +116,9 @@ class Ledger(Protocol):
         """Yields consecutive entries until it raises `LedgerUnavailableError` or `TrimmedError`."""
 
     async def trim(self, through: int) -> None: ...
+
+    async def offices(self) -> dict[str, Office]:
+        """Of the members that answer. It is for people to read, and nothing is decided by it."""
 
     def learn(self, addresses: Iterable[str]) -> None:
         """Of members that have taken the place of others."""

@@ -49,6 +49,9 @@ class Attendance:
     def lately_told(self) -> dict[str, Memo]:
         return self._lately(self._told_s)
 
+    def lately_seen(self) -> dict[str, Memo]:
+        return self._lately(self._seen_s)
+
     def _lately(self, times_s: dict[str, float]) -> dict[str, Memo]:
         since_s = now_s() - _LATELY_S
         return {name: self._memos[name] for name, at_s in times_s.items() if at_s > since_s}

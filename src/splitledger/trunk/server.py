@@ -70,7 +70,7 @@ class TrunkServer:
     ) -> None:
         network, waits, rounds = ports.network, ports.waits, ports.rounds
         self._job = job
-        self._network = network
+        self._network, self._ledger, self._waits = network, ports.ledger, waits
         self._tasks = asyncio.TaskGroup()
         self.archive = archive = Archive(job, run, ports.records)
         self._attendance = attendance = Attendance(archive.state)
@@ -172,6 +172,11 @@ class TrunkServer:
                 await channel.send(await self._follower.locate())
             case messages.Inspect():
                 await channel.send(await self._status(opening))
+            case messages.Examine():
+                await channel.send(messages.Examined(self._vitals()))
+            case messages.LookAround():
+                members = await self._ledger.offices()
+                await channel.send(messages.Surroundings(self._attendance.lately_seen(), members))
 
     async def _require_admitted(self, hospital: str) -> None:
         """It may have been admitted by an entry that this server has yet to read."""
@@ -250,6 +255,17 @@ class TrunkServer:
 
     def _health(self) -> Health:
         return Health(self.archive.durable, self._follower.ready, self._load())
+
+    def _vitals(self) -> messages.Vitals:
+        return messages.Vitals(
+            position=self.archive.state.position,
+            witnessed=self._peers.witnessed,
+            ready=self._follower.ready,
+            load=self.room.load,
+            held_bytes=self.room.held_bytes,
+            peak_held_bytes=self.room.peak_bytes,
+            waiting=self._waits.describe()[: messages.MAX_WAITING_CHARACTERS],
+        )
 
     async def _status(self, request: messages.Inspect) -> Status:
         state, link_at = self.archive.state, self.archive.link_at

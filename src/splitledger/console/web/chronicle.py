@@ -1,0 +1,195 @@
+"""What the console has seen of a run so far. Its size does not grow with the steps.
+
+It reads the log with the rules of every server. The log has no times, so a fact is dated by the
+look that found it, and not at all if it happened while nobody was looking.
+"""
+
+from typing import Literal, NamedTuple
+
+import msgspec
+
+from splitledger.protocol.entries import (
+    Admitted,
+    Closed,
+    Fact,
+    Joined,
+    Marked,
+    Move,
+    Paused,
+    Prune,
+    Rearranged,
+    Refused,
+    Retired,
+    Saved,
+)
+from splitledger.protocol.state import State
+from splitledger.protocol.steps import Reason
+
+MOST_EVENTS = 500
+MOST_SAMPLES = 400
+LATEST_REFUSALS = 50
+RECENT_SAMPLES = 10
+
+Lane = Literal["run", "drill", "ledger", "trunk", "hospital"]
+
+
+class Decided(NamedTuple):
+    """A step, as the store keeps it. A refused one has a reason, and nothing after that."""
+
+    hospital: str
+    incarnation: int
+    sequence: int
+    batch: int
+    position: int
+    time: float | None
+    reason: Reason | None
+    place: int | None = None  # among all saved steps
+    server: str | None = None
+    shard: str | None = None
+    version: int | None = None
+    staleness: int | None = None
+    weight: float | None = None
+
+
+class Event(msgspec.Struct):
+    lane: Lane
+    words: str
+    saved: int  # how many steps were saved by then
+    start: float | None
+    end: float | None  # None while it lasts
+    is_fault: bool = True
+
+
+class Sample(NamedTuple):
+    time: float
+    saved: int
+    refused: int
+
+
+class Site(msgspec.Struct):
+    """A hospital's latest doings."""
+
+    last_saved: str | None = None  # a step's ID, without the run
+    saved_at: float | None = None
+    quiet_since: float | None = None  # the latest time at which it may have saved a step
+    seen_at: float | None = None
+    refused: int = 0
+    reason: Reason | None = None  # of the last refusal, if no step has been saved since
+
+
+class Chronicle(msgspec.Struct):
+    state: State
+    read_at: float | None = None  # when it last had all of the log that was final
+    peaks_bytes: dict[str, int] = {}  # the most that each server has held
+    sites: dict[str, Site] = {}
+    reasons: dict[Reason, int] = {}
+    refusals: list[Decided] = []
+    events: list[Event] = []
+    troubles: dict[str, Event] = {}  # the events that still last, by node
+    leader: str | None = None
+    samples: list[Sample] = []  # of the whole run, evenly thinned
+    sample_s: float = 1.0
+    recent: list[Sample] = []
+
+    def site(self, hospital: str) -> Site:
+        return self.sites.setdefault(hospital, Site())
+
+    def read(self, entries: list[bytes], time: float | None) -> tuple[list[Decided], list[Closed]]:
+        """Returns what there is too much of to remember here."""
+        steps, rounds = [], []
+        for entry in entries:
+            for fact in self.state.read(entry):
+                if isinstance(fact, Saved):
+                    steps.append(self._saved(fact, time))
+                elif isinstance(fact, Refused):
+                    steps.append(self._refused(fact, time))
+                elif isinstance(fact, Closed):
+                    rounds.append(fact)
+                elif words := _describe(fact):
+                    is_fault = isinstance(fact, Joined | Retired)
+                    lane: Lane = "hospital" if isinstance(fact, Joined) else "run"
+                    self.note(Event(lane, words, self.state.saved, time, time, is_fault))
+                if isinstance(fact, Paused):
+                    for site in self.sites.values():
+                        site.quiet_since = time
+        return steps, rounds
+
+    def _saved(self, saved: Saved, time: float | None) -> Decided:
+        save, step = saved.save, saved.save.step
+        site = self.site(step.id.hospital)
+        site.last_saved, site.reason = step.id.local_text, None
+        site.saved_at = site.quiet_since = time
+        where = step.id.hospital, step.id.incarnation, step.id.sequence, step.batch
+        return Decided(
+            *where,
+            position=self.state.position,
+            time=time,
+            reason=None,
+            place=saved.index,
+            server=save.server,
+            shard=" ".join(save.shard),
+            version=save.version,
+            staleness=saved.staleness,
+            weight=saved.weight,
+        )
+
+    def _refused(self, refused: Refused, time: float | None) -> Decided:
+        step, reason = refused.step, refused.reason
+        site = self.site(step.id.hospital)
+        site.refused, site.reason = site.refused + 1, reason
+        self.reasons[reason] = self.reasons.get(reason, 0) + 1
+        where = step.id.hospital, step.id.incarnation, step.id.sequence, step.batch
+        decided = Decided(*where, self.state.position, time, reason)
+        self.refusals = [*self.refusals, decided][-LATEST_REFUSALS:]
+        return decided
+
+    def note(self, event: Event) -> None:
+        self.events = [*self.events, event][-MOST_EVENTS:]
+
+    def note_troubles(self, troubles: dict[str, Event], time: float) -> None:
+        """Given all that are there now, it ends the others."""
+        for node, event in list(self.troubles.items()):
+            if node not in troubles or troubles[node].words != event.words:
+                event.end = time
+                self.note(self.troubles.pop(node))
+        self.troubles = troubles | self.troubles
+
+    def note_leader(self, member: str, time: float) -> None:
+        if self.leader not in (None, member):
+            words = f"{member} leads, in place of {self.leader}"
+            self.note(Event("ledger", words, self.state.saved, time, time, is_fault=False))
+        self.leader = member
+
+    def note_all_read(self, time: float) -> None:
+        self.read_at = time
+        if not self.state.saved:
+            return
+        sample = Sample(time, self.state.saved, self.state.refused)
+        self.recent = [*self.recent, sample][-RECENT_SAMPLES:]
+        if not self.samples or time - self.samples[-1].time >= self.sample_s:
+            self.samples.append(sample)
+        if len(self.samples) > MOST_SAMPLES:
+            self.samples = self.samples[::2]
+            self.sample_s = (time - self.samples[0].time) / len(self.samples)
+
+
+def _describe(fact: Fact) -> str | None:
+    match fact:
+        case Joined(hospital=hospital, incarnation=incarnation) if incarnation > 1:
+            return f"{hospital} started again, as incarnation {incarnation}"
+        case Marked(snapshot=number, final=final):
+            return "the final snapshot was marked" if final else f"snapshot {number} was marked"
+        case Retired(node=node):
+            return f"{node} was retired"
+        case Admitted(hospital=hospital):
+            return f"{hospital} was admitted"
+        case Paused(paused=paused):
+            return "the run was paused" if paused else "the run was resumed"
+        case Rearranged(entry=Move(member=member, client=address)):
+            return f"{member} was replaced, by one at {address}"
+        case Rearranged(entry=Prune(snapshot=number)):
+            return f"history was pruned to snapshot {number}"
+        case Rearranged(entry=entry) if not isinstance(entry, Move | Prune):
+            verbs = {"Add": "was added", "Enlist": "began to serve", "Drain": "began to drain"}
+            return f"{entry.server} {verbs.get(type(entry).__name__, 'was drained')}"
+    return None

@@ -1,0 +1,55 @@
+"""An overview as Prometheus reads it. deploy/alerts.yml has rules for these."""
+
+from splitledger.console.web.overview import UNHEALTHY, Overview
+from splitledger.monitoring.metrics import Metrics
+
+
+def exposition(overview: Overview) -> bytes:
+    metrics = Metrics("splitledger", run=overview.run)
+    metrics.gauge("look_timestamp_seconds", "When the console last looked", overview.time)
+    for phase in ("starting", "training", "paused", "closing", "finished"):
+        metrics.gauge("phase", "1 for the run's phase", overview.phase == phase, phase=phase)
+    metrics.gauge("job_steps", "Steps in the job", overview.total)
+    metrics.counter("saved_steps", "Steps saved", overview.saved)
+    for reason, count in overview.reasons.items():
+        metrics.counter("refused_steps", "Steps refused", count, reason=reason)
+    metrics.counter("log_entries", "Final entries in the log", overview.position)
+    metrics.counter("rounds", "Versions of the trunk", overview.version)
+    pending = sum(bool(snapshot.awaited) for snapshot in overview.snapshots)
+    metrics.gauge("pending_snapshots", "Snapshots that lack a part", pending)
+    _hospitals(overview, metrics)
+    _servers(overview, metrics)
+    for member in overview.members:
+        if member.office != "unknown":
+            votes, leads, name = not member.trouble, member.office == "leader", member.name
+            metrics.gauge("ledger_member_voting", "1 if it votes", votes, member=name)
+            metrics.gauge("ledger_member_leading", "1 if it leads", leads, member=name)
+    return metrics.exposition()
+
+
+def _hospitals(overview: Overview, metrics: Metrics) -> None:
+    for each in overview.hospitals:
+        if each.health == "retired":
+            continue
+        name, is_failing = each.name, each.health in UNHEALTHY or each.health == "awaited"
+        metrics.gauge("hospital_job_steps", "Its steps in the job", each.total, hospital=name)
+        metrics.counter("hospital_saved_steps", "Its steps saved", each.saved, hospital=name)
+        metrics.counter("hospital_refused_steps", "Its steps refused", each.refused, hospital=name)
+        words = "1 if it should be saving steps, and is not"
+        metrics.gauge("hospital_not_saving", words, is_failing, hospital=name)
+        if each.saved_at is not None:
+            words = "When its last saved step was seen"
+            metrics.gauge("hospital_saved_timestamp_seconds", words, each.saved_at, hospital=name)
+        if each.auroc is not None:
+            metrics.gauge("hospital_auroc", "The score that it shares", each.auroc, hospital=name)
+
+
+def _servers(overview: Overview, metrics: Metrics) -> None:
+    metrics.gauge("trunk_budget_bytes", "Each server's memory for steps", overview.budget_bytes)
+    for server in overview.servers:
+        name, vitals = server.name, server.vitals
+        if server.stage in ("serving", "draining"):
+            metrics.gauge("trunk_ready", "1 if it takes steps", not server.trouble, server=name)
+        if vitals:
+            metrics.gauge("trunk_held_bytes", "Held for steps", vitals.held_bytes, server=name)
+            metrics.gauge("trunk_load", "Steps held or waiting, a slot", vitals.load, server=name)

@@ -1,0 +1,73 @@
+"""What the operator should know at a glance, and what to do about it. A cause hides its effects."""
+
+from collections.abc import Iterator
+
+from splitledger.console.web.overview import UNHEALTHY, Notice, Overview
+
+_MENDS = {
+    "absent": "The others train on. Ask the site whether its process runs and can reach out.",
+    "stalled": "It may be rebuilding its weights. Its `waiting` file, at the site, says.",
+    "refused": "Have the site run `preflight`. `lease-expired` means too slow a link or server.",
+}
+
+
+def notices(overview: Overview, obstacle: str | None) -> Iterator[Notice]:
+    if overview.phase == "finished":
+        return
+    has_begun = overview.phase != "starting"
+    answers = [server.vitals for server in overview.servers if server.vitals]
+    if not answers:
+        mend = f"The console needs {obstacle}." if obstacle else "Are they running?"
+        yield Notice(has_begun, "No trunk server answers", mend)
+        return
+    yield from _ledger(overview, has_begun)
+    if not any(vitals.ready for vitals in answers):
+        waits = sorted({vitals.waiting for vitals in answers if vitals.waiting})[:3]
+        mend = f"Nothing can be saved. They wait for {'; '.join(waits) or 'the ledger'}."
+        yield Notice(has_begun, "No trunk server is ready", mend)
+        return
+    yield from _hospitals(overview)
+    yield from _servers(overview, has_begun)
+    if overview.phase == "paused":
+        yield Notice(False, "The run is paused", "`splitledger resume` lets it go on.")
+    for snapshot in overview.snapshots:
+        if snapshot.final and snapshot.awaited:
+            words = f"The final snapshot awaits {_some(snapshot.awaited)}"
+            yield Notice(False, words, "If a site is gone for good, `splitledger retire` it.")
+
+
+def _hospitals(overview: Overview) -> Iterator[Notice]:
+    for health, words in UNHEALTHY.items():
+        if names := [each.name for each in overview.hospitals if each.health == health]:
+            yield Notice(True, f"{_are(names)} {words}", _MENDS[health])
+    if names := [each.name for each in overview.hospitals if each.health == "awaited"]:
+        mend = "If a site has started, have it run `preflight`."
+        yield Notice(False, f"{_are(names)} yet to join", mend)
+
+
+def _servers(overview: Overview, has_begun: bool) -> Iterator[Notice]:
+    for trouble in ("not answering", "not ready"):
+        if names := [each.name for each in overview.servers if each.trouble == trouble]:
+            mend = "The others carry on. If a machine is gone for good, `splitledger retire` it."
+            yield Notice(False, f"{_are(names)} {trouble}", mend if has_begun else "")
+    for server in overview.servers:
+        if (vitals := server.vitals) and vitals.ready and vitals.waiting:
+            yield Notice(False, f"{server.name} is held up", f"It waits for {vitals.waiting}.")
+
+
+def _ledger(overview: Overview, has_begun: bool) -> Iterator[Notice]:
+    if names := [member.name for member in overview.members if member.trouble]:
+        if len(names) == 1:
+            words = f"{names[0]} is not voting"
+            mend = "The other two carry on. If it is gone for good, `splitledger replace` it."
+        else:
+            words, mend = f"{_are(names)} not voting", "The ledger needs two. Are they running?"
+        yield Notice(has_begun and len(names) > 1, words, mend)
+
+
+def _some(names: list[str]) -> str:
+    return ", ".join(names) if len(names) <= 4 else f"{names[0]} and {len(names) - 1} others"
+
+
+def _are(names: list[str]) -> str:
+    return f"{_some(names)} {'is' if len(names) == 1 else 'are'}"

@@ -1,0 +1,375 @@
+// Draws the overview, and tells the life of a step. It asks the console, or if the page is a file,
+// reads the same answers from inside it. Nodes' words become text nodes only, and never markup.
+"use strict";
+
+const SHEET_STEPS = 256; // as in store.py
+const REFRESH_MS = 2000;
+const STALE_S = 20;
+const HEALTH = { // the tone, and the word for it
+  absent: ["bad", "out of touch"], stalled: ["bad", "not saving"], refused: ["bad", "refused"],
+  awaited: ["wary", "not joined"], unknown: ["idle", "unknown"], paused: ["idle", "paused"],
+  saving: ["good", "saving"], done: ["plain", "done"], retired: ["idle", "retired"],
+};
+const REASONS = {
+  "lease-expired": "not done within its lease",
+  "no-room": "waited a whole lease for room",
+  "not-ready": "its server was catching up",
+  "server-lost": "its server stopped answering",
+  "hospital-lost": "its hospital's connection broke",
+  "hospital-silent": "its room was reclaimed",
+  "fenced": "its hospital started again",
+  "non-finite": "the loss or a gradient was not finite",
+  "not-durable": "too few disks took its record",
+  "forbidden": "it broke the protocol's rules",
+  "pruned": "it read a version that is no longer kept",
+};
+const LANES = ["drill", "hospital", "trunk", "ledger", "run"];
+
+const $ = (id) => document.getElementById(id);
+const isFile = Boolean($("record/overview"));
+let overview, shown; // the latest overview, and the step whose life is open
+
+// Making elements, and putting numbers in words.
+
+function make(tag, classes, ...children) {
+  const element = document.createElement(tag);
+  element.className = classes;
+  element.append(...children.filter((child) => child !== null));
+  return element;
+}
+
+function shape(tag, attributes, ...children) {
+  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children);
+  return element;
+}
+
+function bar(share) {
+  const filled = make("div", "");
+  filled.style.width = `${Math.min(100, 100 * share)}%`;
+  return make("div", "bar", filled);
+}
+
+function stepLink(id) {
+  const link = make("button", "link", id);
+  link.dataset.step = id;
+  return link;
+}
+
+const row = (...children) => make("div", "row", ...children);
+const small = (words) => make("small", "", words);
+const toned = (tone, words) => make("span", `toned ${tone}`, words);
+const cell = (content) => make("td", "", content);
+const aside = (words) => make("td", "quiet", words);
+const line = (...cells) => make("tr", "", ...cells);
+const fill = (id, children, otherwise) =>
+  $(id).replaceChildren(...(children.length || !otherwise ? children : [line(aside(otherwise))]));
+const withCode = (words) => words.split("`").map((part, n) => (n % 2 ? make("code", "", part) : part));
+const count = (number) => number.toLocaleString("en-GB");
+const mib = (bytes) => count(Math.round(bytes / 2 ** 20));
+const clock = (time) => new Date(time * 1000).toLocaleTimeString("en-GB");
+const dated = (time) => new Date(time * 1000).toLocaleString("en-GB");
+const isOver = () => overview.phase === "finished";
+const isServing = (server) => ["serving", "draining"].includes(server.stage);
+
+function span(seconds) {
+  if (seconds < 100) return `${Math.max(0, Math.round(seconds))} s`;
+  if (seconds < 6000) return `${Math.round(seconds / 60)} min`;
+  return seconds < 172800 ? `${(seconds / 3600).toFixed(1)} h` : `${Math.round(seconds / 86400)} days`;
+}
+
+// The overview.
+
+function showVerdict(tone, headline, notices = []) {
+  const lines = notices.map(({ is_urgent, words, mend }) =>
+    make("p", "", toned(is_urgent ? "bad" : "wary", words), ...withCode(mend)));
+  $("verdict").className = tone;
+  fill("verdict", [make("h2", "", headline), ...lines]);
+  document.title = `${headline} · splitledger`;
+}
+
+function drawVerdict() {
+  const { notices, phase } = overview;
+  if (notices.some((notice) => notice.is_urgent)) showVerdict("bad", "This run needs you", notices);
+  else if (isOver()) showVerdict("good", "The run is finished, and its final snapshot is complete", notices);
+  else if (phase === "starting") showVerdict("plain", "Waiting for the first step", notices);
+  else if (notices.length) showVerdict("wary", "Worth a look", notices);
+  else if (overview.hospitals.some((each) => each.health === "unknown")) showVerdict("plain", "Watching for steps");
+  else showVerdict("good", "All is well: every hospital with work left is saving steps");
+}
+
+function drawFigures() {
+  const { saved, total, hospitals, servers, members, samples } = overview;
+  const figure = (label, value, note, tone = "", ...more) =>
+    make("div", tone, make("div", "quiet", label), make("b", "", value), small(note), ...more);
+  const outOf = (label, all, isWell, tone) => {
+    const well = all.filter(isWell).length;
+    return figure(label, count(well), `of ${count(all.length)}`, well < all.length ? tone : "");
+  };
+  const refused = Object.values(overview.reasons).reduce((sum, each) => sum + each, 0);
+  const [first, last] = [samples[0], samples.at(-1)];
+  const mean = samples.length > 1 ? (last[1] - first[1]) / (last[0] - first[0]) : null;
+  const rate = isOver() ? mean : overview.steps_per_s;
+  const left = isOver() ? "on average" : rate ? `about ${span((total - saved) / rate)} left` : "";
+  const working = hospitals.filter((each) => !["done", "retired"].includes(each.health));
+  const scores = hospitals.map((each) => each.auroc).filter((each) => each !== null);
+  const score = scores.reduce((sum, each) => sum + each, 0) / scores.length;
+  const hasBad = working.some((each) => HEALTH[each.health][0] === "bad");
+  fill("figures", [
+    figure("Saved steps", count(saved), `of ${count(total)}`, "", bar(total ? saved / total : 1)),
+    rate !== null && figure("Steps a second", rate.toFixed(1), left),
+    figure("Refused steps", count(refused), `${((100 * refused) / (saved + refused || 1)).toFixed(1)}%`),
+    working.length && outOf("Hospitals saving", working, (each) => each.health === "saving", hasBad ? "bad" : ""),
+    !isOver() && outOf("Trunk servers ready", servers.filter(isServing), (each) => each.vitals?.ready, "wary"),
+    !isOver() && outOf("Ledger members voting", members, (each) => ["leader", "follower"].includes(each.office), "wary"),
+    scores.length && figure("Mean shared AUROC", score.toFixed(3), `from ${scores.length}`),
+  ].filter(Boolean));
+}
+
+function hospitalTile(hospital) {
+  const { name, health, saved, total, saved_at, last_saved, auroc, reason } = hospital;
+  const [tone, word] = HEALTH[health];
+  let when = saved_at ? `${span(overview.time - saved_at)} ago` : "";
+  if (health === "done") when = saved_at ? clock(saved_at) : "";
+  const tile = make("button", `tile ${tone}`,
+    row(make("b", "", name), toned(tone, word)), bar(saved / total),
+    row(small(`${count(saved)} / ${count(total)}`), small(when)),
+    health === "refused" ? row(small(reason)) : null,
+    auroc === null ? null : row(small(`AUROC ${auroc.toFixed(3)}`)));
+  tile.title = `Last saved step: ${last_saved ?? "none"}. Refused: ${count(hospital.refused)}.`;
+  tile.dataset.step = last_saved ?? `${name}/${hospital.cursor[0] || 1}/0`;
+  return tile;
+}
+
+function drawHospitals() {
+  const rank = (each) => ["wary", "bad"].indexOf(HEALTH[each.health][0]);
+  fill("hospitals", overview.hospitals.toSorted((a, b) => rank(b) - rank(a)).map(hospitalTile));
+  const tally = Object.entries(HEALTH).flatMap(([health, [, word]]) => {
+    const some = overview.hospitals.filter((each) => each.health === health);
+    return some.length ? [`${some.length} ${word}`] : [];
+  });
+  $("tally").textContent = `${tally.join(", ")} · healthy means a step saved in the last ${span(overview.patience_s)}`;
+}
+
+function serverTile(server) {
+  const { name, stage, vitals, peak_bytes } = server, budget = overview.budget_bytes;
+  const title = row(make("b", "", name));
+  if (!isServing(server)) return make("div", "tile idle", title, bar(0), row(small(stage)));
+  if (isOver()) return make("div", "tile", title, bar(peak_bytes / budget), row(small(peak_bytes ? `${mib(peak_bytes)} MiB` : "not seen")));
+  if (!vitals) return make("div", "tile wary", title, bar(0), row(toned("wary", "no answer")));
+  const bytes = vitals.held_bytes;
+  const state = vitals.ready ? stage : "not ready";
+  const tile = make("div", vitals.ready ? "tile" : "tile wary", title, bar(bytes / budget),
+    state === "serving"
+      ? row(small(`${mib(bytes)} MiB`), small(`×${vitals.load.toFixed(1)}`))
+      : row(toned("wary", state)));
+  tile.title = `At most ${mib(peak_bytes)} MiB so far. At position ${count(vitals.position)}.`
+    + (vitals.waiting ? ` Waiting for ${vitals.waiting}.` : "");
+  return tile;
+}
+
+function drawCore() {
+  const budget = `of ${mib(overview.budget_bytes)} MiB`;
+  $("budget").textContent = isOver() ? `peak memory held, ${budget}` : `memory held ${budget}, and load`;
+  fill("servers", overview.servers.map(serverTile));
+  $("position").textContent = `${count(overview.position)} entries, trunk version ${count(overview.version)}`;
+  fill("members", overview.members.map(({ name, office }) => {
+    const tone = { leader: "good", follower: "good", unknown: "idle" }[office] ?? "wary";
+    const word = { silent: "no answer", unknown: isOver() ? "stopped" : office }[office] ?? office;
+    return make("div", `tile ${tone}`, row(make("b", "", name)), row(toned(tone, word)));
+  }));
+  fill("snapshots", overview.snapshots.toReversed().map(({ number, steps, final, awaited }) => {
+    const who = awaited.length > 3 ? `${awaited.length} parties` : awaited.join(", ");
+    return line(cell(`${number}${final ? ", final" : ""}`), cell(`at step ${count(steps)}`),
+      cell(awaited.length ? toned("wary", `awaits ${who}`) : toned("good", "complete")));
+  }), "None yet.");
+}
+
+function drawRefusals() {
+  const reasons = Object.entries(overview.reasons).sort((a, b) => b[1] - a[1]);
+  fill("reasons", reasons.map(([reason, times]) =>
+    line(cell(count(times)), cell(toned("idle", reason)), aside(REASONS[reason] ?? ""))));
+  fill("refusals", overview.refusals.toReversed().map(([hospital, incarnation, sequence, , , time, reason]) =>
+    line(aside(time ? clock(time) : "earlier"), cell(stepLink(`${hospital}/${incarnation}/${sequence}`)), aside(reason))),
+  "None.");
+}
+
+// The timeline.
+
+function toneOf({ lane, is_fault }) {
+  if (lane === "drill" || !is_fault) return lane === "drill" ? "drill" : "plain";
+  return lane === "hospital" ? "bad" : "wary";
+}
+
+function drawEvents() {
+  const events = overview.events.toSorted((a, b) => (b.start ?? 0) - (a.start ?? 0) || b.saved - a.saved);
+  fill("events", events.map((event) => {
+    const { lane, words, start, end, saved } = event;
+    const lasted = start === end || lane === "drill" ? "" : end === null ? "ongoing" : span(end - start);
+    return line(aside(start ? clock(start) : `step ${count(saved)}`),
+      make("td", "", toned(toneOf(event), "● "), lane === "drill" ? `drill: ${words}` : words), aside(lasted));
+  }), "Nothing has happened but training.");
+}
+
+function drawChart() {
+  const { samples, time } = overview, chart = $("chart");
+  const events = overview.events.filter((event) => event.start !== null);
+  if (samples.length < 2) return fill("chart", [shape("text", { y: 20 }, "Too little has been watched to draw.")]);
+  const lanes = LANES.filter((lane) => lane !== "drill" || events.some((event) => event.lane === lane));
+  const left = 56, right = chart.clientWidth - 4, axis = 196, floor = axis - 18 - 14 * lanes.length;
+  const first = samples[0][0], last = isOver() ? samples.at(-1)[0] + REFRESH_MS / 1000 : time;
+  const x = (at) => left + (right - left) * Math.min(1, Math.max(0, (at - first) / (last - first)));
+  const rates = samples.slice(1).map(([at, saved], n) => [at, (saved - samples[n][1]) / (at - samples[n][0])]);
+  const most = Math.max(0.01, ...rates.map(([, rate]) => rate)), unit = 10 ** Math.floor(Math.log10(most)) / 2;
+  const top = Math.ceil(most / unit) * unit, y = (rate) => floor - ((floor - 8) * rate) / top;
+  const edge = [[first, rates[0][1]], ...rates].map(([at, rate]) => `${x(at)},${y(rate)}`).join(" ");
+  const label = (at, words) => shape("text", { x: left - 8, y: at + 4, "text-anchor": "end" }, words);
+  const rule = (at) => shape("line", { x1: left, x2: right, y1: at, y2: at });
+  const laneY = (lane) => floor + 13 + 14 * lanes.indexOf(lane);
+  fill("chart", [
+    ...[0, top / 2, top].flatMap((rate) => [rule(y(rate)), label(y(rate), count(rate))]),
+    shape("polygon", { class: "rate", points: `${left},${floor} ${edge} ${x(rates.at(-1)[0])},${floor}` }),
+    shape("polyline", { class: "edge", points: edge }),
+    ...lanes.flatMap((lane) => [rule(laneY(lane)), label(laneY(lane), lane)]),
+    ...events.map((event) => shape("rect", {
+      class: toneOf(event), x: x(event.start), y: laneY(event.lane) - 4, rx: 2, height: 8,
+      width: Math.max(4, x(event.end ?? time) - x(event.start)),
+    }, shape("title", {}, `${dated(event.start)}: ${event.words}`))),
+    ...["start", "middle", "middle", "middle", "end"].map((anchor, n) => {
+      const at = first + ((last - first) * n) / 4, words = last - first > 86400 ? dated(at) : clock(at);
+      return shape("text", { x: x(at), y: axis + 2, "text-anchor": anchor }, words);
+    }),
+  ]);
+}
+
+// The life of a step. Each stage is a tone, a heading, and some words.
+
+function decidedLife([, , , batch, position, time, reason, place, server, shard, version, staleness, weight, round, next]) {
+  const when = `At position ${count(position)} of the log${time ? `, seen ${dated(time)}` : ""}.`;
+  const submitted = ["plain", "Submitted", `For batch ${count(batch)} of its hospital.`];
+  if (reason) {
+    return [submitted, ["bad", `Refused: ${reason}`, `${REASONS[reason] ? `Why: ${REASONS[reason]}. ` : ""}${when}`],
+      next ? ["plain", "Tried again", "It changed no weights. Its batch went on as ", stepLink(next)]
+        : ["idle", "Not tried again yet", "It changed no weights."]];
+  }
+  const snapshot = overview.snapshots.find((each) => each.steps > place);
+  return [submitted,
+    ["plain", "Computed", `On ${server}, with version ${count(version)} of the trunk.`],
+    ["plain", "Recorded", `Its trunk gradient went to ${shard.replaceAll(" ", ", ")}.`],
+    ["good", "Saved", `${when} It is saved step ${count(place + 1)}, ${count(staleness)} steps stale, with weight ${+weight.toFixed(3)}.`],
+    round ? ["plain", "Applied", `It is part of version ${count(round)} of the trunk.`]
+      : ["idle", "Not in the trunk yet", "Its round has yet to close."],
+    snapshot ? ["plain", "In a snapshot", `It is in snapshot ${snapshot.number}, and in every later one.`]
+      : ["idle", "In no snapshot yet", ""]];
+}
+
+function undecidedLife(name, incarnation, sequence) {
+  const hospital = overview.hospitals.find((each) => each.name === name);
+  if (!hospital) return [["wary", "Unknown", `This run has no ${name}.`]];
+  const open = hospital.open.find(([id]) => id[1] === incarnation && id[2] === sequence);
+  if (open) return [["plain", "In flight", `Submitted for batch ${count(open[1])}, and not yet decided.`]];
+  if (incarnation < hospital.cursor[0] || hospital.health === "retired") {
+    return [["idle", "Never saved", "The log does not name it, and its incarnation is fenced, so it never will."]];
+  }
+  return [["idle", "Not decided", "The log does not name it so far."]];
+}
+
+async function lifeOf(text) {
+  const [, run, name, ...numbers] = text.match(/^(?:(.+)\/)?(hospital-\d+)\/(\d{1,9})\/(\d{1,9})$/) ?? [];
+  if (!name) return [["wary", "Not a step's ID", "That is hospital, incarnation and number: hospital-3/1/42."]];
+  if (run && run !== overview.run) return [["wary", "Of another run", `This one is ${overview.run}.`]];
+  const [incarnation, sequence] = numbers.map(Number);
+  const sheet = await ask(`steps/${name}/${incarnation}/${Math.floor(sequence / SHEET_STEPS)}`);
+  const step = sheet.find((each) => each[2] === sequence);
+  return step ? decidedLife(step) : undecidedLife(name, incarnation, sequence);
+}
+
+async function showLife(text) {
+  shown = text;
+  const stages = await lifeOf(text).catch((error) => [["bad", "The console does not answer", error.message]]);
+  if (shown !== text) return;
+  $("life-name").textContent = text;
+  fill("life-story", stages.map(([tone, heading, ...words]) => make("li", tone, make("b", "", heading), ...words)));
+  if (!$("life").open) $("life").showModal();
+}
+
+// Getting the answers.
+
+let consoleTime; // by the console's clock, which ours may differ from
+
+async function ask(name) {
+  if (isFile) {
+    if (!$(`record/${name}`)) return [];
+    const bytes = Uint8Array.from(atob($(`record/${name}`).textContent), (each) => each.charCodeAt(0));
+    return new Response(new Blob([bytes]).stream().pipeThrough(new DecompressionStream("gzip"))).json();
+  }
+  const headers = { Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem("token"))}` };
+  const response = await fetch(name, { headers, signal: AbortSignal.timeout(STALE_S * 500) });
+  $("door").hidden = response.status !== 401;
+  if (!response.ok) throw new Error(await response.text());
+  consoleTime = Date.parse(response.headers.get("Date")) / 1000;
+  return response.json();
+}
+
+function showStale(headline, words) {
+  const mend = overview ? `What follows is as of ${dated(overview.time)}.` : "";
+  showVerdict("bad", headline, [{ is_urgent: true, words, mend }]);
+  document.querySelector("main").classList.add("stale");
+}
+
+async function refresh() {
+  try {
+    overview = await ask("overview");
+  } catch (error) {
+    return $("door").hidden ? showStale("No news from the console", error.message) : fill("verdict", []);
+  }
+  const main = document.querySelector("main");
+  main.hidden = $("find").hidden = false;
+  main.classList.remove("stale");
+  $("run").textContent = `run ${overview.run}`;
+  $("clock").textContent = `${isFile ? "a record of" : "as of"} ${dated(overview.time)}`;
+  for (const draw of [drawVerdict, drawFigures, drawChart, drawEvents, drawHospitals, drawCore, drawRefusals]) draw();
+  if (consoleTime - overview.time > STALE_S && !isOver()) {
+    showStale("This page is out of date", "The console is catching up, or cannot write to its disk.");
+  }
+}
+
+async function keepFresh() {
+  try {
+    await refresh();
+  } finally {
+    if (!isFile) setTimeout(keepFresh, REFRESH_MS);
+  }
+}
+
+function onSubmit(id, act) {
+  $(id).addEventListener("submit", (event) => {
+    event.preventDefault();
+    act();
+  });
+}
+
+function takeToken() {
+  if (!location.hash.startsWith("#token=")) return;
+  sessionStorage.setItem("token", location.hash.slice("#token=".length));
+  history.replaceState(null, "", location.pathname);
+}
+
+const moved = (by) => showLife(shown.replace(/\d+$/, (number) => Math.max(0, Number(number) + by)));
+onSubmit("find", () => showLife($("step").value.trim()));
+onSubmit("door", () => {
+  sessionStorage.setItem("token", $("token").value.trim());
+  refresh();
+});
+$("earlier").onclick = () => moved(-1);
+$("later").onclick = () => moved(1);
+$("close").onclick = () => $("life").close();
+addEventListener("click", ({ target }) => {
+  const link = target.closest("[data-step]");
+  if (link) showLife(link.dataset.step);
+});
+addEventListener("resize", () => overview && drawChart());
+addEventListener("hashchange", takeToken);
+takeToken();
+keepFresh();

@@ -1,0 +1,147 @@
+"""Serves the page, what the store holds, and the metrics. Nothing here changes the run.
+
+All but the empty page needs the token, in a header. There is no cookie, so a browser never shows
+the token by itself, and another site gains nothing by making it call here. In the link the token
+follows `#`, which is sent to no server or proxy. Without TLS, only this machine is served, and
+only under its own names: a stranger's name that has been pointed at it is turned away.
+"""
+
+import asyncio
+import hmac
+import ipaddress
+import math
+import os
+import re
+import secrets
+import sqlite3
+import ssl
+from pathlib import Path
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from splitledger.config.folder import RunFolder
+from splitledger.config.node import split_address
+from splitledger.console.web.metrics import exposition
+from splitledger.console.web.overview import Overview
+from splitledger.console.web.page import page
+from splitledger.console.web.store import Store
+from splitledger.errors import BadInputError
+
+_HEADERS = {
+    "Cache-Control": "no-store",
+    "Content-Security-Policy": "frame-ancestors 'none'",  # the page states the rest itself
+    "Referrer-Policy": "no-referrer",
+    "X-Content-Type-Options": "nosniff",
+}
+_SHORTEST_TOKEN = 16
+
+
+async def serve(folder: RunFolder, listen: str, tls: tuple[Path, Path] | None = None) -> None:
+    """Until it is cancelled."""
+    if not re.fullmatch(r"[^:]+:[0-9]{1,5}", listen):
+        raise BadInputError(f"The console cannot listen on {listen!r}. Give it HOST:PORT.")
+    host, port = split_address(listen)
+    if not tls and not _is_loopback(host):
+        raise BadInputError(
+            f"On {listen} the console's token would cross the network in the clear. Use "
+            "`splitledger console --tls CERTIFICATE KEY`, or 127.0.0.1 and an SSH tunnel."
+        )
+    token, context = _token(folder.console / "token"), _context(*tls) if tls else None
+    site = _Site(Store(folder.console), token, is_local=not tls)
+    runner = web.AppRunner(site.application(), access_log=None, shutdown_timeout=0.2)
+    await runner.setup()
+    try:
+        try:
+            await web.TCPSite(runner, host, port, ssl_context=context).start()
+        except (OSError, OverflowError) as error:
+            raise BadInputError(f"The console cannot listen on {listen}: {error}.") from None
+        link = f"{'https' if tls else 'http'}://{host}:{runner.addresses[0][1]}/#token={token}"
+        print(f"The console is at {link}", flush=True)
+        await asyncio.sleep(math.inf)
+    finally:
+        await runner.cleanup()
+
+
+class _Site:
+    def __init__(self, store: Store, token: str, is_local: bool) -> None:
+        self._store = store
+        self._expected = f"Bearer {token}".encode()
+        self._is_local = is_local
+        self._page = "".join(page())
+
+    def application(self) -> web.Application:
+        application = web.Application(middlewares=[self._guard])
+        sheet = r"/steps/{hospital}/{incarnation:[0-9]{1,10}}/{number:[0-9]{1,10}}"
+        routes = {"/": self._front, "/overview": self._overview, "/metrics": self._metrics}
+        application.add_routes(web.get(*each) for each in (routes | {sheet: self._sheet}).items())
+        return application
+
+    @web.middleware
+    async def _guard(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        if self._is_local and not _is_loopback(re.sub(r":[0-9]*$", "", request.host)):
+            raise web.HTTPMisdirectedRequest(text="Ask for this console as 127.0.0.1.")
+        shown = request.headers.get("Authorization", "").encode(errors="replace")
+        if request.path != "/" and not hmac.compare_digest(shown, self._expected):
+            raise web.HTTPUnauthorized(headers={"WWW-Authenticate": "Bearer"})
+        try:
+            response = await handler(request)
+        except (OSError, sqlite3.Error):
+            raise web.HTTPServiceUnavailable(text="The console cannot read its disk.") from None
+        response.headers.update(_HEADERS)
+        return response
+
+    async def _front(self, _: web.Request) -> web.Response:
+        return web.Response(text=self._page, content_type="text/html")
+
+    async def _overview(self, _: web.Request) -> web.Response:
+        return web.json_response(body=await self._latest())
+
+    async def _metrics(self, _: web.Request) -> web.Response:
+        overview = msgspec.json.decode(await self._latest(), type=Overview)
+        body = await asyncio.to_thread(exposition, overview)
+        return web.Response(body=body, headers={"Content-Type": "text/plain; version=0.0.4"})
+
+    async def _sheet(self, request: web.Request) -> web.Response:
+        which = request.match_info
+        sheet = which["hospital"], int(which["incarnation"]), int(which["number"])
+        return web.json_response(body=await asyncio.to_thread(self._store.sheet_json, *sheet))
+
+    async def _latest(self) -> bytes:
+        if overview := await asyncio.to_thread(self._store.overview_json):
+            return overview
+        raise web.HTTPServiceUnavailable(text="The console is still reading the log.")
+
+
+def _token(path: Path) -> str:
+    """It is made once, so that a link and Prometheus go on working after a restart."""
+    try:
+        path.parent.mkdir(mode=0o700, exist_ok=True)
+        if not path.exists():
+            with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "w") as file:
+                file.write(secrets.token_urlsafe(24))
+        token = path.read_text(errors="replace").strip()
+    except OSError as error:
+        raise BadInputError(f"{path}: {error.strerror}. The console must write there.") from None
+    if len(token) < _SHORTEST_TOKEN or not re.fullmatch(r"[A-Za-z0-9_-]+", token):
+        raise BadInputError(f"{path}: too short or odd for a token. Remove it, to get a new one.")
+    return token
+
+
+def _context(certificate: Path, key: Path) -> ssl.SSLContext:
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    try:
+        context.load_cert_chain(certificate, key)
+    except OSError as error:
+        raise BadInputError(
+            f"{certificate}, {key}: {error}. `--tls` takes a certificate and its key, in PEM."
+        ) from None
+    return context
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host.strip("[]")).is_loopback
+    except ValueError:
+        return host == "localhost"

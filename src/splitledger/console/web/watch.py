@@ -1,0 +1,248 @@
+"""Watches a run as an operator can: it reads the log through any server, and asks each how it is.
+
+Each server is asked on its own, so that none holds up a look. The log is taken only as far as it
+is witnessed, so nothing that is shown is ever taken back. Of several processes in one folder, the
+one with the lock watches, and the others show what it stores until it is their turn.
+"""
+
+import asyncio
+import contextlib
+import functools
+import logging
+import math
+import sqlite3
+import time
+from collections.abc import AsyncIterator
+
+import filelock
+import msgspec
+
+from splitledger.audit.log import longest_copy
+from splitledger.cluster.drill import describe
+from splitledger.cluster.memory import Memory, memory_path
+from splitledger.cluster.operator import Operator
+from splitledger.concurrency import Waits, both, now_s, race, stop
+from splitledger.config.folder import OPERATOR, RunFolder
+from splitledger.console.certificates import certificate_warnings
+from splitledger.console.web.chronicle import Chronicle, Decided, Event
+from splitledger.console.web.notices import notices
+from splitledger.console.web.overview import Notice, Overview, Sight, survey, troubles
+from splitledger.console.web.store import Store
+from splitledger.errors import BadInputError
+from splitledger.protocol import messages
+from splitledger.protocol.entries import Closed
+from splitledger.protocol.messages import Examine, FetchLog, LookAround, Surroundings, Vitals
+from splitledger.protocol.ports import LinkError, M
+from splitledger.protocol.state import State
+from splitledger.protocol.steps import next_link
+from splitledger.transport.upkeep import keep_up
+
+log = logging.getLogger(__name__)
+
+LOOK_EVERY_S = 2.0
+_ANSWER_S = 3.0
+_TRIES = 3  # how many servers one look may ask for the same thing
+_ATTENTIVE_S = 15.0  # facts that may be older than this when they are read get no time
+_UNSTORED_STEPS = 5000
+_CERTIFICATES_EVERY_S = 600.0
+
+
+async def keep_watch(folder: RunFolder) -> None:
+    """Until it is cancelled. No trouble with its own disk ends it, or a run that it is part of."""
+    store = Store(folder.console)
+    while True:
+        try:
+            async with _watching(folder, store) as watch:
+                if watch:
+                    await watch.run()
+        except (OSError, sqlite3.Error, BadInputError) as error:
+            log.warning("the console cannot keep its records in %s: %s", folder.console, error)
+            await asyncio.sleep(30)
+        await asyncio.sleep(LOOK_EVERY_S)
+
+
+async def look_once(folder: RunFolder) -> None:
+    """Brings the store up to date, or gives the process that is watching time to."""
+    async with _watching(folder, Store(folder.console)) as watch:
+        if watch:
+            await watch.catch_up()
+        else:
+            await asyncio.sleep(2 * LOOK_EVERY_S)
+
+
+@contextlib.asynccontextmanager
+async def _watching(folder: RunFolder, store: Store) -> AsyncIterator["Watch | None"]:
+    folder.console.mkdir(mode=0o700, exist_ok=True)
+    with contextlib.ExitStack() as stack:
+        try:
+            stack.enter_context(filelock.FileLock(folder.console / "lock", blocking=False))
+        except filelock.Timeout:
+            yield None
+            return
+        operator = stack.enter_context(contextlib.closing(Operator(folder.node(OPERATOR))))
+        yield Watch(folder, store, operator)
+
+
+class Watch:
+    def __init__(self, folder: RunFolder, store: Store, operator: Operator) -> None:
+        self._folder, self._store, self._network = folder, store, operator.network
+        self._job, self._run = folder.job(), folder.run_id()
+        self._chronicle = self._recall() or Chronicle(State.initial(self._job, self._run))
+        self._steps: list[Decided] = []  # with the next, what is yet to be stored
+        self._rounds: list[Closed] = []
+        self._vitals: dict[str, Vitals] = {}
+        self._forked: set[str] = set()
+        self._certificates: list[Notice] = []
+        self._looks = 0
+
+    def _recall(self) -> Chronicle | None:
+        try:
+            return self._store.chronicle()
+        except sqlite3.OperationalError:
+            raise
+        except (sqlite3.DatabaseError, msgspec.DecodeError) as error:
+            log.warning("%s is damaged (%s), so the log is read afresh", self._store.path, error)
+            self._store.path.unlink()
+            return None
+
+    async def run(self) -> None:
+        await self.catch_up()
+        await race(self._keep_looking(), self._mind_certificates(), keep_up(self._network, Waits()))
+
+    async def catch_up(self) -> None:
+        chronicle = self._chronicle
+        if chronicle.read_at and not self._date(time.time()):
+            chronicle.note_troubles({}, chronicle.read_at)
+        if not chronicle.state.finished:
+            if not self._folder.report.exists():
+                await asyncio.gather(*map(self._examine, self._network.servers))
+            await self._look()
+
+    async def _keep_looking(self) -> None:
+        examining: dict[str, asyncio.Task[None]] = {}
+        try:
+            while not self._chronicle.state.finished:
+                self._network.learn(self._chronicle.state.roster.addresses)
+                for name in self._network.servers:
+                    is_asked = name in examining and not examining[name].done()
+                    if not is_asked and name not in self._chronicle.state.retired:
+                        examining[name] = asyncio.create_task(self._examine(name))
+                next_s = now_s() + LOOK_EVERY_S
+                if examining:
+                    await asyncio.wait(examining.values(), timeout=LOOK_EVERY_S / 4)
+                await self._look()
+                await asyncio.sleep(next_s - now_s())
+        finally:
+            await stop(*examining.values())
+        await asyncio.sleep(math.inf)
+
+    async def _examine(self, server: str) -> None:
+        if examined := await self._ask(server, Examine(), messages.Examined):
+            self._vitals[server] = examined.vitals
+        else:
+            self._vitals.pop(server, None)
+
+    async def _look(self) -> None:
+        for name in self._chronicle.state.retired:
+            self._vitals.pop(name, None)
+        reading = self._read_folder() if self._folder.report.exists() else self._read_log()
+        surroundings, _ = await both(self._look_around(), reading)
+        await self._conclude(surroundings)
+
+    async def _look_around(self) -> Surroundings | None:
+        """Through each server in turn, the ready ones first."""
+        self._looks += 1
+        names = sorted(self._vitals)
+        names = [name for name in names if self._vitals[name].ready] or names
+        for turn in range(min(_TRIES, len(names))):
+            server = names[(self._looks + turn) % len(names)]
+            if surroundings := await self._ask(server, LookAround(), Surroundings):
+                return surroundings
+        return None
+
+    async def _read_log(self) -> None:
+        state, date = self._chronicle.state, self._date(time.time())
+        final = {name: vitals.witnessed for name, vitals in self._vitals.items()}
+        for server in sorted(final, key=final.__getitem__, reverse=True)[:_TRIES]:
+            while state.position < final[server]:
+                page = await self._ask(server, FetchLog(state.position), messages.Log)
+                if page is None or not page.entries:
+                    break
+                if functools.reduce(next_link, page.entries, state.link) != page.link:
+                    self._forked.add(server)
+                    break
+                self._forked.discard(server)
+                await self._take(page.entries[: final[server] - state.position], date)
+            else:
+                self._chronicle.note_all_read(time.time())
+                return
+
+    async def _read_folder(self) -> None:
+        """A run on this machine that is over has no servers, but the log is in its folder."""
+        memory = self._launchers_memory()
+        date = self._date(memory.stretches[-1].end) if memory else None
+        rows = await asyncio.to_thread(longest_copy, self._folder, self._run)
+        for start in range(self._chronicle.state.position, len(rows), 100):
+            await self._take([row.entry for row in rows[start : start + 100]], date)
+        if date:
+            self._chronicle.note_all_read(date)
+
+    def _date(self, now: float) -> float | None:
+        """The time to give the facts that are new to it."""
+        read_at = self._chronicle.read_at
+        return now if read_at and now - read_at < _ATTENTIVE_S else None
+
+    async def _take(self, entries: list[bytes], date: float | None) -> None:
+        steps, rounds = self._chronicle.read(entries, date)
+        self._steps += steps
+        self._rounds += rounds
+        if len(self._steps) >= _UNSTORED_STEPS and not self._chronicle.state.finished:
+            await self._write(None)
+
+    async def _conclude(self, surroundings: Surroundings | None) -> None:
+        chronicle, now = self._chronicle, time.time()
+        sight = Sight(now, dict(self._vitals), surroundings)
+        for name, vitals in sight.vitals.items():
+            peak_bytes = max(vitals.peak_held_bytes, chronicle.peaks_bytes.get(name, 0))
+            chronicle.peaks_bytes[name] = peak_bytes
+        overview = survey(self._job, self._run, chronicle, sight)
+        chronicle.note_troubles(troubles(overview), now)
+        for member in overview.members:
+            if member.office == "leader":
+                chronicle.note_leader(member.name, now)
+                break
+        overview.events = [*chronicle.events, *chronicle.troubles.values(), *self._drill()]
+        overview.notices = [*notices(overview, self._network.trust.obstacle), *self._certificates]
+        if self._forked:
+            words = f"{', '.join(sorted(self._forked))}: another log than the console has read"
+            overview.notices.insert(0, Notice(True, words, "`splitledger verify` says more."))
+        await self._write(overview)
+
+    async def _write(self, overview: Overview | None) -> None:
+        steps, rounds, self._steps, self._rounds = self._steps, self._rounds, [], []
+        await asyncio.to_thread(self._store.write, self._chronicle, overview, steps, rounds)
+
+    def _launchers_memory(self) -> Memory | None:
+        return Memory.load(self._folder) if memory_path(self._folder).exists() else None
+
+    def _drill(self) -> list[Event]:
+        fired = memory.fired if (memory := self._launchers_memory()) else []
+        return [
+            Event("drill", describe(it).split(": ")[1], it.saved, it.time, it.time + it.event.for_s)
+            for it in fired
+        ]
+
+    async def _mind_certificates(self) -> None:
+        while True:
+            warnings = await asyncio.to_thread(list, certificate_warnings(self._folder))
+            mend = "`splitledger certificate list` shows them all."
+            self._certificates = [Notice(False, words, mend) for words in warnings[:3]]
+            await asyncio.sleep(_CERTIFICATES_EVERY_S)
+
+    async def _ask(self, server: str, question: messages.Message, answer: type[M]) -> M | None:
+        with contextlib.suppress(LinkError, TimeoutError):
+            patience_s = 10 * _ANSWER_S if isinstance(question, FetchLog) else _ANSWER_S
+            async with asyncio.timeout(patience_s), self._network.dial(server) as channel:
+                await channel.send(question)
+                return await channel.receive(answer)
+        return None

@@ -1,0 +1,62 @@
+"""Metrics for a hospital's own IT, in a file for node_exporter, so that nothing need listen."""
+
+import asyncio
+import logging
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from splitledger.concurrency import Waits
+from splitledger.config.node import NodeConfig
+from splitledger.hospital.books import Standing
+from splitledger.hospital.diary import DiaryFiles
+from splitledger.monitoring.metrics import Metrics
+from splitledger.storage.files import write_durably
+from splitledger.transport.trust import Trust
+
+log = logging.getLogger(__name__)
+
+_WRITE_EVERY_S = 10.0
+
+
+@dataclass(frozen=True)
+class Gauges:
+    path: Path
+    config: NodeConfig
+    standing: Standing
+    diary: DiaryFiles
+    trust: Trust
+    waits: Waits
+
+    async def keep_writing(self) -> None:
+        """And once more at the end, so that a hospital that is done does not look dead."""
+        try:
+            while True:
+                await asyncio.to_thread(self._write, self._exposition())
+                await asyncio.sleep(_WRITE_EVERY_S)
+        finally:
+            self._write(self._exposition())
+
+    def _write(self, exposition: bytes) -> None:
+        try:
+            write_durably(self.path, exposition)
+        except OSError as error:
+            log.warning("could not write the metrics to %s: %s", self.path, error.strerror)
+
+    def _exposition(self) -> bytes:
+        metrics = Metrics("splitledger_site", run=self.config.run, hospital=self.config.name)
+        standing, diary, expires = self.standing, self.diary, self.trust.own.expires.timestamp()
+        metrics.gauge("written_timestamp_seconds", "When this file was written", time.time())
+        metrics.gauge("job_steps", "Its steps in the job", standing.batches.total)
+        metrics.gauge("saved_steps", "Saved steps that its weights hold", standing.batches.saved)
+        metrics.gauge("paused", "1 if the operator has paused the run", standing.paused)
+        metrics.gauge("done", "1 if it has nothing left to do", standing.scored)
+        metrics.gauge("waiting", "1 if it is held up", bool(self.waits.describe()))
+        metrics.gauge("certificate_expiry_timestamp_seconds", "When that expires", expires)
+        for event in ("submitted", "saved", "refused"):
+            metrics.counter("steps", "Since it started", diary.told[event], event=event)
+        if diary.loss is not None:
+            metrics.gauge("loss", "Of its last saved step", diary.loss)
+        if diary.auroc is not None:
+            metrics.gauge("auroc", "On its held-out studies, when last scored", diary.auroc)
+        return metrics.exposition()

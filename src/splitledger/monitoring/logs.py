@@ -1,0 +1,40 @@
+"""A node's log: lines for people, or one JSON object a line for a collector."""
+
+import datetime
+import json
+import logging
+import sys
+from typing import Literal
+
+LogFormat = Literal["text", "json"]
+
+_EXTRAS = ("step_id", "reason")  # what a call may name in `extra`
+
+
+def start_logging(node: str, form: LogFormat) -> None:
+    """JSON has the standard output to itself: Python and libraries print their own on the other."""
+    if form == "json":
+        handler = logging.StreamHandler(sys.stdout)
+        handler.setFormatter(_Json(node))
+        logging.basicConfig(level=logging.INFO, handlers=[handler])
+    else:
+        logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {node}: %(message)s")
+
+
+class _Json(logging.Formatter):
+    def __init__(self, node: str) -> None:
+        super().__init__()
+        self._node = node
+
+    def format(self, record: logging.LogRecord) -> str:
+        time = datetime.datetime.fromtimestamp(record.created, datetime.UTC)
+        line = {
+            "time": time.isoformat(timespec="milliseconds"),
+            "node": self._node,
+            "level": record.levelname.lower(),
+            "message": record.getMessage(),
+        }
+        line |= {name: getattr(record, name) for name in _EXTRAS if hasattr(record, name)}
+        if record.exc_info:
+            line["exception"] = self.formatException(record.exc_info)
+        return json.dumps(line)
