@@ -1,0 +1,69 @@
+# Rules for Prometheus. docs/console.md says where the metrics come from.
+# `promtool test rules deploy/alerts.test.yml` tries them.
+groups:
+  - name: splitledger-alliance  # for the operator, from the console
+    rules:
+      - alert: ConsoleBlind
+        expr: |
+          up{job="splitledger"} == 0
+          or (time() - splitledger_look_timestamp_seconds > 60
+              unless on (run) splitledger_phase{phase="finished"} == 1)
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "The console is down or has stopped looking, so no other alert fires."}
+      - alert: NothingSaved
+        expr: |
+          increase(splitledger_saved_steps_total[5m]) == 0
+          and on (run) splitledger_phase{phase="training"} == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "No step is being saved. The console says why."}
+      - alert: HospitalNotSaving
+        expr: splitledger_hospital_not_saving == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.hospital }} has steps left and saves none."}
+      - alert: HospitalOftenRefused
+        expr: |
+          rate(splitledger_hospital_refused_steps_total[15m])
+          > 0.25 * rate(splitledger_hospital_saved_steps_total[15m])
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Over a fifth of the steps of {{ $labels.hospital }} are refused."}
+      - alert: TrunkServerDown
+        expr: splitledger_trunk_ready == 0 unless on (run) splitledger_phase{phase="finished"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.server }} takes no steps. Start it, or retire it."}
+      - alert: LedgerMemberDown
+        expr: splitledger_ledger_member_voting == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.member }} does not vote. One more would stop the run."}
+      - alert: SnapshotPending
+        expr: splitledger_pending_snapshots > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "A snapshot has lacked a part for an hour."}
+
+  - name: splitledger-site  # for a hospital's IT, from `start --metrics-file`
+    rules:
+      - alert: SiteNotRunning
+        expr: time() - splitledger_site_written_timestamp_seconds > 60 and splitledger_site_done == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "The process of {{ $labels.hospital }} has stopped. See its log."}
+      - alert: SiteNotSaving
+        expr: |
+          changes(splitledger_site_saved_steps[5m]) == 0
+          and splitledger_site_saved_steps < splitledger_site_job_steps
+          and splitledger_site_paused == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.hospital }} saves no steps. See its `waiting` file."}
+      - alert: SiteCertificateExpiring
+        expr: |
+          splitledger_site_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+          and splitledger_site_done == 0
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of {{ $labels.hospital }} has under 14 days left."}

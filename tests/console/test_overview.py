@@ -1,0 +1,108 @@
+"""What the console makes of a history, and how its page shows that."""
+
+from pathlib import Path
+
+import msgspec
+from playwright.sync_api import Page, expect
+
+from splitledger.config.job import Job
+from splitledger.console.web.overview import Overview
+from splitledger.protocol.entries import Add, Join, Mark, Move, Pause, Resume, Score
+from tests.console.made_up import DIGEST, MadeUp
+
+JOB = Job(studies=(1 << 20,) * 4, lease_s=10)
+
+
+def healths(overview: Overview) -> list[str]:
+    return [hospital.health for hospital in overview.hospitals]
+
+
+def test_only_a_hospital_that_saves_steps_is_healthy(tmp_path: Path) -> None:
+    run = MadeUp(JOB, tmp_path)
+    for hospital in JOB.hospitals:
+        run.save(hospital)
+    assert not run.look().notices
+    run.connected.remove("hospital-3")
+    for _ in range(10):
+        run.save("hospital-0")
+        run.refuse("hospital-2", "lease-expired")
+        overview = run.look()
+    assert healths(overview) == ["saving", "stalled", "refused", "absent"]
+    assert [notice.is_urgent for notice in overview.notices] == [True] * 3
+    run.save("hospital-1")
+    ongoing = {event.words: event.end is None for event in run.look().events}
+    assert ongoing == {f"hospital-{n} saving nothing": n != 1 for n in (1, 2, 3)}
+
+
+def test_a_step_of_unknown_age_is_no_sign_of_health(tmp_path: Path) -> None:
+    run = MadeUp(JOB, tmp_path)
+    run.save("hospital-0", is_watched=False)
+    assert healths(run.look())[0] == "unknown"
+    assert healths(run.look(after_s=20))[0] == "stalled"
+
+
+def test_a_pause_is_not_held_against_anyone(tmp_path: Path) -> None:
+    run = MadeUp(JOB, tmp_path)
+    run.save("hospital-0")
+    run.write(Pause(0))
+    assert set(healths(run.look(after_s=600))) == {"paused"}
+    run.write(Resume(0))
+    assert not run.look().notices
+
+
+def test_what_it_remembers_stops_growing(tmp_path: Path) -> None:
+    run, sizes = MadeUp(JOB, tmp_path), []
+    for turn in range(1, 6001):
+        run.save("hospital-0")
+        run.refuse("hospital-1", "no-room")
+        run.write(Join("hospital-2", turn + 1, DIGEST, ()))
+        run.time += 2
+        run.chronicle.note_all_read(run.time)
+        sizes.append(len(msgspec.msgpack.encode(run.chronicle)))
+    assert max(sizes[3000:]) < 1.05 * max(sizes[:3000])
+
+
+def test_the_file_tells_the_life_of_any_step(page: Page, tmp_path: Path) -> None:
+    run = MadeUp(JOB, tmp_path)
+    for batch in range(300):
+        if batch == 255:
+            run.refuse("hospital-1", "server-lost")  # its next try is on the next sheet
+        run.save("hospital-1")
+    run.write(Mark(0), Score("hospital-1", 1, 873), Join("hospital-1", 2, DIGEST, ()))
+    run.look()
+    requests: list[str] = []
+    page.on("request", lambda request: requests.append(request.url))
+    page.goto(link := run.write_page(tmp_path / "page.html"))
+    expect(page.locator("#hospitals")).to_contain_text("AUROC 0.873")
+    page.locator("#refusals").get_by_text("hospital-1/1/255").click()
+    story = page.locator("#life-story")
+    expect(story).to_contain_text("Refused: server-lost")
+    story.get_by_text("hospital-1/1/256").click()
+    for words in ("batch 255", "saved step 256", "part of version 8", "in snapshot 0"):
+        expect(story).to_contain_text(words)
+    for step, words in {
+        "run/hospital-1/1/300": "Not in the trunk yet",
+        "hospital-1/1/301": "Never saved",
+        "hospital-1/2/0": "Not decided",
+        "other/hospital-1/1/0": "Of another run",
+        "nonsense": "Not a step's ID",
+    }.items():
+        page.click("#close")
+        page.fill("#step", step)
+        page.press("#step", "Enter")
+        expect(story).to_contain_text(words)
+    assert requests == [link]
+
+
+def test_a_hostile_nodes_words_are_only_words(page: Page, tmp_path: Path) -> None:
+    attack = "</script><img src=x onerror=\"document.title='taken'\">"
+    run = MadeUp(JOB, tmp_path)
+    run.waiting = attack
+    run.save("hospital-0")
+    run.write(Move(attack, 1, f"{attack}:1", "a:1"), Add("trunk-3", f"{attack}:1"))
+    run.look()
+    run.look()
+    page.goto(run.write_page(tmp_path / "page.html"))
+    expect(page.locator("#verdict")).to_contain_text(attack)
+    expect(page.locator("#events")).to_contain_text(attack)
+    assert not page.locator("img").count()
