@@ -1,7 +1,7 @@
 """Scalars in the file format that TensorBoard reads.
 
-Its own writers take longer to import than a node may take to start, and a scalar needs only five
-fields of protobuf, so they are written out here. The tests read them back with TensorBoard.
+Its own writer would bring gRPC and a web server to every hospital, and slow each start. A scalar
+needs only a few fields of protobuf, so they are written out here, and tested with its reader.
 """
 
 import logging

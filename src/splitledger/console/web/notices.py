@@ -5,8 +5,8 @@ from collections.abc import Iterator
 from splitledger.console.web.overview import UNHEALTHY, Notice, Overview
 
 _MENDS = {
-    "absent": "The others train on. Ask the site whether its process runs and can reach out.",
-    "stalled": "It may be rebuilding its weights. Its `waiting` file, at the site, says.",
+    "absent": "The others train on. Ask the site if its process runs, and what it waits for.",
+    "stalled": "The others train on. Ask the site what its `waiting` file says.",
     "refused": "Have the site run `preflight`. `lease-expired` means too slow a link or server.",
 }
 

@@ -131,6 +131,7 @@ function hospitalTile(hospital) {
   const { name, health, saved, total, saved_at, last_saved, auroc, reason } = hospital;
   const [tone, word] = HEALTH[health];
   let when = saved_at ? `${span(overview.time - saved_at)} ago` : "";
+  if (saved_at && overview.time - saved_at < 1) when = "just now";
   if (health === "done") when = saved_at ? clock(saved_at) : "";
   const tile = make("button", `tile ${tone}`,
     row(make("b", "", name), toned(tone, word)), bar(saved / total),
@@ -325,6 +326,7 @@ async function refresh() {
     return $("door").hidden ? showStale("No news from the console", error.message) : fill("verdict", []);
   }
   const main = document.querySelector("main");
+  if (main.matches(":active")) return; // or a click that has begun would end on nothing
   main.hidden = $("find").hidden = false;
   main.classList.remove("stale");
   $("run").textContent = `run ${overview.run}`;
