@@ -45,7 +45,7 @@ gradients at once. A budget of about one step cannot keep within its quarter.
 
 "A tenth more CPU" was measured on a machine with memory to spare. A virtual machine hands free pages
 back to its host, and then a fresh 16 MiB costs up to hundreds of milliseconds. With 15 hospitals and 6
-servers (`python -m benchmarks splitledger`), single runs:
+servers (`python -m benchmarks splitledger`), single runs, of which 307 and 228 were still on `ssl`:
 
 | | CPU ms a step | of which in the kernel | hospital RSS |
 |---|---|---|---|
