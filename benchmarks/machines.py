@@ -48,7 +48,7 @@ class Run:
         }
 
     def wall_s(self) -> float | None:
-        """A hospital borrows the trunk to score itself once its last part, and the trunk's, is in."""
+        """A hospital borrows the trunk to score itself once its own part and the trunk's are in."""
         records = (path.read_text().splitlines() for path in self.folder.glob("**/egress/*.log"))
         borrows = (next((line for line in lines if " Borrow " in line), "") for lines in records)
         return max((float(line.split()[0]) - self.began for line in borrows if line), default=None)
