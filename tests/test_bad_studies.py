@@ -44,8 +44,9 @@ def outcomes_of_bad_batch(run: Run) -> list[str]:
     return [outcome for outcome in told if outcome in ("saved", "non-finite")]
 
 
-def test_a_non_finite_step_is_refused_and_poisons_nothing(tmp_path: Path) -> None:
-    train(tmp_path, "nan-once")
+@pytest.mark.parametrize("how", ["label-once", "scan-once"])
+def test_a_non_finite_step_is_refused_and_poisons_nothing(tmp_path: Path, how: str) -> None:
+    train(tmp_path, how)
     run = Run(RunFolder(tmp_path / "run"))
     assert outcomes_of_bad_batch(run) == ["non-finite", "saved"]
     run.assert_promises_kept()
@@ -53,7 +54,7 @@ def test_a_non_finite_step_is_refused_and_poisons_nothing(tmp_path: Path) -> Non
 
 def test_a_batch_that_never_succeeds_ends_in_an_error(tmp_path: Path) -> None:
     with pytest.raises(FatalError, match=f"hospital-0 .* Batch {BAD_BATCH} gave a non-finite"):
-        train(tmp_path, "nan")
+        train(tmp_path, "label")
     assert outcomes_of_bad_batch(Run(RunFolder(tmp_path / "run"))) == ["non-finite"] * 3
 
 
@@ -72,9 +73,12 @@ def spoil(how: str) -> None:
     def spoilt(self: Hospital, batch: int) -> Batch:
         nonlocal times_spoilt
         scans, labels = read(self, batch)
-        if batch != BAD_BATCH or (how == "nan-once" and times_spoilt):
+        if batch != BAD_BATCH or (how.endswith("-once") and times_spoilt):
             return Batch(scans, labels)
         times_spoilt += 1
+        if how == "scan-once":
+            return Batch(scans * float("nan"), labels)
+        # A label that is NaN is only missing.
         return Batch(scans, 1 - labels if how == "changed" else labels + float("inf"))
 
     Hospital.read = spoilt

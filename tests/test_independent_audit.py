@@ -63,6 +63,47 @@ def shrink_the_budget(evidence: Evidence) -> None:
     evidence.job = msgspec.structs.replace(evidence.job, trunk_memory_mib=31)
 
 
+def hand_in_with_more_time(evidence: Evidence) -> None:
+    for line in lines(evidence, "trunk", "sent", "HandIn"):
+        line["message"][2] += 0.1
+
+
+def hold_handed_saves(evidence: Evidence) -> None:
+    for line in lines(evidence, "trunk", "got", "HandIn"):
+        line["at_s"] -= 10
+
+
+def drop_gradients_at_once(evidence: Evidence) -> None:
+    for life in evidence.lives_of("trunk"):
+        life.lines.sort(key=lambda line: line["what"] != "renamed")
+
+
+def leave_out_a_vote(evidence: Evidence) -> None:
+    record = evidence.egress["hospital-0.log"]
+    evidence.egress["hospital-0.log"] = record.replace(b" Vote ", b" Ask ", 1)
+
+
+def send_half_a_payload(evidence: Evidence) -> None:
+    life = evidence.lives_of("hospital")[0]
+    life.lines.append(life.of("began")[0] | {"size": 7})
+
+
+def insert(evidence: Evidence, *entries: list) -> None:
+    """Just after `Begin`. It breaks the hash chain too."""
+    for log in evidence.logs.values():
+        log[1:1] = [(b"", msgspec.msgpack.encode(entry)) for entry in entries]
+
+
+def forget_a_server(evidence: Evidence) -> None:
+    evidence.job = msgspec.structs.replace(evidence.job, trunk_servers=2)
+
+
+def drain_unheeded(evidence: Evidence) -> None:
+    insert(evidence, ["Drain", "trunk-1", 0])
+    for log in evidence.logs.values():
+        log.append((b"", msgspec.msgpack.encode(["Leave", "trunk-1", 2])))
+
+
 FORGERIES = [
     ("one_log", lambda e: e.logs["trunk-1"].pop(3)),
     ("printed_log", lambda e: e.printed[-1].update(studies=31)),
@@ -85,6 +126,17 @@ FORGERIES = [
         lambda e: change(lines(e, "hospital", "recorded"), "at_s", lambda s: s + 9),
     ),
     ("witnessed", lambda e: change(lines(e, "trunk", "archived"), "position", lambda p: p - 1)),
+    ("leases", hand_in_with_more_time),
+    ("leases", hold_handed_saves),
+    ("kept", drop_gradients_at_once),
+    ("sealed", leave_out_a_vote),
+    ("recorded", leave_out_a_vote),
+    ("recorded", send_half_a_payload),
+    ("recorded", lambda e: change(lines(e, "hospital", "flushed"), "size", lambda s: s - 200)),
+    ("obeyed", lambda e: e.obeyed.append({"command": ["admit", "hospital-2"]})),
+    ("pauses", lambda e: insert(e, ["Pause", 0])),
+    ("stages", forget_a_server),
+    ("draining", drain_unheeded),
     ("memory", shrink_the_budget),
     ("memory", lambda e: lines(e, "trunk", "wrote")[0].update(path="/var/activations")),
 ]
@@ -108,7 +160,7 @@ def test_it_passes_a_true_record_and_fails_each_forgery(tmp_path: Path) -> None:
 
 
 @pytest.mark.drill
-@pytest.mark.parametrize("name", [*SCHEDULES, "random-1", "random-2", "random-3"])
+@pytest.mark.parametrize("name", [*SCHEDULES, "random-1", "random-2", "random-3", "wide-1"])
 def test_every_promise_holds(name: str, tmp_path: Path) -> None:
     command = [sys.executable, "-m", "tests.independent", "drill", str(tmp_path), name]
     done = subprocess.run(command, capture_output=True, text=True, cwd=Path(__file__).parents[1])

@@ -18,6 +18,7 @@ from splitledger.transport import crowd
 from tests.clusters import Run, splitledger, write_job
 
 HONEST, POISONER, FLOODER = ["hospital-0", "hospital-1", "hospital-2"], "hospital-3", "hospital-4"
+CLOSING = 3  # one caller is let in each turn of the loop, and putting one out takes so many turns
 
 
 def write_studies(path: Path) -> None:
@@ -42,21 +43,31 @@ def command(name: str, node_file: Path) -> list[str]:
     return [*hostile, *how, str(node_file)] if how else node_command(name, node_file)
 
 
+def held_for(server: psutil.Process, caller: psutil.Process) -> int:
+    """Connections that were all open at once. One look takes time, so it takes two."""
+    theirs = {each.laddr for each in caller.net_connections()}
+    before, after = ({(c.fd, c.raddr) for c in server.net_connections()} for _ in range(2))
+    return sum(address in theirs for _, address in before & after)
+
+
 def test_honest_sites_train_and_learn_beside_hostile_ones(tmp_path: Path) -> None:
     write_studies(tmp_path / "stripes.npz")
     size = "studies = [1024, 1024, 1024, 640, 32]\ntrunk_servers = 2"
     job = write_job(tmp_path, size, '[data]\nnpz = "stripes.npz"')
     sockets: list[int] = []
+    hostile_sockets: list[int] = []
 
-    async def count_sockets(server) -> None:
+    async def count_sockets(nodes) -> None:
         while True:
             await asyncio.sleep(0.5)
-            sockets.append(psutil.Process(server.pid).num_fds())
+            server, flooder = (psutil.Process(nodes[name].pid) for name in ("trunk-0", FLOODER))
+            sockets.append(server.num_fds())
+            hostile_sockets.append(await asyncio.to_thread(held_for, server, flooder))
 
     async def finish() -> tuple[Run, float]:
         async with launch(job, tmp_path / "run", command) as cluster:
             began_s, all_steps = now_s(), cluster.job.total_steps - 1
-            await race(cluster.until_saved(all_steps), count_sockets(cluster.nodes["trunk-0"]))
+            await race(cluster.until_saved(all_steps), count_sockets(cluster.nodes))
             cluster.nodes[FLOODER].vanish()
             await cluster.operator.retire(FLOODER)
             await cluster.finish()
@@ -72,7 +83,8 @@ def test_honest_sites_train_and_learn_beside_hostile_ones(tmp_path: Path) -> Non
     junk = sum(isinstance(e, Refuse) and e.step.id.hospital == FLOODER for e in entries)
     assert 64 < junk < 2 * (80 + 4 * took_s)
     most = crowd.MOST_STRANGERS + crowd.SITE_CONNECTIONS
-    assert most <= max(sockets) < 1.5 * most  # twice as many are tried; the rest are honest
+    assert most <= max(sockets) < 1.5 * most  # with its files, and the honest nodes' sockets
+    assert crowd.MOST_STRANGERS < max(hostile_sockets) <= most + CLOSING  # twice as many are tried
     splitledger("verify", run.folder.root)
 
 

@@ -1,5 +1,6 @@
 """The independent audit.
 
+python -m tests.independent sweep DIR SEED         plays them all, and random ones, several at once
 python -m tests.independent drill DIR [NAME ...]   plays schedules (all, by default) and checks them
 python -m tests.independent record JOB.toml DIR    runs any job with taps
 python -m tests.independent check DIR              checks a run's folder, with or without taps
@@ -12,6 +13,7 @@ from pathlib import Path
 from splitledger.learning import numerics
 from tests.independent.recording import record
 from tests.independent.schedules import SCHEDULES, play, schedule_of
+from tests.independent.sweep import sweep
 
 
 def check(root: Path, must_finish: bool = True) -> bool:
@@ -34,6 +36,8 @@ def main(arguments: list[str]) -> bool:
     match arguments:
         case ["drill", home, *names]:
             return all([drill(name, Path(home, name)) for name in names or SCHEDULES])  # noqa: C419
+        case ["sweep", home, seed]:
+            return sweep(Path(home), int(seed))
         case ["record", job_file, root]:
             print(ending := asyncio.run(record(Path(job_file), Path(root).absolute())))
             return ending == "finished"

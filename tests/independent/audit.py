@@ -4,7 +4,7 @@ from collections import Counter
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from tests.independent import conduct, records
+from tests.independent import changes, conduct, egress, records
 from tests.independent.evidence import Evidence, Note, gather
 from tests.independent.reading import Reading
 from tests.independent.retraining import Retraining
@@ -22,6 +22,10 @@ OF_RECORDS = (
     records.trunk_disks,
     records.no_tracebacks,
     records.on_time,
+    changes.obeyed,
+    changes.pauses,
+    changes.stages,
+    egress.sealed,
 )
 OF_TAPS = (
     conduct.boundary,
@@ -30,7 +34,10 @@ OF_TAPS = (
     conduct.durable_at_the_trunk,
     conduct.durable_at_the_hospital,
     conduct.witnessed,
+    conduct.kept,
     conduct.memory,
+    changes.draining,
+    egress.recorded,
 )
 _SHOWN = 5
 _LOSSES = ("but in the log it is None", "which the log has lost")  # how such findings end

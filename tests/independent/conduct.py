@@ -1,4 +1,4 @@
-"""Checks of what the taps saw. Times are compared within one process only, never across clocks."""
+"""Checks of what the taps saw. Times are compared only if they were read from the same clock."""
 
 import math
 import re
@@ -12,6 +12,7 @@ from tests.independent.retraining import Retraining
 
 STUDY_BYTES = {"Activations": 4 * 32 * 64 * 64, "FeatureGradient": 4 * 128}
 LEASE_SLACK_S = 0.05  # between a server's look at its clock and the tap's
+_STORING_S = 1.0  # from choosing the servers for a blob until its first copy is durable
 RSS_SLACK_MIB = 256  # versions, sums and kernels, none of which grow with the load
 
 # All that a hospital may say, with N for a number, D for a digest, R for a reason and H for itself.
@@ -50,12 +51,15 @@ def _steps(evidence: Evidence, role: str) -> dict[str, list[tuple[Life, Conversa
     return found
 
 
-def boundary(evidence: Evidence, *_):
+def boundary(evidence: Evidence, reading: Reading, _):
     for life in evidence.lives_of("hospital"):
         for line in life.of("stray", "socket.bind", "socket.sendto", "socket.sendmsg"):
             yield f"{life.node} went round its connections: {line}"
         for line in life.of("socket.connect") if evidence.addresses else ():
-            if "{}:{}".format(*line["address"]) not in evidence.addresses[life.node]:
+            if (
+                "{}:{}".format(*line["address"])
+                not in evidence.addresses[life.node] | reading.addresses
+            ):
                 yield f"{life.node} dialled {line['address']}"
         for talk in life.conversations():
             if talk.peer not in evidence.job.servers:
@@ -128,6 +132,24 @@ def leases(evidence: Evidence, reading: Reading, _):
                 )
             (proposed if line["what"] == "proposed" else posted).add(step)
     yield from (f"nobody proposed {s.step_id}" for s in reading.saved if s.step_id not in proposed)
+    yield from _late_at_the_scribe(evidence, outcomes)
+
+
+def _late_at_the_scribe(evidence: Evidence, outcomes: dict[str, str]):
+    """A scribe counts the time that is left from when it reads a Save, however long that took."""
+    expires_s = {
+        (life.clock, step): grant["at_s"] + evidence.job.lease_s
+        for step, talks in _steps(evidence, "trunk").items()
+        for life, talk in talks
+        if (grant := talk.frame("Grant"))
+    }
+    for life in evidence.lives_of("trunk"):
+        handed = _handed_until_s(life)
+        for line in _proposals(life):
+            if line["what"] == "proposed" and str(line["entry"]) in handed:
+                step = step_id(evidence.run, line["entry"][1])
+                if line["at_s"] > expires_s.get((life.clock, step), math.inf) + LEASE_SLACK_S:
+                    yield Note(f"a scribe wrote a Save after its lease: {outcomes.get(step)}")
 
 
 def _durable_s(life: Life) -> dict[str, float]:
@@ -156,6 +178,10 @@ def _blobs(kind: str, fields: list) -> list[str]:
     return [f"{closing.version}.{content}" for content in contents]
 
 
+def _archived_by(life: Life, at_s: float) -> int:
+    return max((line["position"] for line in life.of("archived") if line["at_s"] < at_s), default=0)
+
+
 def durable_at_the_trunk(evidence: Evidence, reading: Reading, _):
     for life in evidence.lives_of("trunk"):
         own, holders, votes = _durable_s(life), defaultdict(dict), {}
@@ -179,7 +205,8 @@ def durable_at_the_trunk(evidence: Evidence, reading: Reading, _):
             for content in _blobs(kind, fields):
                 times_s = holders[content] | {life.node: own.get(content, math.inf)}
                 disks = {server for server, at_s in times_s.items() if at_s < line["at_s"]}
-                left = len(set(evidence.job.servers) - reading.retired)
+                known = _archived_by(life, min(*times_s.values(), line["at_s"]) - _STORING_S)
+                left = min(map(len, reading.lineups_from(known)))
                 if len(disks) < min(2, left) or (kind == "Save" and set(fields[2]) - disks):
                     yield f"{life.node} proposed {kind} {fields[0]} with copies on {sorted(disks)}"
                 elif len(disks) < min(3, left):
@@ -202,20 +229,27 @@ def durable_at_the_hospital(evidence: Evidence, reading: Reading, retraining: Re
                 yield f"{step} was voted for before its gradient was on the hospital's disk"
 
 
+def _witnessing(life: Life, reading: Reading, *whats: str):
+    """Those lines, each with how much of the log was then on its disk, and how much on two."""
+    here = elsewhere = 0
+    for line in life.of("archived", "got", *whats):
+        if line["what"] == "archived":
+            here = max(here, line["position"])
+        elif line["what"] != "got":
+            is_alone = {life.node} in reading.lineups_from(elsewhere)
+            yield line, here, here if is_alone else min(here, elsewhere)
+        elif line["message"][0] == "Heartbeat":
+            elsewhere = max(elsewhere, line["message"][1])
+
+
 def witnessed(evidence: Evidence, reading: Reading, _):
     """No hospital hears of an entry until it is on two disks, and all that it hears is the log."""
     for life in evidence.lives_of("trunk"):
-        is_alone = set(evidence.job.servers) - reading.retired <= {life.node}
-        here, elsewhere = 0, math.inf if is_alone else 0
-        for line in life.of("archived", "sent", "got"):
-            kind, *fields = line.get("message", ["archived"])
-            if kind == "archived":
-                here = max(here, line["position"])
-            elif kind == "Heartbeat" and line["what"] == "got":
-                elsewhere = max(elsewhere, fields[0])
-            elif kind == "Heartbeat" and fields[0] > here:
+        for line, here, on_two in _witnessing(life, reading, "sent"):
+            kind, *fields = line["message"]
+            if kind == "Heartbeat" and fields[0] > here:
                 yield f"{life.node} claimed {fields[0]} entries on its disk, which had {here}"
-            elif kind == "News" and fields[0] and fields[0][-1][0] > min(here, elsewhere):
+            elif kind == "News" and fields[0] and fields[0][-1][0] > on_two:
                 yield f"{life.node} told of entry {fields[0][-1][0]} before it was witnessed"
     links = {position: link.hex() for position, (link, _) in enumerate(reading.entries, start=1)}
     for life in evidence.lives_of("hospital"):
@@ -223,6 +257,39 @@ def witnessed(evidence: Evidence, reading: Reading, _):
             for position, link, _ in news["message"][1]:
                 if links.get(position) != link:
                     yield f"{life.node} was told of entry {position}, which the log has lost"
+
+
+def _needed_until(reading: Reading) -> dict[str, float]:
+    """For the file of each blob that the log names, the position of the entry that frees it."""
+    prunings = [(what[1], at) for what, at in reading.counted.items() if what[0] == "prune"]
+    needed, start = {}, 0
+    for step in reading.saved:
+        needed["gradient.{}".format(*_blobs("Save", step.save))] = math.inf
+    for closing in reading.rounds:
+        version = closing.version
+        for step in reading.saved[start : closing.steps]:
+            needed["gradient.{}".format(*_blobs("Save", step.save))] = reading.counted[
+                "round", version
+            ]
+        start = closing.steps
+        for name, last in (
+            (f"sum.{version}.{closing.sum_digest}", version),
+            (f"state.{version}.{closing.state_digest}", version + 1),
+        ):
+            freed = (at for oldest, at in prunings if oldest - oldest % 16 >= last)
+            needed[name] = min(freed, default=math.inf)
+    return needed
+
+
+def kept(evidence: Evidence, reading: Reading, _):
+    """A blob is deleted, or written over, only once the entry that frees it is on two disks."""
+    needed = _needed_until(reading)
+    for life in evidence.lives_of("trunk"):
+        for line, _, on_two in _witnessing(life, reading, "removed", "renamed"):
+            path = PurePath(line["path"])
+            is_early = path.suffix == ".safetensors" and needed.get(path.stem, 0) > on_two
+            if is_early and f"{path.name} is damaged" not in evidence.said.get(life.node, ""):
+                yield f"{life.node} gave up {path.stem}, with {on_two} entries witnessed"
 
 
 def memory(evidence: Evidence, *_):

@@ -19,15 +19,8 @@ from blake3 import blake3
 from splitledger.config.job import Job, load_job
 
 _OPENINGS = {
-    "HandIn",
-    "Ask",
-    "Borrow",
-    "Follow",
-    "Propose",
-    "Store",
-    "Fetch",
-    "FetchVersion",
-    "Witness",
+    *("Ask", "Borrow", "Follow", "Propose", "AskRevoked", "Inspect", "Testify", "Locate"),
+    *("HandIn", "Store", "Fetch", "FetchVersion", "FetchLog", "AddUp", "Witness"),
 }
 
 
@@ -55,6 +48,11 @@ class Life:
 
     node: str
     lines: list[dict]
+
+    @property
+    def clock(self) -> str | None:
+        """The same for all processes of one machine, until it boots again."""
+        return self.lines[0].get("boot") if self.lines else None
 
     def of(self, *whats: str) -> list[dict]:
         return [line for line in self.lines if line["what"] in whats]
@@ -103,6 +101,8 @@ class Evidence:
     files: dict[str, dict[str, Path]]  # of each state folder, by their paths within it
     said: dict[str, str]  # what each node printed
     fired: list[dict]  # the events, with the launcher's times
+    obeyed: list[dict]  # the operator's commands that reported success
+    egress: dict[str, bytes]  # the records, by the names of their files
     lives: list[Life]
 
     def lives_of(self, role: str) -> list[Life]:
@@ -135,6 +135,8 @@ def gather(root: Path) -> Evidence:
         files={name: _files(root / "nodes" / name) for name in job.hospitals + job.servers},
         said={path.stem: path.read_text(errors="replace") for path in root.glob("logs/*.log")},
         fired=launcher.get("fired", []),
+        obeyed=_lines(root / "obeyed.jsonl"),
+        egress={path.name: path.read_bytes() for path in root.glob("egress/*.log")},
         lives=[Life(p.name.split(".")[0], _lines(p)) for p in sorted(root.glob("taps/*.jsonl"))],
     )
 

@@ -1,5 +1,6 @@
 """A second reading of the log, from the table of entries in docs/protocol.md."""
 
+import math
 from collections import Counter
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -68,8 +69,12 @@ class Reading:
         self.retired: set[str] = set()
         self.is_trained = False
         self.pruned = 0  # the oldest version that a step may read
+        self.addresses: set[str] = set()  # of the servers that were added
+        self.pauses: list[list[float]] = []  # the positions at which each began and ended
+        self.counted: dict[tuple, int] = {}  # the position of each round and change
         self._cursors = dict.fromkeys(self._job.grown(()).hospitals, (0, 0))
         self._stages = dict.fromkeys(self._job.grown(()).servers, ("serving", 0))
+        self._lineups = [(0, set(self._stages))]  # the servers that count, from each position on
         self._batches: set[tuple[str, int]] = set()
         self._counts: Counter[str] = Counter()
         has_begun = False
@@ -79,6 +84,10 @@ class Reading:
             has_begun |= kind == "Begin"
             if has_begun and kind not in ("Begin", "Nothing"):
                 getattr(self, f"_{kind.lower()}")(*fields)
+                if (lineup := {*self._at("serving"), *self._at("draining")}) != self._lineups[-1][
+                    1
+                ]:
+                    self._lineups.append((position, lineup))
                 if not self.is_trained and not self._steps_left():
                     self._mark(len(self.snapshots))
                     self.is_trained = True
@@ -89,6 +98,14 @@ class Reading:
 
     def awaited(self, snapshot: Snapshot) -> set[str]:
         return snapshot.parties - self.retired - snapshot.parts.keys()
+
+    def lineups_from(self, position: int) -> list[set[str]]:
+        """Which servers counted at that position, and after each later change."""
+        first = sum(since <= position for since, _ in self._lineups) - 1
+        return [lineup for _, lineup in self._lineups[first:]]
+
+    def _count(self, *what) -> None:
+        self.counted.setdefault(what, self._position)
 
     def _steps_left(self) -> int:
         active = (name for name in self._cursors if name not in self.retired)
@@ -133,6 +150,7 @@ class Reading:
         is_next = closing.version == len(self.rounds) + 1
         if is_next and applied < closing.steps <= len(self.saved) and not crosses:
             self.rounds.append(closing)
+            self._count("round", closing.version)
 
     def _mark(self, number: int) -> None:
         if number == len(self.snapshots) and not self.is_trained:
@@ -163,10 +181,13 @@ class Reading:
         if hospital == f"hospital-{len(self._cursors)}" and not self.is_trained:
             assert studies == self._job.studies_of(hospital)
             self._cursors[hospital] = (0, 0)
+            self._count("admit", hospital)
 
     def _add(self, server: str, address: str) -> None:
         if server == f"trunk-{len(self._stages)}":
             self._stages[server] = "added", self._position
+            self.addresses.add(address)
+            self._count("add-server", server)
 
     def _enlist(self, server: str) -> None:
         if server in self._at("added"):
@@ -175,18 +196,27 @@ class Reading:
     def _drain(self, server: str, since: int) -> None:
         if self._stages.get(server) == ("serving", since) and len(self._at("serving")) > 2:
             self._stages[server] = "draining", self._position
+            self._count("draining", server)
 
     def _leave(self, server: str, since: int) -> None:
         if self._stages.get(server) == ("draining", since):
             self._retire(server)
+            self._count("drain", server)
 
     def _prune(self, number: int) -> None:
         through = self.snapshots[: number + 1]
         if len(through) > number and not any(map(self.awaited, through)):
             read = (step.save.version for step in self.saved[through[-1].steps :])
             self.pruned = max(self.pruned, min([through[-1].rounds, *read]))
+            self._count("prune", self.pruned)
 
-    def _move(self, *fields) -> None:
-        """It decides no step, and nor do the next two."""
+    def _move(self, member: str, *_) -> None:
+        self._count("replace", member)
 
-    _pause = _resume = _move
+    def _pause(self, number: int) -> None:
+        if number == len(self.pauses) and not (self.pauses and self.pauses[-1][1] == math.inf):
+            self.pauses.append([self._position, math.inf])
+
+    def _resume(self, number: int) -> None:
+        if number == len(self.pauses) - 1:
+            self.pauses[-1][1] = min(self.pauses[-1][1], self._position)

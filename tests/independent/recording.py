@@ -8,6 +8,7 @@ from pathlib import Path
 from splitledger.cluster.launcher import Cluster, launch
 from splitledger.concurrency import now_s, race
 from splitledger.errors import FatalError
+from tests.independent.orders import give
 
 STALL_S = 90.0  # with nothing saved for this long, a run is taken to wait for good
 
@@ -17,17 +18,18 @@ def tapped(root: Path, name: str, node_file: Path) -> list[str]:
     return [*tap, name.partition("-")[0], str(node_file)]
 
 
-async def record(job_file: Path, root: Path, meddle=None) -> str:
+async def record(job_file: Path, root: Path, meddle=None, orders: str = "") -> str:
     """Returns "finished", "stopped: WHY", "waits: WHAT FOR" or "hangs"."""
     try:
         async with launch(job_file, root, lambda *node: tapped(root, *node)) as cluster:
             meddling = [meddle(cluster)] if meddle else []
-            return await race(_finish(cluster), _stall(cluster), *meddling)
+            return await race(_finish(cluster, orders), _stall(cluster), *meddling)
     except FatalError as error:
         return f"stopped: {error}"
 
 
-async def _finish(cluster: Cluster) -> str:
+async def _finish(cluster: Cluster, orders: str) -> str:
+    await give(cluster, orders)
     await cluster.finish()
     return "finished"
 

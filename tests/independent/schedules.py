@@ -1,12 +1,14 @@
 """The jobs that the audit runs. All but one send activations of the full size."""
 
 import asyncio
+import random
 from dataclasses import dataclass
 from pathlib import Path
 
 from splitledger.cluster.chance import with_random_faults
 from splitledger.config.files import write_toml
 from splitledger.config.job import load_job
+from tests.independent.moving import replace_members
 from tests.independent.recording import kill_the_launcher, record, start_a_twin
 
 RANDOM_FAULTS = 30
@@ -16,6 +18,7 @@ RANDOM_FAULTS = 30
 class Schedule:
     job: str
     events: str = ""  # each is "AT ACTION [TARGET [FOR_S]]", and commas part them
+    orders: str = ""  # as orders.py reads them
     is_within_model: bool = True
 
     def toml(self) -> str:
@@ -28,6 +31,10 @@ class Schedule:
 
 
 _USUAL = "studies = [1600, 1000, 650]\n"  # 103 steps, and two short last batches
+# Three groups. At first trunk-0 closes, 6, 7 and 8 sum, 6 and 7 are hubs, and 8 is the scribe.
+_WIDE = "studies = [2400, 2000, 1600, 1300, 970]\ntrunk_servers = 9\nlease_s = 3.0\n"
+_LONG_ROUNDS = "[training]\nround_steps = 8"
+_CHANGING = "studies = [4800, 3200, 1610]\n"
 _THIN = '[[pace]]\ntarget = "hospital-{}"\nlink_mbit_s = 30\nrtt_ms = 40\n'
 
 SCHEDULES = {
@@ -104,6 +111,71 @@ SCHEDULES = {
         "0.8 wipe trunk-1, 0.8 wipe ledger-1, 0.8 kill *, 0.85 snapshot, 0.9 rollback trunk-1,"
         "0.9 kill ledger-*, 0.95 wipe trunk-1",
     ),
+    "scribes": Schedule(
+        _WIDE + _LONG_ROUNDS,
+        "0.1 kill trunk-8 1, 0.25 pause trunk-8 5, 0.4 mute trunk-8 4, 0.5 deafen trunk-8 4,"
+        "0.6 pause trunk-8 5, 0.6 pause trunk-7 5, 0.75 pause trunk-8 7, 0.75 kill ledger-* 4,"
+        "0.9 wipe trunk-8 0",
+    ),
+    "sleeping-scribe": Schedule(
+        _USUAL + "trunk_servers = 6\nlease_s = 2.0",
+        orders=", ".join(
+            f"{at} stop trunk-5 4 & wait 0.2; stop trunk-* 4" for at in (0.1, 0.3, 0.5, 0.7)
+        ),
+    ),
+    "summers": Schedule(
+        _WIDE + _LONG_ROUNDS,
+        "0.1 kill trunk-6 2, 0.2 pause trunk-7 5, 0.3 mute trunk-6 4, 0.3 deafen trunk-7 4,"
+        "0.45 kill trunk-6 3, 0.45 kill trunk-7 3, 0.45 kill trunk-8 3, 0.45 snapshot,"
+        "0.65 wipe trunk-6 0, 0.65 kill trunk-0 0, 0.65 wipe ledger-0 0,"
+        "0.8 kill trunk-0 5, 0.8 kill trunk-3 5, 0.8 kill trunk-6 5, 0.9 wipe hospital-4 0",
+    ),
+    "closers": Schedule(
+        _WIDE + _LONG_ROUNDS,
+        "0.1 pause trunk-0 6, 0.25 mute trunk-1 5, 0.4 deafen trunk-2 5, 0.4 snapshot",
+        "0.5 kill closer 1, 0.6 stop closer 5, 0.7 snapshot & kill closer 0,"
+        "0.8 stop closer 6 & wait 1.8; stop closer 4, 0.95 kill closer 0",
+    ),
+    "hubs": Schedule(
+        _WIDE.replace("= 9", "= 12") + _LONG_ROUNDS,
+        "0.1 kill trunk-9 3, 0.1 kill trunk-10 3, 0.3 pause trunk-9 5, 0.3 pause trunk-10 5,"
+        "0.5 mute trunk-9 4, 0.5 deafen trunk-10 4, 0.65 isolate trunk-1 4, 0.65 snapshot,"
+        "0.8 vanish trunk-10 3, 0.8 kill * 0",
+    ),
+    "growing": Schedule(
+        _CHANGING + "trunk_servers = 1",
+        orders="0.05 add-server trunk-1 & until added trunk-1; kill * 0,"
+        "0.1 until serving trunk-1; add-server trunk-2; until serving trunk-2;"
+        "drain trunk-0 & until draining trunk-0; kill trunk-0 1,"
+        "0.3 until drained trunk-0; wipe trunk-1+ledger-1+hospital-2",
+    ),
+    "draining": Schedule(
+        _CHANGING + "trunk_servers = 5\nlease_s = 3.0",
+        "0.3 mute trunk-2 3",
+        "0.1 drain trunk-0 & drain trunk-4 & until draining trunk-0; kill * 0,"
+        "0.3 until drained trunk-0; until drained trunk-4; drain trunk-1 &"
+        "until drained trunk-0; until draining trunk-1; stop trunk-1 4; kill ledger-* 0,"
+        "0.5 until drained trunk-1; wipe trunk-2+hospital-1",
+    ),
+    "admitting": Schedule(
+        _CHANGING,
+        "0.1 snapshot, 0.12 pause ledger-* 3, 0.2 kill trunk-* 0, 0.6 snapshot, 0.6 kill * 0",
+        "0.1 admit hospital-3 --studies 700; wipe trunk-1; pause; admit hospital-4 --studies 33;"
+        "kill * 0; wipe hospital-0; wait 5; resume, 0.8 wipe hospital-3",
+    ),
+    "pausing": Schedule(
+        _CHANGING + "retire_after_s = 20.0",
+        orders="0.1 wait 0.5; kill * 0 & pause; wait 3; resume;"
+        "pause; keep hospital-0; kill hospital-1 30; snapshot; resume;"
+        "wait 1; pause; restore hospital-0; wipe trunk-0; wait 4; resume",
+    ),
+    "pruning": Schedule(
+        _CHANGING + "trunk_servers = 4",
+        orders="0.1 keep trunk-1, 0.3 snapshot; until complete 0; keep hospital-*; wait 1;"
+        "prune --snapshot 0 --yes; restore trunk-1+hospital-0; wait 2; kill * 0;"
+        "add-server trunk-4; restore hospital-1; drain trunk-0; restore hospital-2",
+    ),
+    "replacing": Schedule(_CHANGING),  # on kits, as moving.py tells
     "twins": Schedule("studies = [3200, 1000]"),
     "killed-launcher": Schedule(_USUAL, "0.25 snapshot, 0.28 wipe trunk-0 20, 0.6 pause trunk-1 9"),
     "no-ledger-disks": Schedule(_USUAL, "0.4 wipe ledger-* 0", is_within_model=False),
@@ -121,8 +193,14 @@ _RANDOM = Schedule("studies = [2400, 1500, 1000, 330]\nepochs = 2\ntrunk_servers
 
 
 def schedule_of(name: str) -> Schedule:
-    """Besides those above, `random-N` has faults drawn from the seed N."""
-    return _RANDOM if name.startswith("random-") else SCHEDULES[name]
+    """Besides those above, `random-N` and `wide-N` have faults drawn from the seed N."""
+    kind, _, seed = name.partition("-")
+    if kind == "wide":
+        at = sorted(random.Random(seed).sample(range(5, 60), 3))
+        admit, add, pause = (share / 100 for share in at)
+        orders = f"{admit} admit hospital-5 --studies 500, {add} add-server trunk-9"
+        return Schedule(_WIDE + _LONG_ROUNDS, orders=f"{orders}, {pause} pause; wait 2; resume")
+    return _RANDOM if kind == "random" else SCHEDULES[name]
 
 
 def play(name: str, home: Path) -> str:
@@ -130,13 +208,15 @@ def play(name: str, home: Path) -> str:
     home.mkdir(parents=True, exist_ok=True)
     job_file, root = home / "job.toml", home.absolute() / "run"
     job_file.write_text(schedule_of(name).toml())
-    if name.startswith("random-"):
-        seed = int(name.removeprefix("random-"))
+    if name.startswith(("random-", "wide-")):
+        seed = int(name.partition("-")[2])
         write_toml(job_file, with_random_faults(load_job(job_file), seed, RANDOM_FAULTS))
+    elif name == "replacing":
+        return replace_members(home.absolute(), root)
     elif name == "twins":
         ending = asyncio.run(record(job_file, root, start_a_twin))
         assert "Another process has joined" in ending, ending
     elif name == "killed-launcher":
         for told in (1, 32, 66, 103):
             asyncio.run(kill_the_launcher(job_file, root, told))
-    return asyncio.run(record(job_file, root))
+    return asyncio.run(record(job_file, root, orders=schedule_of(name).orders))

@@ -55,6 +55,9 @@ class Stream:
                 data = data[wanted:]
                 if len(self._head) == self._head_bytes():
                     self._payload_left, self._payload = self._lengths()[1], blake3()
+                    self._began_s = time.monotonic()
+                    if self._payload_left and self._what == "sent":  # it may never be whole
+                        self._note("began")
                     self._note_if_whole()
             else:
                 if data[0]:  # a zero is a tick
@@ -70,12 +73,16 @@ class Stream:
 
     def _note_if_whole(self) -> None:
         if not self._payload_left:
-            message = msgspec.msgpack.decode(self._head[1 + _LENGTHS.size :])
-            payload = {"size": self._lengths()[1], "digest": self._payload.digest(16)}
-            self._notebook.note(self._what, line=self._line, message=message, **payload)
+            self._note(self._what, digest=self._payload.digest(16), began_s=self._began_s)
             self._head.clear()
-            if message == ["Grant"]:
-                self._notebook.note("memory", **resident_mib())
+
+    def _note(self, what: str, **details) -> None:
+        body = self._head[1 + _LENGTHS.size :]
+        message, size = msgspec.msgpack.decode(body), self._lengths()[1]
+        details |= {"body": [len(body), blake3(body).digest(16)]}
+        self._notebook.note(what, line=self._line, message=message, size=size, **details)
+        if message == ["Grant"]:
+            self._notebook.note("memory", **resident_mib())
 
 
 def resident_mib() -> dict[str, int]:
@@ -143,6 +150,8 @@ def tap_interpreter(notebook: Notebook) -> None:
             notebook.note("wrote", path=os.fspath(arguments[0]))
         elif event == "os.rename":
             notebook.note("renamed", path=os.fspath(arguments[0]), to=os.fspath(arguments[1]))
+        elif event == "os.remove":
+            notebook.note("removed", path=os.fspath(arguments[0]))
 
     sys.addaudithook(hear)
 
@@ -150,12 +159,17 @@ def tap_interpreter(notebook: Notebook) -> None:
 def tap_disk(notebook: Notebook) -> None:
     from splitledger.storage.records import SqliteRecords
 
-    fsync, write = os.fsync, SqliteRecords.write
+    fsync, fdatasync, write = os.fsync, os.fdatasync, SqliteRecords.write
 
     def tapped_fsync(descriptor: int) -> None:
         path, began_s = Path(f"/proc/self/fd/{descriptor}").readlink(), time.monotonic()
         fsync(descriptor)
         notebook.note("synced", path=str(path), began_s=began_s)
+
+    def tapped_fdatasync(descriptor: int) -> None:
+        path, size = Path(f"/proc/self/fd/{descriptor}").readlink(), os.fstat(descriptor).st_size
+        fdatasync(descriptor)
+        notebook.note("flushed", file=path.name, size=size)
 
     async def tapped_write(self, rows, *arguments, **options) -> None:
         await write(self, rows, *arguments, **options)
@@ -168,7 +182,7 @@ def tap_disk(notebook: Notebook) -> None:
         if positions:
             notebook.note("archived", position=max(positions))
 
-    os.fsync, SqliteRecords.write = tapped_fsync, tapped_write
+    os.fsync, os.fdatasync, SqliteRecords.write = tapped_fsync, tapped_fdatasync, tapped_write
 
 
 def tap_ledger(notebook: Notebook) -> None:
@@ -195,6 +209,7 @@ if __name__ == "__main__":
     if sys.argv[1] != "ledger":
         sys.dont_write_bytecode = True
         own = Notebook(taps / f"{Path(sys.argv[2]).stem}.{time.time_ns()}.jsonl")
+        own.note("started", boot=Path("/proc/sys/kernel/random/boot_id").read_text().strip())
         for tap in (tap_tls, tap_disk, tap_ledger, tap_interpreter):
             tap(own)
     cli.main()

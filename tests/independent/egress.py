@@ -1,0 +1,73 @@
+"""Holds each hospital's egress record against what its tap saw leave."""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from pathlib import PurePath
+from typing import NamedTuple
+
+from tests.independent.evidence import Evidence, Life, keyed
+
+
+class Departure(NamedTuple):
+    peer: str
+    kind: str
+    size: int
+    digest: str
+    step: str
+
+
+def sealed(evidence: Evidence, *_):
+    """However often its hospital was killed, a record is one chain of whole lines."""
+    for file, record in evidence.egress.items():
+        secret = evidence.secrets.get(file.removesuffix(".log"), evidence.secrets["hospital-0"])
+        before = b""
+        for number, line in enumerate(record.splitlines(), start=1):
+            text, _, seal = line.rpartition(b" ")
+            if seal.decode() != keyed(secret, b"egress %s %s" % (before, text)):
+                yield f"the seals of {file} break at line {number}"
+                break
+            before = seal
+
+
+def _record_of(life: Life) -> str | None:
+    names = (PurePath(line["path"]).name for line in life.of("wrote"))
+    return next((name for name in names if name.endswith(".log")), None)
+
+
+def _ends(record: bytes) -> dict[Departure, list[int]]:
+    """Where the lines for each departure end. The same may leave several times."""
+    ends, size = defaultdict(list), 0
+    for line in record.splitlines(keepends=True):
+        size += len(line)
+        _, peer, kind, step, length, content, _ = line.decode().split()
+        ends[Departure(peer, kind, int(length), content, step)].append(size)
+    return ends
+
+
+def _departures(life: Life) -> Iterator[tuple[Departure, dict]]:
+    for talk in life.conversations():
+        step = "/".join(map(str, talk.opening[1][0])) if talk.opening[0] == "Ask" else "-"
+        for frame in (frame for frame in talk.frames if frame["what"] == "sent"):
+            content = (frame["size"], frame["digest"]) if frame["size"] else frame["body"]
+            yield Departure(talk.peer, frame["message"][0], *content, step), frame
+
+
+def recorded(evidence: Evidence, *_):
+    """Each message has a line of its own, and a payload's was synced before its first byte left."""
+    for file in {_record_of(life) for life in evidence.lives_of("hospital")}:
+        ends = _ends(evidence.egress.get(file, b""))
+        spare = Counter(departure[:3] for departure, lines in ends.items() for _ in lines)
+        for life in (life for life in evidence.lives_of("hospital") if _record_of(life) == file):
+            flushes = life.of("flushed")
+            for departure, frame in _departures(life):
+                end = ends[departure].pop(0) if ends[departure] else None
+                if end is None:
+                    yield f"{life.node} sent {departure}, which is not in its record"
+                elif frame["size"]:
+                    synced_s = next((f["at_s"] for f in flushes if f["size"] >= end), math.inf)
+                    if synced_s > frame["began_s"]:
+                        yield f"{life.node} sent {departure} before its line was synced"
+            peers = {line["line"]: line["peer"] for line in life.of("opened")}
+            spare.subtract((peers[f["line"]], f["message"][0], f["size"]) for f in life.of("began"))
+        yield from (f"{file} lacks a part of {what} that left" for what in -spare)

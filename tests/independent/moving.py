@@ -1,0 +1,85 @@
+"""Replaces two ledger members under load. That takes kits, each on an address of its own."""
+
+import asyncio
+import os
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from splitledger.config.folder import RunFolder
+from splitledger.ledger.etcd import dying_with_us
+from tests.alliance.kits import Kits
+from tests.clusters import wait_until
+from tests.independent.orders import command
+from tests.independent.recording import tapped
+
+
+class TappedKits(Kits):
+    def start(self, *names: str) -> None:
+        (self.root / "logs").mkdir(exist_ok=True)
+        for name in names:
+            line = tapped(self.root, name, RunFolder(self.kit(name)).node_file(name))
+            with RunFolder(self.root).log(name).open("ab") as log:
+                self.processes[name] = subprocess.Popen(
+                    line, stderr=log, start_new_session=True, preexec_fn=dying_with_us()
+                )
+            self.callback(self.kill, name)
+
+    def kill(self, *names: str) -> None:
+        for process in (self.processes[name] for name in names):
+            if process.poll() is None:
+                os.killpg(process.pid, signal.SIGKILL)
+                process.wait()
+
+    def move(self, member: str) -> None:
+        """Its old machine is not touched."""
+        self.kit(member).rename(self.home / f"old-{member}")
+        self.hosts[member] += "0"
+        self.provision("--trial")
+        asyncio.run(command(self.root, "replace", member))
+
+    def until_voting(self, member: str, more_than: int) -> None:
+        wait_until(lambda: self.times_voting(member) > more_than, within_s=120)
+
+    def times_voting(self, member: str) -> int:
+        return RunFolder(self.root).log(member).read_text().count("voting")
+
+    def is_settled(self) -> bool:
+        return all(status and status["settled"] for status in self.status().values())
+
+
+def replace_members(home: Path, root: Path) -> str:
+    with TappedKits(home, "studies = [9600, 2400, 1610]") as kits:
+        kits.provision("--trial")
+        kits.start(*kits.job.nodes)
+        kits.until_more_saved("hospital-0", 10)
+
+        # A dead member is replaced, and everything is killed as its successor starts.
+        kits.kill("ledger-1")
+        kits.move("ledger-1")
+        times = kits.times_voting("ledger-1")
+        kits.start("ledger-1")
+        time.sleep(1.5)
+        kits.kill(*kits.job.nodes)
+        kits.start(*kits.job.nodes)
+        kits.until_voting("ledger-1", times)
+        kits.until_more_saved("hospital-0", 10)
+
+        # A sleeping one is replaced and wakes, while a server comes back with an empty disk.
+        old, times = kits.processes["ledger-0"], kits.times_voting("ledger-0")
+        os.killpg(old.pid, signal.SIGSTOP)
+        kits.callback(old.kill)
+        kits.move("ledger-0")
+        kits.kill("trunk-1")
+        shutil.rmtree(RunFolder(kits.kit("trunk-1")).state("trunk-1"))
+        kits.start("ledger-0", "trunk-1")
+        os.killpg(old.pid, signal.SIGCONT)
+        kits.until_voting("ledger-0", times)
+        kits.kill("ledger-2")  # now only the two successors are left
+
+        statuses = [kits.processes[name].wait(300) for name in kits.job.hospitals]
+        wait_until(kits.is_settled, within_s=60)
+        kits.gather().root.rename(root)
+    return f"stopped: hospitals exited with {statuses}" if any(statuses) else "finished"
