@@ -85,16 +85,22 @@ def payloads(evidence: Evidence, reading: Reading, retraining: Retraining):
 
 
 def _proposals(life: Life) -> list[dict]:
-    """With a line for each Save in a bundle. To hand one to a scribe is to propose it."""
-    found = []
-    for line in life.of("proposed", "posted", "sent"):
+    """With a line for each Save in a bundle. To hand one to a scribe is to propose it.
+
+    The time that it claims to have left was reckoned after the event loop's last line.
+    """
+    found, before_s = [], 0.0
+    for line in life.of("proposed", "posted", "sent", "got"):
         kind, *fields = line.get("entry") or line["message"]
         if kind == "Bundle":
             found += [line | {"entry": save} for save in fields[0]]
-        elif kind == "HandIn":
-            found.append(line | {"what": "proposed", "entry": fields[0], "left_s": fields[1]})
-        elif line["what"] != "sent":
+        elif kind == "HandIn" and line["what"] == "sent":
+            times = {"at_s": line["began_s"], "claimed_s": before_s + fields[1]}
+            found.append({"what": "proposed", "entry": fields[0], **times})
+        elif "entry" in line:
             found.append(line)
+        if not line.get("size"):  # a frame with a payload may be noted by a pump
+            before_s = line["at_s"]
     return found
 
 
@@ -123,7 +129,7 @@ def leases(evidence: Evidence, reading: Reading, _):
             elif not (expires_s := handed_until_s.get(str(line["entry"]), 0)):
                 yield f"{life.node} proposed to save {step}, which it had not granted"
                 continue
-            late_s = line["at_s"] + line.get("left_s", 0) - expires_s
+            late_s = max(line["at_s"], line.get("claimed_s", 0)) - expires_s
             # A pause may fall between a proposal and its first post. Later ones are a choice.
             if late_s > LEASE_SLACK_S and (line["what"] == "proposed" or step in posted):
                 yield (

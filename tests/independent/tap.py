@@ -42,7 +42,8 @@ class Stream:
         self._head = bytearray()
         self._payload_left = 0
 
-    def feed(self, data: memoryview) -> None:
+    def feed(self, data: memoryview, began_s: float) -> None:
+        """`began_s` is from before the call that moved it, after which a process often waits."""
         while data:
             if self._payload_left:
                 taken, data = data[: self._payload_left], data[self._payload_left :]
@@ -55,7 +56,7 @@ class Stream:
                 data = data[wanted:]
                 if len(self._head) == self._head_bytes():
                     self._payload_left, self._payload = self._lengths()[1], blake3()
-                    self._began_s = time.monotonic()
+                    self._began_s = began_s
                     if self._payload_left and self._what == "sent":  # it may never be whole
                         self._note("began")
                     self._note_if_whole()
@@ -106,18 +107,18 @@ def tap_tls(notebook: Notebook) -> None:
             return certificate
 
         def write(self, data):
-            count = super().write(data)
-            self._out.feed(data[:count])
+            began_s, count = time.monotonic(), super().write(data)
+            self._out.feed(data[:count], began_s)
             return count
 
         def read_into(self, buffer):
-            count = super().read_into(buffer)
-            self._in.feed(buffer[:count])
+            began_s, count = time.monotonic(), super().read_into(buffer)
+            self._in.feed(buffer[:count], began_s)
             return count
 
         def _pump(self, direction, buffer):
-            count = super()._pump(direction, buffer)
-            (self._in if direction == "pump_in" else self._out).feed(buffer[:count])
+            began_s, count = time.monotonic(), super()._pump(direction, buffer)
+            (self._in if direction == "pump_in" else self._out).feed(buffer[:count], began_s)
             return count
 
         def close(self):
