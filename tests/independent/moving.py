@@ -44,7 +44,7 @@ class TappedKits(Kits):
         wait_until(lambda: self.times_voting(member) > more_than, within_s=120)
 
     def times_voting(self, member: str) -> int:
-        return RunFolder(self.root).log(member).read_text().count("voting")
+        return RunFolder(self.root).log(member).read_text().count(": voting\n")
 
     def is_settled(self) -> bool:
         return all(status and status["settled"] for status in self.status().values())
