@@ -1,4 +1,4 @@
-"""Replaces two ledger members under load. That takes kits, each on an address of its own."""
+"""The schedules that take kits, each on an address of its own, whose node files grow stale."""
 
 import asyncio
 import os
@@ -33,12 +33,19 @@ class TappedKits(Kits):
                 os.killpg(process.pid, signal.SIGKILL)
                 process.wait()
 
+    def wipe(self, name: str) -> None:
+        self.kill(name)
+        shutil.rmtree(RunFolder(self.kit(name)).state(name))
+
+    def order(self, *words: str) -> None:
+        asyncio.run(command(self.root, *words))
+
     def move(self, member: str) -> None:
         """Its old machine is not touched."""
         self.kit(member).rename(self.home / f"old-{member}")
         self.hosts[member] += "0"
         self.provision("--trial")
-        asyncio.run(command(self.root, "replace", member))
+        self.order("replace", member)
 
     def until_voting(self, member: str, more_than: int) -> None:
         wait_until(lambda: self.times_voting(member) > more_than, within_s=120)
@@ -46,8 +53,15 @@ class TappedKits(Kits):
     def times_voting(self, member: str) -> int:
         return RunFolder(self.root).log(member).read_text().count(": voting\n")
 
-    def is_settled(self) -> bool:
-        return all(status and status["settled"] for status in self.status().values())
+    def finish(self, root: Path, *servers: str) -> str:
+        def is_settled() -> bool:
+            statuses = self.status()
+            return all((statuses[name] or {}).get("settled") for name in servers)
+
+        exits = [self.processes[name].wait(300) for name in self.job.hospitals]
+        wait_until(is_settled, within_s=60)
+        self.gather().root.rename(root)
+        return f"stopped: the hospitals exited with {exits}" if any(exits) else "finished"
 
 
 def replace_members(home: Path, root: Path) -> str:
@@ -72,14 +86,34 @@ def replace_members(home: Path, root: Path) -> str:
         os.killpg(old.pid, signal.SIGSTOP)
         kits.callback(old.kill)
         kits.move("ledger-0")
-        kits.kill("trunk-1")
-        shutil.rmtree(RunFolder(kits.kit("trunk-1")).state("trunk-1"))
+        kits.wipe("trunk-1")
         kits.start("ledger-0", "trunk-1")
         os.killpg(old.pid, signal.SIGCONT)
         kits.until_voting("ledger-0", times)
         kits.kill("ledger-2")  # now only the two successors are left
+        return kits.finish(root, *kits.job.servers)
 
-        statuses = [kits.processes[name].wait(300) for name in kits.job.hospitals]
-        wait_until(kits.is_settled, within_s=60)
-        kits.gather().root.rename(root)
-    return f"stopped: hospitals exited with {statuses}" if any(statuses) else "finished"
+
+def outgrow_the_files(home: Path, root: Path) -> str:
+    """Of the servers in the members' files one is left, which loses its disk in a blackout."""
+    with TappedKits(home, "studies = [12800, 1610]") as kits:
+        kits.provision("--trial")
+        kits.start(*kits.job.nodes)
+        kits.until_more_saved("hospital-0", 10)
+        kits.hosts["trunk-3"] = kits.hosts["trunk-0"] + "00"
+        kits.provision("--trial")
+        kits.order("add-server", "trunk-3")
+        kits.start("trunk-3")
+        wait_until(lambda: (kits.status().get("trunk-3") or {}).get("ready"), within_s=60)
+        kits.order("drain", "trunk-0")
+        kits.order("drain", "trunk-1")
+
+        left = ["trunk-2", "trunk-3", *kits.job.members, *kits.job.hospitals]
+        kits.kill(*left)
+        kits.wipe("trunk-2")
+        kits.start(*left)
+        kits.until_more_saved("hospital-0", 10)
+        return kits.finish(root, "trunk-2", "trunk-3")
+
+
+ON_KITS = {"replacing": replace_members, "stale-files": outgrow_the_files}

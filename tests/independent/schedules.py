@@ -8,7 +8,7 @@ from pathlib import Path
 from splitledger.cluster.chance import with_random_faults
 from splitledger.config.files import write_toml
 from splitledger.config.job import load_job
-from tests.independent.moving import replace_members
+from tests.independent.moving import ON_KITS
 from tests.independent.recording import kill_the_launcher, record, start_a_twin
 
 RANDOM_FAULTS = 30
@@ -175,7 +175,7 @@ SCHEDULES = {
         "prune --snapshot 0 --yes; restore trunk-1+hospital-0; wait 2; kill * 0;"
         "add-server trunk-4; restore hospital-1; drain trunk-0; restore hospital-2",
     ),
-    "replacing": Schedule(_CHANGING),  # on kits, as moving.py tells
+    **dict.fromkeys(ON_KITS, Schedule("")),  # which write their own jobs
     "twins": Schedule("studies = [3200, 1000]"),
     "killed-launcher": Schedule(_USUAL, "0.25 snapshot, 0.28 wipe trunk-0 20, 0.6 pause trunk-1 9"),
     "no-ledger-disks": Schedule(_USUAL, "0.4 wipe ledger-* 0", is_within_model=False),
@@ -211,8 +211,8 @@ def play(name: str, home: Path) -> str:
     if name.startswith(("random-", "wide-")):
         seed = int(name.partition("-")[2])
         write_toml(job_file, with_random_faults(load_job(job_file), seed, RANDOM_FAULTS))
-    elif name == "replacing":
-        return replace_members(home.absolute(), root)
+    elif name in ON_KITS:
+        return ON_KITS[name](home.absolute(), root)
     elif name == "twins":
         ending = asyncio.run(record(job_file, root, start_a_twin))
         assert "Another process has joined" in ending, ending

@@ -11,7 +11,15 @@ from pathlib import Path
 from tests.independent.schedules import SCHEDULES
 
 _CORES_A_RUN = 2.5
-_FIRST = ("long-log", "replacing", "hubs", "closers", "summers", "scribes")  # they take longest
+_FIRST = (
+    "long-log",
+    "replacing",
+    "stale-files",
+    "hubs",
+    "closers",
+    "summers",
+    "scribes",
+)  # they take longest
 
 
 def sweep(home: Path, seed: int) -> bool:
