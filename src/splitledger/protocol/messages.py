@@ -169,6 +169,7 @@ class Heartbeat(Tagged, frozen=True):
     hospitals: dict[str, Memo] = {}  # that have lately followed the log
     servers: dict[str, tuple[float, Health]] = {}  # how many seconds ago each said this
     address: str | None = None  # of the sender, if it was added to the run
+    members: tuple[str, ...] = ()  # the addresses of ledger members that have moved
 
 
 class Witness(Tagged, frozen=True):

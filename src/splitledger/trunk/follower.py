@@ -111,9 +111,8 @@ class Follower:
         position = self._state.position
         marks = (mark for mark in (*question.marks, position) if 0 <= mark <= position)
         links = {mark: self._archive.link_at(mark) for mark in marks}
-        return Testimony(
-            position, links, tuple(retired), self._state.roster.addresses, self._state.moves
-        )
+        added = self._peers.added_servers | self._state.roster.addresses
+        return Testimony(position, links, tuple(retired), added, self._state.moves)
 
     async def locate(self) -> Located:
         if not (self.ready and await self.propose(None)):
@@ -177,7 +176,7 @@ class Follower:
         with self._waits.on("the ledger, to catch up with it"):
             # Only a write shows where the log ends: a read may be answered from the past.
             while not (await self.propose(None if self._state.terms else self._terms)):
-                pass
+                self._ledger.learn(self._peers.moved_members)
         self._caught_up = True
         while True:
             await asyncio.sleep(QUIET_S / 3)

@@ -56,6 +56,9 @@ class Peers:
     ) -> None:
         self.name = name
         self.ready: list[str] = []  # for steps, in the order of the ring. It may name this server.
+        # What heartbeats have told, for a server that has lost its log and has an old node file.
+        self.added_servers: dict[str, str] = {}
+        self.moved_members: dict[str, None] = {}
         self._attendance = attendance
         self._roster = archive.state.roster
         self._archive = archive
@@ -161,7 +164,8 @@ class Peers:
             )
             return await channel.send(self._heartbeat({}, {}))
         if message.address:  # all that this server's own file names may have left
-            self._network.learn({channel.peer: message.address})
+            self.added_servers[channel.peer] = message.address
+            self._network.learn(self.added_servers)
         self._note(channel.peer, message)
         self._attendance.told_of(message.hospitals)
         if self.name not in self._hubs():
@@ -175,7 +179,10 @@ class Peers:
         link = self._archive.link_at(own.durable)
         place = self._roster.places.get(self.name)
         address = place.address if place else None
-        return Heartbeat(own.durable, link, own.ready, own.load, hospitals, servers, address)
+        members = tuple(move.client for move in self._archive.state.moves.values())
+        return Heartbeat(
+            own.durable, link, own.ready, own.load, hospitals, servers, address, members
+        )
 
     def _hearsay(self) -> dict[str, tuple[float, Health]]:
         at_s = now_s()
@@ -270,6 +277,7 @@ class Peers:
             self._review()
 
     def _note(self, server: str, said: Heartbeat) -> None:
+        self.moved_members |= dict.fromkeys(said.members)
         if peer := self._peers.get(server):
             peer.heard_s = peer.first_hand_s = now_s()
             peer.health = Health(said.durable, said.ready, said.load)
