@@ -48,5 +48,6 @@ versions are measured against it.
 | [revocation](revocation.md) | a signed list, and what it takes to put a node out of etcd |
 | [scans](scans.md) | a hospital's own files: the cache, the fingerprint, and who says where they are |
 | [using the result](using-the-result.md) | how a hospital knows that a snapshot is complete, and what is exported |
+| [the console](console.md) | what an operator can know, what health means, and what watching costs |
 | [simulation](simulation.md) | the nodes on virtual time |
 | [bugs](bugs.md) | every one that was found |

@@ -34,6 +34,18 @@ def test_only_a_hospital_that_saves_steps_is_healthy(tmp_path: Path) -> None:
     assert ongoing == {f"hospital-{n} saving nothing": n != 1 for n in (1, 2, 3)}
 
 
+def test_coming_back_is_not_yet_health(tmp_path: Path) -> None:
+    run = MadeUp(JOB, tmp_path)
+    run.save("hospital-0")
+    run.look()
+    run.connected.remove("hospital-0")
+    assert healths(run.look(after_s=6))[0] == "absent"
+    run.connected.add("hospital-0")
+    assert healths(run.look())[0] == "stalled"
+    run.save("hospital-0")
+    assert healths(run.look())[0] == "saving"
+
+
 def test_a_step_of_unknown_age_is_no_sign_of_health(tmp_path: Path) -> None:
     run = MadeUp(JOB, tmp_path)
     run.save("hospital-0", is_watched=False)

@@ -109,7 +109,9 @@ class Chronicle(msgspec.Struct):
                     is_fault = isinstance(fact, Joined | Retired)
                     lane: Lane = "hospital" if isinstance(fact, Joined) else "run"
                     self.note(Event(lane, words, self.state.saved, time, time, is_fault))
-                if isinstance(fact, Paused):
+                if isinstance(fact, Joined):
+                    self.site(fact.hospital).reason = None  # it was its earlier self's
+                elif isinstance(fact, Paused):
                     for site in self.sites.values():
                         site.quiet_since = time
         return steps, rounds

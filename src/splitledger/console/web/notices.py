@@ -20,14 +20,15 @@ def notices(overview: Overview, obstacle: str | None) -> Iterator[Notice]:
         mend = f"The console needs {obstacle}." if obstacle else "Are they running?"
         yield Notice(has_begun, "No trunk server answers", mend)
         return
-    yield from _ledger(overview, has_begun)
     if not any(vitals.ready for vitals in answers):
         waits = sorted({vitals.waiting for vitals in answers if vitals.waiting})[:3]
         mend = f"Nothing can be saved. They wait for {'; '.join(waits) or 'the ledger'}."
         yield Notice(has_begun, "No trunk server is ready", mend)
+        yield from _ledger(overview)
         return
     yield from _hospitals(overview)
     yield from _servers(overview, has_begun)
+    yield from _ledger(overview)
     if overview.phase == "paused":
         yield Notice(False, "The run is paused", "`splitledger resume` lets it go on.")
     for snapshot in overview.snapshots:
@@ -55,14 +56,13 @@ def _servers(overview: Overview, has_begun: bool) -> Iterator[Notice]:
             yield Notice(False, f"{server.name} is held up", f"It waits for {vitals.waiting}.")
 
 
-def _ledger(overview: Overview, has_begun: bool) -> Iterator[Notice]:
+def _ledger(overview: Overview) -> Iterator[Notice]:
+    """Never urgent in itself: if the ledger stops, no server is ready, and that is."""
     if names := [member.name for member in overview.members if member.trouble]:
-        if len(names) == 1:
-            words = f"{names[0]} is not voting"
-            mend = "The other two carry on. If it is gone for good, `splitledger replace` it."
-        else:
-            words, mend = f"{_are(names)} not voting", "The ledger needs two. Are they running?"
-        yield Notice(has_begun and len(names) > 1, words, mend)
+        mend = "The other two carry on. If it is gone for good, `splitledger replace` it."
+        if len(names) > 1:
+            mend = "It needs two. If this outlasts an election, see that they are running."
+        yield Notice(False, f"{_are(names)} not voting", mend)
 
 
 def _some(names: list[str]) -> str:

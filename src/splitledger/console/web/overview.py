@@ -187,6 +187,8 @@ def _hospital(name: str, chronicle: Chronicle, sight: Sight, patience_s: float) 
     if memo or not sight.surroundings or site.seen_at is None:
         site.seen_at = sight.time
     quiet_s, unseen_s = sight.time - site.quiet_since, sight.time - site.seen_at
+    # Coming back does not end a trouble: only a saved step does.
+    is_troubled = name in chronicle.troubles and chronicle.troubles[name].start == site.quiet_since
     health: Health
     if name in state.retired or not account.batches.left:
         health = "retired" if name in state.retired else "done"
@@ -196,7 +198,7 @@ def _hospital(name: str, chronicle: Chronicle, sight: Sight, patience_s: float) 
         health = "unknown"
     elif min(quiet_s, unseen_s) > GRACE_S:
         health = "absent"
-    elif quiet_s > patience_s:
+    elif quiet_s > patience_s or is_troubled:
         health = "refused" if site.reason else "stalled"
     else:
         health = "saving" if site.saved_at == site.quiet_since else "unknown"

@@ -66,12 +66,17 @@ const line = (...cells) => make("tr", "", ...cells);
 const fill = (id, children, otherwise) =>
   $(id).replaceChildren(...(children.length || !otherwise ? children : [line(aside(otherwise))]));
 const withCode = (words) => words.split("`").map((part, n) => (n % 2 ? make("code", "", part) : part));
-const count = (number) => number.toLocaleString("en-GB");
+const count = new Intl.NumberFormat("en-GB").format;
 const mib = (bytes) => count(Math.round(bytes / 2 ** 20));
-const clock = (time) => new Date(time * 1000).toLocaleTimeString("en-GB");
-const dated = (time) => new Date(time * 1000).toLocaleString("en-GB");
+const clock = timeFormat({ timeStyle: "medium" });
+const dated = timeFormat({ dateStyle: "medium", timeStyle: "medium" });
 const isOver = () => overview.phase === "finished";
 const isServing = (server) => ["serving", "draining"].includes(server.stage);
+
+function timeFormat(styles) {
+  const { format } = new Intl.DateTimeFormat("en-GB", styles);
+  return (time) => format(time * 1000);
+}
 
 function span(seconds) {
   if (seconds < 100) return `${Math.max(0, Math.round(seconds))} s`;
@@ -173,7 +178,8 @@ function serverTile(server) {
 function drawCore() {
   const budget = `of ${mib(overview.budget_bytes)} MiB`;
   $("budget").textContent = isOver() ? `peak memory held, ${budget}` : `memory held ${budget}, and load`;
-  fill("servers", overview.servers.map(serverTile));
+  const isAiling = (server) => isServing(server) && !server.vitals?.ready && !isOver();
+  fill("servers", overview.servers.toSorted((a, b) => isAiling(b) - isAiling(a)).map(serverTile));
   $("position").textContent = `${count(overview.position)} entries, trunk version ${count(overview.version)}`;
   fill("members", overview.members.map(({ name, office }) => {
     const tone = { leader: "good", follower: "good", unknown: "idle" }[office] ?? "wary";
