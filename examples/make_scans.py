@@ -70,7 +70,7 @@ def main() -> None:
         f"[data]\nfindings = {json.dumps(findings)}\n\n"
         '[scans]\nfolder = "{hospital}"\n'
     )
-    print(f"Try: splitledger run {given.folder / 'job.toml'} --dir {given.folder}-run")
+    print(f"Wrote {len(job.hospitals)} hospitals' scans, and a job for them, in {given.folder}.")
 
 
 if __name__ == "__main__":

@@ -7,7 +7,6 @@ import shutil
 import socket
 import subprocess
 import threading
-import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -21,6 +20,7 @@ from splitledger.protocol.ports import LinkError
 from splitledger.transport import routes
 from splitledger.transport.authorities import Authorities
 from tests.alliance.kits import Kits
+from tests.alliance.links import blocked_port, thin_link
 from tests.clusters import splitledger, wait_until
 
 SITE = "hospital-0"
@@ -55,24 +55,6 @@ def tinyproxy(home: Path, allowed_port: int) -> Iterator[int]:
         proxy.wait()
 
 
-@contextlib.contextmanager
-def thin_link(address: str, mbit_s: float) -> Iterator[str]:
-    def carry(source: socket.socket, sink: socket.socket) -> None:
-        with contextlib.suppress(OSError):
-            while data := source.recv(1 << 16):
-                time.sleep(8e-6 * len(data) / mbit_s)
-                sink.sendall(data)
-
-    def relay() -> None:
-        with listener.accept()[0] as near, socket.create_connection(split_address(address)) as far:
-            threading.Thread(target=carry, args=(far, near), daemon=True).start()
-            carry(near, far)
-
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        threading.Thread(target=relay, daemon=True).start()
-        yield f"127.0.0.1:{listener.getsockname()[1]}"
-
-
 def test_preflight_names_each_mend(tmp_path: Path) -> None:
     with Kits(tmp_path, "studies = [320]", "trunk_servers = 1") as kits:
         kits.provision()
@@ -102,11 +84,9 @@ def test_preflight_names_each_mend(tmp_path: Path) -> None:
         assert found["link"].startswith("failed") and "raise it to" in found["link"]
         assert "failed: The run was begun with another job" in found["numerics"]
 
-        # A port whose queue is full drops what comes, as a firewall does.
-        with socket.create_server(("127.0.0.1", 0), backlog=0) as full:
-            kits.edit(SITE, thin, blocked := f"127.0.0.1:{full.getsockname()[1]}")
-            with socket.create_connection(full.getsockname()):
-                found = preflight(kits)
+        with blocked_port() as blocked:
+            kits.edit(SITE, thin, blocked)
+            found = preflight(kits)
         assert f"{blocked} does not answer. If it is running, open port" in found["connections"]
 
 

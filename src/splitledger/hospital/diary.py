@@ -60,7 +60,8 @@ class DiaryFiles:
         scalars |= {f"auroc/{finding}": area for finding, area in scores.auroc_by_finding.items()}
         self._curves.add(epochs, {tag: each for tag, each in scalars.items() if each is not None})
         self.auroc = scores.auroc
-        log.info("after %d epochs: held-out AUROC %s, loss %.4f", epochs, scores.auroc, scores.loss)
+        auroc = "undefined" if scores.auroc is None else f"{scores.auroc:.3f}"
+        log.info("after %d epochs: held-out AUROC %s, loss %.4f", epochs, auroc, scores.loss)
 
     def close(self) -> None:
         self._curves.close()

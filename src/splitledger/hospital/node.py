@@ -203,7 +203,7 @@ class Hospital:
             case Admitted() as admitted:
                 self._begin_late(admitted)
             case Paused(paused=paused):
-                self.standing.paused = paused
+                self._note_pause(paused)
             case Retired():
                 raise FatalError("This hospital has been retired from the run.")
 
@@ -214,7 +214,12 @@ class Hospital:
                 f"This hospital was admitted with {admitted.studies} studies. "
                 "Make that the last number of `admitted` in its node file."
             )
-        self.standing.paused = admitted.paused
+        self._note_pause(admitted.paused)
+
+    def _note_pause(self, paused: bool) -> None:
+        if paused != self.standing.paused:
+            log.info("the operator has %s the run", "paused" if paused else "resumed")
+        self.standing.paused = paused
 
     async def _apply(self, saved: Saved) -> None:
         """The one place where a hospital's weights change."""
@@ -291,7 +296,7 @@ class Hospital:
             await self._changed.until(is_stuck)
             reason = collections.Counter(self._refusals).most_common(1)[0][0]
             mend = (
-                ": raise `lease_s` to suit its link and the load"
+                ": raise `lease_s` in every job file, by as much as `preflight` says"
                 if reason == "lease-expired"
                 else ""
             )

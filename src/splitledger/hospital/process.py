@@ -68,5 +68,6 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
                 )
                 work.append(gauges.keep_writing())
             await race(*work)
+            log.info("its work is done, and its part of the final snapshot is filed")
 
     await live_in(state, train)
