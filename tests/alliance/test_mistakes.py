@@ -64,7 +64,7 @@ def a_corrupt_image_and_a_row_without_a_file(kits: Kits) -> None:
     (scans / "00003.dcm").rename(aside := kits.home / "aside")
     said = complaint_of(kits, SITE)
     assert "00001.png: cannot be read" in said and "Replace it" in said
-    assert "line 5, 00003.dcm: no such file" in said and "Put it there" in said
+    assert "line 5, 00003.dcm: no such file" in said and "or remove the row" in said
     mend()
     aside.rename(scans / "00003.dcm")
 

@@ -128,11 +128,6 @@ def test_random_drills_have_every_action_and_stay_inside_the_fault_model() -> No
     assert actions == set(Action.__args__)
 
 
-@pytest.mark.parametrize("job_file", sorted(EXAMPLES.glob("*.toml")), ids=lambda path: path.stem)
-def test_the_example_drills_can_be_read(job_file: Path) -> None:
-    assert load_job(job_file).event
-
-
 def survive(job_file: Path, root: Path) -> Run:
     splitledger("run", job_file, "--dir", root)
     run = Run(RunFolder(root))
