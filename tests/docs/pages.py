@@ -1,7 +1,8 @@
 """The documentation, read as the tests need it: its pages, their headings and their code blocks.
 
 A block that cannot run in a test has `<!-- not run: why -->` on the line before it. A block whose
-first line is a comment with a file's name, such as `# job.toml`, is that file.
+first line is a comment with a file's name, such as `# chest.py`, is that file, and any other
+that has `studies` in it is `job.toml`.
 """
 
 import re
@@ -29,7 +30,13 @@ class Block:
     @property
     def file(self) -> str | None:
         named = re.match(r"# ([\w/.-]+\.(py|toml))\n", self.text)
-        return named[1] if named else None
+        if named:
+            return named[1]
+        return "job.toml" if self.language == "toml" and "studies = " in self.text else None
+
+    @property
+    def must_run(self) -> bool:
+        return self.language == "sh" and not self.is_excused
 
     def __str__(self) -> str:
         return f"{self.page.relative_to(ROOT)}, under '{self.heading}':\n{self.text}"

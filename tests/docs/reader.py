@@ -2,7 +2,8 @@
 
 A machine is a folder, a shell that stays open, and a loopback address. `scp` copies between those
 folders. A block that begins with `# on NAME` is typed on that machine, and any other on `desk`.
-A line that ends in `# fails` must fail, and every other must succeed.
+A line that ends in `# fails` must fail, and every other must succeed. `make` only says what it
+would do, as these tests run under it.
 """
 
 import contextlib
@@ -18,9 +19,13 @@ from pathlib import Path
 from tests.clusters import wait_until
 from tests.docs.pages import ROOT, Block, blocks
 
+# Words in the pages that stand for something which an earlier command has printed.
+_PLACEHOLDERS = {"DIGEST": r"is code (\w+), which is not in", "SEAL": r"last seal (\w+)"}
+
 # On one machine all interfaces are shared, so a kit that arrives listens on its machine's alone.
 _PREAMBLE = r"""
 set -e -o pipefail
+make() { command make --dry-run -C "$ROOT" "$@" > /dev/null; }
 scp() {
     local paths=() path
     for path; do paths+=("$(sed -E "s|^([a-z0-9-]+):|$MACHINES/\1/|" <<< "$path")"); done
@@ -34,27 +39,28 @@ scp() {
 
 
 class Reader(contextlib.ExitStack):
-    def __init__(self, home: Path, smaller: dict[str, str]) -> None:
-        """`smaller` says what to type instead of what, so that long things are over soon."""
+    def __init__(self, home: Path, instead: dict[str, str]) -> None:
+        """`instead` says what to type for each pattern, mostly so that jobs are over soon."""
         super().__init__()
-        self.home, self.instead = home, dict(smaller)
+        self.home, self.desk = home, home / "desk"
+        self.instead = {r"\.venv/bin/": "", **instead}
         self._subnet = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(250)}"
         self._shells: dict[str, subprocess.Popen[str]] = {}
-        self.desk.mkdir()
+        self._taken: set[Block] = set()
         shutil.copytree(ROOT / "examples", self.desk / "examples")
 
-    @property
-    def desk(self) -> Path:
-        return self.home / "desk"
-
     def follow(self, page: str, *headings: str, n: int = 0) -> str:
-        """Does all that stands under these headings, and returns what that printed."""
-        printed = ""
+        """Does all that stands under these headings, or on the page. Returns what was printed."""
+        chosen = [] if headings else blocks(ROOT / page)
         for heading in headings:
             under = [block for block in blocks(ROOT / page) if block.heading == heading]
             assert under, f"{page} has no block under '{heading}'"
-            printed += "".join(self._take(block, n) for block in under if not block.is_excused)
-        return printed
+            chosen += under
+        return "".join(self._take(block, n) for block in chosen if not block.is_excused)
+
+    def assert_has_followed(self, pages: tuple[str, ...]) -> None:
+        for block in (block for page in pages for block in blocks(ROOT / page)):
+            assert block in self._taken or not block.must_run, f"Never typed: {block}"
 
     def type(self, text: str, machine: str = "desk") -> str:
         shell, script = self._shell(machine), self.home / "typed.sh"
@@ -70,9 +76,10 @@ class Reader(contextlib.ExitStack):
         return printed
 
     def _take(self, block: Block, n: int) -> str:
+        self._taken.add(block)
         text = block.text.replace("$N", str(n))
-        for written, typed in self.instead.items():
-            text = text.replace(written, typed)
+        for pattern, typed in self.instead.items():
+            text = re.sub(pattern, typed, text)
         text = re.sub(r'"core-(\d+)"', rf'"{self._subnet}.1\1"', text)
         if block.file:
             (self.desk / block.file).write_text(text)
@@ -80,8 +87,9 @@ class Reader(contextlib.ExitStack):
             return ""
         machine = re.match(r"# on ([\w-]+)\n", text)
         printed = self.type(text, machine[1] if machine else "desk")
-        if digest := re.search(r"is code (\w+), which is not in", printed):
-            self.instead["DIGEST"] = digest[1]
+        for placeholder, pattern in _PLACEHOLDERS.items():
+            if found := re.search(pattern, printed):
+                self.instead[placeholder] = found[1]
         return printed
 
     def _shell(self, machine: str) -> subprocess.Popen[str]:
@@ -92,7 +100,7 @@ class Reader(contextlib.ExitStack):
                 self._shells[machine] = shell = subprocess.Popen(
                     ["bash"],
                     cwd=self.home / machine,
-                    env=os.environ | {"PATH": path, "MACHINES": str(self.home)},
+                    env=os.environ | {"PATH": path, "MACHINES": str(self.home), "ROOT": str(ROOT)},
                     stdin=subprocess.PIPE,
                     stdout=screen,
                     stderr=screen,

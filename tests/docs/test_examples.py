@@ -1,0 +1,46 @@
+"""Every file in `examples/` is run or loaded.
+
+A job passes all the checks that `run` makes before it starts, at its full size, and then trains a
+few studies in one process. `make drills` runs the drills whole, and the tutorial `make_scans.py`.
+"""
+
+import runpy
+import shutil
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from splitledger.audit.baseline import baseline
+from splitledger.cluster.preparation import prepared
+from splitledger.config.folder import RunFolder
+from splitledger.config.job import load_job
+from tests.docs.examples import EXAMPLES, shrunk
+
+JOBS = sorted(str(path.relative_to(EXAMPLES)) for path in EXAMPLES.rglob("*.toml"))
+
+
+@pytest.mark.parametrize("name", JOBS)
+def test_a_job(tmp_path: Path, name: str) -> None:
+    job_file = shutil.copytree(EXAMPLES, tmp_path / "examples") / name
+    if npz := load_job(job_file).data.npz:
+        images, labels = np.zeros((4708, 28, 28), np.uint8), np.arange(4708)[:, None] % 2
+        tested = {"test_images": images[:4], "test_labels": labels[:4]}
+        np.savez(npz, train_images=images, train_labels=labels, **tested)
+    with prepared(job_file, RunFolder(tmp_path / "run")) as (job, _):
+        assert baseline(shrunk(job, studies=4))["hospitals"].keys() == {"hospital-0"}
+
+
+@pytest.mark.parametrize("cores", [1, 4, 64])
+def test_the_demos_job(tmp_path: Path, cores: int) -> None:
+    job_file = tmp_path / "job.toml"
+    job_file.write_text(runpy.run_path(str(EXAMPLES / "demo.py"))["job_for"](cores))
+    with prepared(job_file, RunFolder(tmp_path / "run")) as (job, _):
+        assert {event.action for event in job.event} == {"kill", "snapshot"}
+
+
+def test_no_other_file_is_left_out() -> None:
+    modules = {load_job(EXAMPLES / name).network.build.partition(":")[0] for name in JOBS}
+    known = {*JOBS, *(f"networks/{each}.py" for each in modules), "demo.py", "make_scans.py"}
+    files = (path for path in EXAMPLES.rglob("*.*") if path.suffix not in (".pyc", ".npz"))
+    assert {str(path.relative_to(EXAMPLES)) for path in files} <= known

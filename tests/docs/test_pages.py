@@ -1,0 +1,173 @@
+"""What can be held to the code without running it: keys, commands, paths and links."""
+
+import re
+import shlex
+import tomllib
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import pytest
+import typer
+from msgspec import inspect
+
+from splitledger.cli import app
+from splitledger.config.alliance import Alliance
+from splitledger.config.job import Action, Job
+from splitledger.config.network import STAND_IN
+from splitledger.config.node import NodeConfig
+from tests.docs.pages import GUIDES, ROOT, blocks, headings, prose
+
+REFERENCE = ROOT / "docs/reference.md"
+PAGES = [*GUIDES, *ROOT.glob("journal/*.md"), *ROOT.glob("tests/**/*.md")]
+each_guide = pytest.mark.parametrize("page", GUIDES, ids=lambda page: str(page.relative_to(ROOT)))
+
+
+def rows_under(heading: str, page: Path = REFERENCE) -> list[list[str]]:
+    """The rows of its tables that begin with a name."""
+    section = page.read_text().partition(f"\n## {heading}\n")[2].partition("\n## ")[0]
+    return [row.strip("| ").split(" | ") for row in re.findall(r"(?m)^\| `.*", section)]
+
+
+def keys_of(table: Any, prefix: str = "") -> Iterator[tuple[str, inspect.Field]]:
+    for field in table.fields:
+        kind = field.type.types[0] if isinstance(field.type, inspect.UnionType) else field.type
+        kind = getattr(kind, "item_type", kind)
+        if isinstance(kind, inspect.StructType):
+            yield from keys_of(kind, f"{prefix}{field.name}.")
+        else:
+            yield prefix + field.name, field
+
+
+def commands_of(group: Any, prefix: str = "") -> dict[str, Any]:
+    found = {}
+    for name, command in group.commands.items():
+        is_group = hasattr(command, "commands")
+        found |= commands_of(command, f"{name} ") if is_group else {prefix + name: command}
+    return found
+
+
+COMMANDS = commands_of(typer.main.get_command(app))
+
+
+def options_of(name: str) -> set[str]:
+    return {word for each in COMMANDS[name].params for word in each.opts if word.startswith("--")}
+
+
+def split_command(line: str) -> tuple[str, str]:
+    """Into a command's name and the rest."""
+    [name] = [name for name in COMMANDS if f"{line} ".startswith(f"{name} ")] or [None]
+    assert name, f"There is no command `{line}`"
+    return name, line.removeprefix(name)
+
+
+@pytest.mark.parametrize(
+    ("heading", "schema"),
+    [("The job file", Job), ("The alliance file", Alliance), ("The node file", NodeConfig)],
+)
+def test_the_reference_has_each_key_and_its_default(heading: str, schema: type) -> None:
+    keys = dict(keys_of(inspect.type_info(schema)))
+    written = {key.strip("`"): default for key, default, *_ in rows_under(heading)}
+    if schema is Job:
+        del keys["admitted"], keys["added_servers"]  # which no file may have
+        del written["scans"]  # whose keys are under the node file
+        keys = {key: field for key, field in keys.items() if not key.startswith("scans.")}
+    assert written.keys() == keys.keys()
+    for key, field in keys.items():
+        assert (written[key] == "required") == field.required, key
+        if field.default not in (None, (), msgspec.NODEFAULT, STAND_IN):
+            value = tomllib.loads(f"value = {written[key].strip('`')}")["value"]
+            assert msgspec.convert(value, type(field.default)) == field.default, key
+
+
+def test_the_reference_has_each_command_and_option() -> None:
+    usages = [usage for row in rows_under("Commands") for usage in re.findall("`(.+?)`", row[0])]
+    written = {
+        name: set(re.findall("--[a-z-]+", rest)) for name, rest in map(split_command, usages)
+    }
+    assert written == {name: options_of(name) for name in COMMANDS}
+
+
+def test_each_fault_is_described() -> None:
+    rows = rows_under("Faults", ROOT / "docs/running.md")
+    assert {name for row in rows for name in re.findall(r"\w+", row[0])} == set(Action.__args__)
+
+
+@each_guide
+def test_commands_parse_even_if_they_are_not_run(page: Path) -> None:
+    targets = re.findall(r"(?m)^([\w-]+):", (ROOT / "Makefile").read_text())
+    for block in blocks(page):
+        for line in block.text.splitlines():
+            if not re.match(r"(\.venv/bin/)?(splitledger|python|pytest|make) ", line):
+                continue
+            assert block.language == "sh", f"Mark it as `sh`: {block}"
+            program, *words = shlex.split(re.sub(r" >.*", "", line), comments=True)
+            if program.endswith("splitledger"):
+                name, rest = split_command(shlex.join(words))
+                COMMANDS[name].make_context(name, shlex.split(rest))
+            elif program == "make":
+                assert words[0] in targets, line
+            elif words[0] == "-m":
+                module = ROOT / words[1].replace(".", "/")
+                assert module.with_suffix(".py").exists() or (module / "__main__.py").exists(), line
+
+
+@each_guide
+def test_commands_in_the_text_exist(page: Path) -> None:
+    for line in re.findall(r"`splitledger\s+([a-z][^`]*)`", prose(page)):
+        name, rest = split_command(" ".join(line.split()))
+        assert set(re.findall("--[a-z-]+", rest)) <= options_of(name), line
+
+
+@each_guide
+def test_settings_are_those_of_some_file(page: Path) -> None:
+    node = {"name": "", "run": "", "job": "", "credentials": "", "state": "", "servers": {}}
+    for block in (block for block in blocks(page) if block.language == "toml"):
+        table = tomllib.loads(block.text)
+        if "hosts" in table:
+            msgspec.convert(table, Alliance)
+        elif table.keys() <= set(NodeConfig.__struct_fields__):
+            msgspec.convert(node | table, NodeConfig)
+        else:
+            msgspec.convert({"studies": [64] * 40, "trunk_servers": 16} | table, Job)
+
+
+@each_guide
+def test_files_that_are_named_exist(page: Path) -> None:
+    folders = "benchmarks|deploy|examples|journal|spec|tests"
+    for path in re.findall(rf"(?<![\w/.])(?:{folders})/[\w/@.-]*[\w/]", page.read_text()):
+        assert (ROOT / path).exists(), path
+
+
+def test_the_architecture_names_the_code_as_it_is() -> None:
+    page, package = ROOT / "docs/architecture.md", ROOT / "src/splitledger"
+    listed = [
+        name for row in rows_under("The code", page) for name in re.findall(r"`(\w+)", row[0])
+    ]
+    linter = tomllib.loads((ROOT / "pyproject.toml").read_text())["tool"]["importlinter"]
+    [layers] = [contract["layers"] for contract in linter["contracts"] if "layers" in contract]
+    ranks = {name: n for n, layer in enumerate(layers[::-1]) for name in layer.split(" | ")}
+    assert set(listed[1:]) == set(ranks) and listed[1:] == sorted(listed[1:], key=ranks.get)
+    for path, function in re.findall(r"`(\w+/\w+\.py)`(?:, `(\w+)`)?", page.read_text()):
+        assert f"def {function}" in (package / path).read_text(), (path, function)
+
+
+def test_the_index_has_every_page() -> None:
+    index = (ROOT / "docs/README.md").read_text()
+    pages = {page.name for page in ROOT.glob("docs/*.md")} - {"README.md"}
+    assert not {name for name in pages if f"]({name})" not in index}
+
+
+def test_links_lead_somewhere() -> None:
+    broken = []
+    for page in PAGES:
+        for path, anchor in re.findall(r"\]\((?!https?:)([^)#\s]*)#?([^)\s]*)\)", prose(page)):
+            target = page.parent / path if path else page
+            if not target.exists() or (anchor and anchor not in map(slug, headings(target))):
+                broken.append(f"{page.relative_to(ROOT)}: {path}#{anchor}")
+    assert not broken
+
+
+def slug(heading: str) -> str:
+    return re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-")
