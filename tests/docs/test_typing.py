@@ -77,6 +77,7 @@ def test_the_guides_to_running_an_alliance(tmp_path: Path) -> None:
         reader.follow(HOSPITAL, "Join")
         kits.until_more_saved("hospital-0", 40)
         reader.type("splitledger pause alliance")
+        reader.follow(HOSPITAL, "Check your part of the run")
         reader.follow(MACHINES, "Renew")
         assert "Pruned" in reader.follow(RUNBOOK, "Prune history")
 
