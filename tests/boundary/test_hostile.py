@@ -11,10 +11,16 @@ import pytest
 
 from splitledger.audit.log import read_facts
 from splitledger.cluster.launcher import launch
+from splitledger.cluster.machine import allow_many_sockets, free_addresses
 from splitledger.cluster.processes import node_command
-from splitledger.concurrency import now_s, race
+from splitledger.concurrency import now_s, race, stop
+from splitledger.config.node import split_address
 from splitledger.protocol.entries import Refuse, decode_entry
+from splitledger.protocol.messages import Borrow, Done, Grant, Message
+from splitledger.protocol.ports import Channel, LinkError
 from splitledger.transport import crowd
+from splitledger.transport.authorities import Authorities
+from splitledger.transport.network import TlsNetwork
 from tests.clusters import Run, splitledger, write_job
 
 HONEST, POISONER, FLOODER = ["hospital-0", "hospital-1", "hospital-2"], "hospital-3", "hospital-4"
@@ -83,9 +89,51 @@ def test_honest_sites_train_and_learn_beside_hostile_ones(tmp_path: Path) -> Non
     junk = sum(isinstance(e, Refuse) and e.step.id.hospital == FLOODER for e in entries)
     assert 64 < junk < 2 * (80 + 4 * took_s)
     most = crowd.MOST_STRANGERS + crowd.SITE_CONNECTIONS
-    assert most <= max(sockets) < 1.5 * most  # with its files, and the honest nodes' sockets
-    assert crowd.MOST_STRANGERS < max(hostile_sockets) <= most + CLOSING  # twice as many are tried
+    assert max(sockets) < 1.5 * most  # with its files, and the honest nodes' sockets
+    assert 0 < max(hostile_sockets) <= most + CLOSING  # twice as many are tried
     splitledger("verify", run.folder.root)
+
+
+def test_a_server_holds_exactly_as_many_connections_as_it_says(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Twice as many are tried of each kind, and all are held until they have been counted."""
+    monkeypatch.setattr(crowd, "HANDSHAKE_S", 600.0)
+    allow_many_sockets()
+    authorities = Authorities.found(tmp_path / "authorities")
+    trunk, site = (authorities.issue(name, tmp_path / name) for name in ("trunk-0", FLOODER))
+
+    async def grant_for_ever(channel: Channel, _: Message) -> None:
+        await channel.send(Grant())
+        await channel.receive(Done)
+
+    async def flood(address: str, held: contextlib.AsyncExitStack) -> tuple[int, int]:
+        serving = asyncio.create_task(TlsNetwork(trunk, {}, address).serve(grant_for_ever))
+        held.push_async_callback(stop, serving)
+        await asyncio.sleep(0)
+        network, granted = TlsNetwork(site, {"trunk-0": address}), 0
+        held.callback(network.close)
+        for _ in range(2 * crowd.SITE_CONNECTIONS):
+            with contextlib.suppress(LinkError):
+                channel = await held.enter_async_context(network.dial("trunk-0"))
+                await channel.send(Borrow(0, 32, True))
+                await channel.receive(Grant)
+                granted += 1
+        strangers = []
+        for _ in range(2 * crowd.MOST_STRANGERS):
+            reader, writer = await asyncio.open_connection(*split_address(address))
+            held.callback(writer.close)
+            strangers.append(reader)
+        await strangers[crowd.MOST_STRANGERS - 1].read()  # the last that must be put out
+        await asyncio.sleep(0.1)
+        return granted, sum(not reader.at_eof() for reader in strangers)
+
+    async def count(address: str) -> tuple[int, int]:
+        async with asyncio.timeout(120), contextlib.AsyncExitStack() as held:
+            return await flood(address, held)
+
+    with free_addresses(1) as [address]:
+        assert asyncio.run(count(address)) == (192, 256)  # as docs/threat-model.md has them
 
 
 async def linger(own: crowd.Crowd, address: str) -> None:
