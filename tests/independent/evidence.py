@@ -20,6 +20,7 @@ from splitledger.config.job import Job, load_job
 
 _OPENINGS = {
     *("Ask", "Borrow", "Follow", "Propose", "AskRevoked", "Inspect", "Testify", "Locate"),
+    *("AskSnapshots", "Examine", "LookAround"),
     *("HandIn", "Store", "Fetch", "FetchVersion", "FetchLog", "AddUp", "Witness"),
 }
 
