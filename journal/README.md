@@ -49,5 +49,6 @@ versions are measured against it.
 | [scans](scans.md) | a hospital's own files: the cache, the fingerprint, and who says where they are |
 | [using the result](using-the-result.md) | how a hospital knows that a snapshot is complete, and what is exported |
 | [the console](console.md) | what an operator can know, what health means, and what watching costs |
+| [documentation](documentation.md) | pages that a test types into real shells |
 | [simulation](simulation.md) | the nodes on virtual time |
 | [bugs](bugs.md) | every one that was found |

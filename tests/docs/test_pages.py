@@ -1,5 +1,6 @@
 """What can be held to the code without running it: keys, commands, paths and links."""
 
+import ast
 import re
 import shlex
 import tomllib
@@ -118,6 +119,14 @@ def test_commands_in_the_text_exist(page: Path) -> None:
     for line in re.findall(r"`splitledger\s+([a-z][^`]*)`", prose(page)):
         name, rest = split_command(" ".join(line.split()))
         assert set(re.findall("--[a-z-]+", rest)) <= options_of(name), line
+
+
+@each_guide
+def test_python_imports_what_there_is(page: Path) -> None:
+    for block in (block for block in blocks(page) if block.language == "python"):
+        for statement in ast.parse(block.text).body:
+            if isinstance(statement, ast.Import | ast.ImportFrom):
+                exec(ast.unparse(statement), {})
 
 
 @each_guide
