@@ -1,5 +1,6 @@
 """Checks of what the taps saw. Times are compared only if they were read from the same clock."""
 
+import bisect
 import math
 import re
 from collections import defaultdict
@@ -184,8 +185,9 @@ def _blobs(kind: str, fields: list) -> list[str]:
     return [f"{closing.version}.{content}" for content in contents]
 
 
-def _archived_by(life: Life, at_s: float) -> int:
-    return max((line["position"] for line in life.of("archived") if line["at_s"] < at_s), default=0)
+def _archived_by(archived: list[dict], at_s: float) -> int:
+    count = bisect.bisect(archived, at_s, key=lambda line: line["at_s"])
+    return archived[count - 1]["position"] if count else 0
 
 
 def durable_at_the_trunk(evidence: Evidence, reading: Reading, _):
@@ -201,6 +203,7 @@ def durable_at_the_trunk(evidence: Evidence, reading: Reading, _):
             elif vote := talk.frame("Vote"):
                 votes[step_id(evidence.run, vote["message"][1]), vote["message"][3]] = vote["at_s"]
         handed = _handed_until_s(life)  # which were checked at their granters
+        archived = life.of("archived")
         for line in (line for line in _proposals(life) if line["what"] == "proposed"):
             kind, *fields = line["entry"]
             if kind not in ("Save", "Round") or str(line["entry"]) in handed:
@@ -211,7 +214,7 @@ def durable_at_the_trunk(evidence: Evidence, reading: Reading, _):
             for content in _blobs(kind, fields):
                 times_s = holders[content] | {life.node: own.get(content, math.inf)}
                 disks = {server for server, at_s in times_s.items() if at_s < line["at_s"]}
-                known = _archived_by(life, min(*times_s.values(), line["at_s"]) - _STORING_S)
+                known = _archived_by(archived, min(*times_s.values(), line["at_s"]) - _STORING_S)
                 left = min(map(len, reading.lineups_from(known)))
                 if len(disks) < min(2, left) or (kind == "Save" and set(fields[2]) - disks):
                     yield f"{life.node} proposed {kind} {fields[0]} with copies on {sorted(disks)}"

@@ -1,6 +1,8 @@
 """Holds each hospital's egress record against what its tap saw leave."""
 
+import itertools
 import math
+from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import PurePath
@@ -59,15 +61,14 @@ def recorded(evidence: Evidence, *_):
         ends = _ends(evidence.egress.get(file, b""))
         spare = Counter(departure[:3] for departure, lines in ends.items() for _ in lines)
         for life in (life for life in evidence.lives_of("hospital") if _record_of(life) == file):
-            flushes = life.of("flushed")
+            flushes = [*life.of("flushed"), {"size": math.inf, "at_s": math.inf}]
+            sizes = list(itertools.accumulate((line["size"] for line in flushes), max))
             for departure, frame in _departures(life):
                 end = ends[departure].pop(0) if ends[departure] else None
                 if end is None:
                     yield f"{life.node} sent {departure}, which is not in its record"
-                elif frame["size"]:
-                    synced_s = next((f["at_s"] for f in flushes if f["size"] >= end), math.inf)
-                    if synced_s > frame["began_s"]:
-                        yield f"{life.node} sent {departure} before its line was synced"
+                elif frame["size"] and flushes[bisect_left(sizes, end)]["at_s"] > frame["began_s"]:
+                    yield f"{life.node} sent {departure} before its line was synced"
             peers = {line["line"]: line["peer"] for line in life.of("opened")}
             spare.subtract((peers[f["line"]], f["message"][0], f["size"]) for f in life.of("began"))
         yield from (f"{file} lacks a part of {what} that left" for what in -spare)
