@@ -143,7 +143,7 @@ def leases(evidence: Evidence, reading: Reading, _):
 
 
 def _late_at_the_scribe(evidence: Evidence, outcomes: dict[str, str]):
-    """A scribe counts the time that is left from when it reads a Save, however long that took."""
+    """A scribe cannot know how long a Save was in the network. It can, how long it slept itself."""
     expires_s = {
         (life.clock, step): grant["at_s"] + evidence.job.lease_s
         for step, talks in _steps(evidence, "trunk").items()
@@ -151,12 +151,18 @@ def _late_at_the_scribe(evidence: Evidence, outcomes: dict[str, str]):
         if (grant := talk.frame("Grant"))
     }
     for life in evidence.lives_of("trunk"):
-        handed = _handed_until_s(life)
+        handed, times_s = _handed_until_s(life), sorted(line["at_s"] for line in life.lines)
+        left_s = {str(f["message"][1]): f["message"][2] for f in life.frames("got", "HandIn")}
         for line in _proposals(life):
             if line["what"] == "proposed" and str(line["entry"]) in handed:
                 step = step_id(evidence.run, line["entry"][1])
-                if line["at_s"] > expires_s.get((life.clock, step), math.inf) + LEASE_SLACK_S:
-                    yield Note(f"a scribe wrote a Save after its lease: {outcomes.get(step)}")
+                end_s = expires_s.get((life.clock, step), math.inf)
+                if line["at_s"] > end_s + LEASE_SLACK_S:
+                    given_s = end_s - left_s[str(line["entry"])]
+                    woke_s = times_s[bisect.bisect(times_s, given_s + LEASE_SLACK_S)]
+                    late = f"wrote a Save after its lease, and it was {outcomes.get(step)}"
+                    has_slept = woke_s - given_s > 1 and line["at_s"] - woke_s < 1
+                    yield f"{life.node} woke and {late}" if has_slept else Note(f"a scribe {late}")
 
 
 def _durable_s(life: Life) -> dict[str, float]:

@@ -9,11 +9,12 @@ and then writes its own bundles.
 """
 
 import asyncio
+import collections
 import contextlib
 import math
 from typing import NamedTuple
 
-from splitledger.concurrency import Signal, now_s
+from splitledger.concurrency import Signal, now_s, race
 from splitledger.protocol.entries import Bundle, Save
 from splitledger.protocol.messages import HandIn
 from splitledger.protocol.points import reach
@@ -28,6 +29,7 @@ PATIENCE_S = 0.4
 MOST_SAVES = 256  # in a bundle
 _AVOID_S = 3.0  # by then a scribe that has failed is no longer listed as ready
 _IN_LINE = 2
+_AWAKE_EVERY_S = 0.1
 
 
 class _Handed(NamedTuple):
@@ -47,8 +49,17 @@ class Scribe:
         self._handed: dict[str, _Handed] = {}  # by hospital, which has one step at its cursor
         self._given = Signal()
         self._failed_s: dict[str, float] = {}
+        self._awake_s = collections.deque([now_s()], maxlen=3)  # the last few times that it ran
 
     async def run(self) -> None:
+        await race(self._keep_writing(), self._stay_awake())
+
+    async def _stay_awake(self) -> None:
+        while True:
+            self._awake_s.append(now_s())
+            await asyncio.sleep(_AWAKE_EVERY_S)
+
+    async def _keep_writing(self) -> None:
         while True:
             await self._given.until(lambda: self._handed)
             every_s = min(LONGEST_EVERY_S, EVERY_S_A_SERVER * len(self._peers.ring(0)))
@@ -82,7 +93,8 @@ class Scribe:
     def take(self, granter: str, handed: HandIn) -> None:
         if handed.save.server != granter:
             raise DeclinedError("forbidden")
-        self._keep(handed.save, now_s() + handed.lease_left_s)
+        # Not from now: if this server was paused, the Save has lain in its socket meanwhile.
+        self._keep(handed.save, self._awake_s[0] + handed.lease_left_s)
 
     def _keep(self, save: Save, expires_s: float) -> None:
         if not self._state.is_over(save.step.id):
