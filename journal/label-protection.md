@@ -54,7 +54,8 @@ the label. That takes 1.6 ms a step. `tests/learning/test_privacy.py` measures t
 ## A tenth is not the whole
 
 We expected a tenth of the job to show the whole one's curve, a little lower. But ε = 2 costs 0.093
-there, and the smallest site falls below training alone. So the recommendation depends on the job's size.
+there, against 0.024 on the whole job, and the smallest site falls below training alone. At a quarter
+it is just above. So the recommendation depends on the job's size.
 
 The simulated runs were trained by a draft of this code, started before the attacks were written, and
-attacked by 1fc43c4's.
+attacked by 1fc43c4's. The benchmark at 2eee30b gave the same figures for ε = 1, to every printed digit.
