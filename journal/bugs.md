@@ -199,3 +199,18 @@ failure only on the code of its day: any change to the nodes moves every later r
 
 - **Symptom.** None. It was found by asking what `[start]` with another `label_epsilon` reveals.
 - **Cause and fix.** See [label protection](label-protection.md).
+
+## A scribe that had been paused saved a step after its lease
+
+- **Symptom.** `python -m tests.independent drill DIR sleeping-scribe`: 7 late writes in two runs, one of
+  which beat the `Refuse`. No check had seen it, as each compared times within one process.
+- **Cause.** A `HandIn` says how much time is left, and the scribe counted from when it read that.
+- **Fix.** It counts from a time at which it was running, 0.2 to 0.3 s before. Asking the scribe for its
+  clock would cover the network too, but costs each step a round trip, and etcd has no such guard either.
+
+## A server that had lost its log knew only its node file
+
+- **Symptom.** The drills `stale-files` and `replacing` waited for good: the ledger for two drained
+  servers, and a server for a ledger whose members had moved.
+- **Cause.** Both addresses are in the log, which that server could get only from the ledger.
+- **Fix.** Heartbeats tell it of added servers, which it names when it testifies, and of moved members.
