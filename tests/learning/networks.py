@@ -89,6 +89,8 @@ def build(setting, spoilt=None, dropout=0.5):
         "one study": {"head": nn.Sequential(nn.BatchNorm1d(8), parts["head"])},
         "line search": {"optimisers": {"trunk": torch.optim.LBFGS}},
         "loss": {"loss": lambda logits, labels: (logits - labels) ** 2},
+        "plain loss": {"loss": nn.BCEWithLogitsLoss()},
+        "view": before_trunk(Apply(lambda maps: maps.view(len(maps), -1).view_as(maps))),
         "identity": bottom_of(lambda scans: scans),
         "shuffled": bottom_of(lambda scans: scans.flatten(1).flip(1).view_as(scans).mT),
         "rescaled": bottom_of(lambda scans: 3 - 0.01 * scans),

@@ -1,6 +1,7 @@
 """A network of the user's own: it trains as plain PyTorch would, repeats, and is checked first."""
 
 import re
+import shutil
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -13,6 +14,8 @@ from msgspec.structs import replace
 
 from splitledger import Setting, loss_of_known_labels
 from splitledger.audit.baseline import evaluate, train_step
+from splitledger.cluster.preparation import prepared
+from splitledger.config.folder import RunFolder
 from splitledger.config.job import Data, Job, load_job
 from splitledger.config.network import NetworkChoice
 from splitledger.config.training import Training
@@ -187,6 +190,7 @@ def test_sound_networks_pass_the_check(caplog):
         ("one study", "the head cannot train on a batch of 1"),
         ("lazy", "the trunk has a lazy layer"),
         ("closure", "the trunk cannot take .* docs/networks.md"),
+        ("view", r"the trunk cannot take .* write `flatten\(1\)`"),
         ("line search", "the trunk's optimiser fails"),
         ("loss", "the loss fails"),
         ("unheard of", "the function fails .* `network.options`"),
@@ -199,6 +203,21 @@ def test_sound_networks_pass_the_check(caplog):
 def test_the_check_names_what_is_wrong(spoilt, complaint):
     with pytest.raises(BadInputError, match=complaint):
         check_network(job_of(spoilt=spoilt), findings=14)
+
+
+@pytest.mark.parametrize("spoilt", [None, "plain loss"])
+def test_the_check_warns_of_a_loss_that_a_missing_label_would_spoil(spoilt, caplog):
+    check_network(replace(job_of(spoilt=spoilt), data=Data(findings=("mass",))), findings=1)
+    assert ("cannot take a missing label" in caplog.text) == bool(spoilt)
+
+
+def test_run_does_not_resume_with_changed_code(tmp_path):
+    code = shutil.copy(EXAMPLES / "small.py", tmp_path / "mine.py")
+    job = write_job(tmp_path, 'studies = [64]\n[network]\nbuild = "mine:build"\npath = "."')
+    with prepared(job, RunFolder(tmp_path / "run")):
+        code.write_text(code.read_text() + "\nMENDED = True\n")
+    said = splitledger("run", job, "--dir", tmp_path / "run", status=2).stderr
+    assert "before the code of mine:build changed. Give `--dir` a new folder" in said
 
 
 def test_run_refuses_a_wrong_cut_before_it_writes_anything(tmp_path):

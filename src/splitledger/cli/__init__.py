@@ -5,6 +5,7 @@ PyTorch, and the numerics must be pinned before anything imports it.
 """
 
 import sys
+from typing import Annotated
 
 import typer
 
@@ -21,6 +22,7 @@ from splitledger.cli import (
     run,
 )
 from splitledger.errors import BadInputError, FatalError
+from splitledger.protocol.release import RELEASE
 
 app = typer.Typer(
     help="U-shaped split learning in which every step is a transaction.",
@@ -38,6 +40,17 @@ app.add_typer(console.app)
 app.add_typer(change.app)
 app.add_typer(results.app)
 app.add_typer(nodes.app)
+
+
+@app.callback(invoke_without_command=True)
+def _options(
+    version: Annotated[
+        bool, typer.Option("--version", help="Say which release this is. All nodes need the same.")
+    ] = False,
+) -> None:
+    if version:
+        print(RELEASE)
+        raise typer.Exit
 
 
 def main() -> None:

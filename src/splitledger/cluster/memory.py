@@ -52,6 +52,7 @@ class Usage(msgspec.Struct):
 class Memory(msgspec.Struct):
     run: str
     job: str  # its identity
+    code: str  # the digest of its network
     stretches: list[Stretch] = []
     fired: list[Fired] = []
     usage: dict[str, Usage] = {}

@@ -22,6 +22,7 @@ from splitledger.config.job import Job, load_job
 from splitledger.config.node import Member, role_of
 from splitledger.data.hospital import check_data, open_studies
 from splitledger.errors import BadInputError
+from splitledger.learning.code import code_digest
 from splitledger.ledger.etcd import find_etcd
 from splitledger.storage.files import exclusive
 from splitledger.transport.authorities import Authorities
@@ -100,10 +101,16 @@ def _check_links(job: Job, job_file: Path) -> None:
 def _check_folder(job: Job, job_file: Path, folder: RunFolder) -> None:
     root = folder.root
     if memory_path(folder).exists():
-        if Memory.load(folder).job != job.identity():
+        memory = Memory.load(folder)
+        if memory.job != job.identity():
             raise BadInputError(
                 f"{root} holds a run of another job than {job_file}. Give `--dir` a new folder, "
                 f"or resume that run with {folder.job_file}."
+            )
+        if memory.code != code_digest(job.network):
+            raise BadInputError(
+                f"{root} holds a run that was begun before the code of {job.network.build} "
+                "changed. Give `--dir` a new folder, or put the code back to resume that run."
             )
     elif root.is_dir():
         own = [job_file, Path(job.data.npz or job_file)]
@@ -123,7 +130,7 @@ def _found(job: Job, folder: RunFolder, inherited: dict[Path, bytes]) -> None:
         authorities.issue(name, folder.credentials(name), [HOST] if name in job.members else [])
     for path, content in inherited.items():
         write_private(path, content)
-    Memory(run=authorities.run, job=job.identity()).save(folder)
+    Memory(run=authorities.run, job=job.identity(), code=code_digest(job.network)).save(folder)
 
 
 def write_node_files(job: Job, run: str, folder: RunFolder, links: Links) -> None:

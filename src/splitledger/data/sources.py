@@ -85,7 +85,8 @@ def _rows(table: Path, findings: tuple[str, ...]) -> list[tuple[int, dict[str, s
     if missing := [column for column in ("file", *findings) if column not in columns]:
         raise BadInputError(
             f"{table}: its first line lacks {', '.join(f'`{each}`' for each in missing)}. Name "
-            "`file` and each of the job's `data.findings` there. A finding's column may be empty."
+            "`file` and each of the job's `data.findings` there. A finding's column may be empty. "
+            f"It has: {', '.join(columns) or 'nothing'}."
         )
     blanks = [""] * len(columns)
     return [(n, dict(zip(columns, row + blanks, strict=False))) for n, row in rows if any(row)]

@@ -267,7 +267,8 @@ class Hospital:
             if self._non_finite[step.batch] == NON_FINITE_TRIES:
                 raise FatalError(
                     f"Batch {step.batch} gave a non-finite loss or gradient {NON_FINITE_TRIES} "
-                    "times. Mend its studies, or start a run with lower rates in `[training]`."
+                    "times. Mend its studies, or start a run with lower rates, or with a loss "
+                    "that leaves out missing labels, which are NaN."
                 )
 
     def _close(self, step: Step, cancel: bool) -> Attempt | None:

@@ -176,6 +176,8 @@ def blamed(choice: NetworkChoice, problem: str, mend: str) -> Iterator[None]:
         raise
     except Exception as error:
         cause = f"{type(error).__name__}: {str(error).rstrip('.')}"
+        if "view size is not compatible" in cause:
+            mend = "Maps lie channels last here, so write `flatten(1)` or `reshape` for `view`."
         raise fault(choice, f"{problem} ({cause}). {mend}") from error
 
 

@@ -42,6 +42,8 @@ def check_network(job: Job, findings: int | None = None) -> None:
         inputs = _check_pure(network, part, inputs)
         _check_optimiser(network, part)
     _check_loss(network, inputs)
+    if job.data.findings:
+        _check_missing_labels(network, inputs)
     _check_scans_stay(network)
 
 
@@ -118,6 +120,22 @@ def _check_loss(network: Blueprint, logits: Tensor) -> None:
         f"It must make one number of logits and labels, here both {len(logits)}×{network.findings}."
     )
     _check_repeats(network, "the loss", mend, loss)
+
+
+def _check_missing_labels(network: Blueprint, logits: Tensor) -> None:
+    """Only a warning, since an alliance may have every label."""
+    labels = torch.zeros_like(logits)
+    labels[0, 0] = torch.nan
+    try:
+        value = network.loss(logits, labels)
+        bears_it = value.isfinite() and torch.autograd.grad(value, logits)[0].isfinite().all()
+    except (RuntimeError, ValueError):
+        bears_it = False
+    if not bears_it:
+        log.warning(
+            "The loss cannot take a missing label, which is NaN, so one empty cell in a hospital's "
+            "labels will stop that hospital. Leave `loss` out, or give it only the known labels."
+        )
 
 
 def _check_repeats(network: Blueprint, what: str, mend: str, work: Callable[[], Tensors]) -> None:
