@@ -22,6 +22,9 @@ def test_kits_train_with_keys_made_on_site(tmp_path: Path) -> None:
         assert [kits.processes[name].wait(200) for name in kits.job.hospitals] == [0, 0]
         wait_until(lambda: all(each and each["settled"] for each in kits.status().values()))
         assert "saved 5 of 5" in splitledger("status", kits.kit("operator-ann")).stdout
+        kits.processes["ledger-1"].terminate()
+        wait_until(lambda: "ledger-1: does not answer" in splitledger("status", kits.root).stdout)
+        wait_until(lambda: ": leader\n" in splitledger("status", kits.root).stdout)
         second = splitledger("start", kits.kit("trunk-0"), status=2)
         assert "is in use by another process. Stop that one" in second.stderr
         root = kits.gather().root

@@ -17,7 +17,7 @@ app = typer.Typer()
 def egress(
     place: Annotated[
         Path,
-        typer.Argument(help="A hospital's node file, or a run's folder.", metavar="NODE.toml|DIR"),
+        typer.Argument(help="A hospital's kit or node file, or a run's folder.", metavar="KIT|DIR"),
     ],
     seal: Annotated[
         str | None, typer.Option(help="A seal from an earlier check, which must still be there.")

@@ -31,13 +31,15 @@ def status(
     """Show how far the run has come, and what anyone waits for."""
     from splitledger.console.status import describe
 
-    folder = RunFolder(root)
-    statuses = as_operator(folder, lambda operator: operator.survey())
-    if as_json:
+    async def look(operator: "Operator") -> str:
+        statuses = await operator.survey()
+        if not as_json:
+            return "\n".join(describe(folder, statuses, await operator.offices(statuses)))
         named = {name: each and msgspec.structs.asdict(each) for name, each in statuses.items()}
-        print(msgspec.json.encode(named).decode())
-    else:
-        print(*describe(folder, statuses), sep="\n")
+        return msgspec.json.encode(named).decode()
+
+    folder = RunFolder(root)
+    print(as_operator(folder, look))
 
 
 @app.command(rich_help_panel=_PANEL)

@@ -85,6 +85,8 @@ def export(
     if (own := folder.lone_node()) and role_of(own.name) == "operator" and not hospital:
         _hand_out_trunk(own, snapshot, out)
         return
+    if out and out.suffix != ".pt2":
+        raise BadInputError(f"PyTorch wants a model's name to end in .pt2. Change `--out {out}`.")
     config = _node(place, hospital)
     numerics.pin()
     from splitledger.results.export import export as joined

@@ -9,7 +9,16 @@ from splitledger.concurrency import now_s, race, stop
 from splitledger.config.node import NodeConfig
 from splitledger.errors import FatalError
 from splitledger.protocol.entries import Mark, Order, Retire
-from splitledger.protocol.messages import Done, Inspect, Propose, Revoked, Status
+from splitledger.protocol.messages import (
+    Done,
+    Inspect,
+    LookAround,
+    Office,
+    Propose,
+    Revoked,
+    Status,
+    Surroundings,
+)
 from splitledger.protocol.ports import DeclinedError, LinkError
 from splitledger.protocol.state import Snapshot
 from splitledger.transport.identity import Credentials
@@ -69,6 +78,16 @@ class Operator:
         while unasked := [name for name in self.network.servers if name not in statuses]:
             statuses |= zip(unasked, await asyncio.gather(*map(self.inspect, unasked)), strict=True)
         return statuses
+
+    async def offices(self, statuses: dict[str, Status | None]) -> dict[str, Office] | None:
+        """Of the ledger members that answer a server: a ready one, if the survey found any."""
+        answered = {name: status.ready for name, status in statuses.items() if status}
+        for server in sorted(answered, key=answered.__getitem__, reverse=True):
+            with contextlib.suppress(LinkError):
+                async with self.network.dial(server) as channel:
+                    await channel.send(LookAround())
+                    return (await channel.receive(Surroundings)).members
+        return None
 
     async def finds_a_server(self) -> bool:
         """As soon as one answers: a server that is down costs a timeout."""

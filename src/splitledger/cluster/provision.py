@@ -130,6 +130,7 @@ def _give_credentials(
 def _give_job(name: str, kit: RunFolder, job: Job, is_trial: bool) -> None:
     """What the job names by a path is looked for in the kit. A real site puts it there itself."""
     if job.network.path is not None:
+        (kit.root / _CODE).mkdir(exist_ok=True)
         if is_trial or role_of(name) != "hospital":
             _copy_package(Path(job.network.path), job.network.build, kit.root / _CODE)
         job = replace(job, network=replace(job.network, path=_CODE))
@@ -138,6 +139,8 @@ def _give_job(name: str, kit: RunFolder, job: Job, is_trial: bool) -> None:
         job = replace(job, data=replace(job.data, npz=source.name))
         if is_trial and role_of(name) == "hospital":
             shutil.copyfile(source, kit.root / source.name)
+    if job.data.findings and role_of(name) == "hospital":
+        kit.scans(name).parent.mkdir(exist_ok=True)
     if job.scans is not None:
         if is_trial and role_of(name) == "hospital":
             _copy_scans(job.scans.of(name), kit, name)

@@ -82,7 +82,9 @@ def load_alliance(path: Path) -> tuple[Alliance, Job]:
     alliance = replace(alliance, job=str(path.parent / alliance.job))
     job = load_job(Path(alliance.job))
     if missing := [name for name in job.servers + job.members if name not in alliance.hosts]:
-        raise BadInputError(f"{path}: `hosts.{missing[0]}` is missing. Add its host.")
+        raise BadInputError(
+            f"{path}: `hosts.{missing[0]}` is missing. Give its host, also if it has left the run."
+        )
     if job.start or job.event or job.pace:
         raise BadInputError(f"{alliance.job}: `start`, `event` and `pace` need `run`. Remove them.")
     return alliance, job

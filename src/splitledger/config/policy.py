@@ -18,7 +18,8 @@ class Policy(Section, frozen=True, kw_only=True):
         if code not in self.model_code:
             raise BadInputError(
                 f"The job's network, {job.network.build}, is code {code}, which is not in "
-                "`policy.model_code` of this hospital's node file. Review it, and add it there."
+                "`policy.model_code` of this hospital's node file. Review it, and add it there, "
+                f'under a line `[policy]`, as `model_code = ["{code}"]`.'
             )
         epsilon, weakest = job.privacy.label_epsilon, self.max_label_epsilon
         if weakest is not None and (epsilon is None or epsilon > weakest):

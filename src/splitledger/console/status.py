@@ -6,12 +6,14 @@ from splitledger.cluster.newcomers import grown
 from splitledger.config.folder import RunFolder
 from splitledger.console.certificates import certificate_warnings
 from splitledger.console.progress import tally, waits
-from splitledger.protocol.messages import Status
+from splitledger.protocol.messages import Office, Status
 from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.state import Snapshot
 
 
-def describe(folder: RunFolder, statuses: dict[str, Status | None]) -> Iterator[str]:
+def describe(
+    folder: RunFolder, statuses: dict[str, Status | None], offices: dict[str, Office] | None
+) -> Iterator[str]:
     newest = max(filter(None, statuses.values()), key=lambda status: status.position)
     job = grown(folder.job(), newest)
     yield f"run {folder.run_id()}: {tally(newest)}, trunk version {newest.version:,}"
@@ -32,8 +34,10 @@ def describe(folder: RunFolder, statuses: dict[str, Status | None]) -> Iterator[
             state = "ready" if status.ready else "not ready"
             held = f"{status.held_bytes >> 20} of {job.trunk_memory_mib} MiB"
             yield f"{name}: {stage}{state}, at position {status.position:,}, holds {held}"
-    for name, move in newest.moves.items():
-        yield f"{name}: replaced, now at {move.client}"
+    for name in job.members:
+        office = "unknown" if offices is None else offices.get(name, "does not answer")
+        move = newest.moves.get(name)
+        yield f"{name}: {office}{f', replaced, now at {move.client}' if move else ''}"
     for number, snapshot in enumerate(newest.snapshots):
         yield describe_snapshot(number, snapshot)
     yield from waits(folder, job.nodes)

@@ -50,7 +50,8 @@ def _extend_path(choice: NetworkChoice) -> None:
 
 
 def _not_found(choice: NetworkChoice, why: str) -> BadInputError:
+    place = f"put it in {choice.path}" if choice.path else "name its folder in `network.path`"
     return BadInputError(
         f"`network.build` names {choice.build}, which cannot be loaded: {why}. Install it and "
-        "what it imports on this machine, or name its folder in `network.path`."
+        f"what it imports on this machine, or {place}."
     )

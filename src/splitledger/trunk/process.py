@@ -47,6 +47,7 @@ async def run_server(config: NodeConfig) -> None:
     random.shuffle(members)  # so that the servers spread over them
     passes = PassWorkers(config.threads, (job.trunk_memory_mib << 20) * 3 // 4)
     rounds = ThreadWorkers(2, "rounds")
+    log.info("starting in run %s, on %s", config.run, config.listen)
 
     async def serve(waits: Waits) -> None:
         async with contextlib.AsyncExitStack() as stack:
