@@ -49,7 +49,9 @@ def test_only_a_site_that_chooses_to_shares_its_score(tmp_path: Path) -> None:
         job = write_job(tmp_path, "studies = [32, 32]\ntrunk_servers = 1")
         async with launch(job, tmp_path / "run", command) as cluster:
             await cluster.finish()
-            return Run(cluster.folder), [*describe(cluster.folder, await cluster.operator.survey())]
+            return Run(cluster.folder), [
+                *describe(cluster.folder, await cluster.operator.survey(), None)
+            ]
 
     run, status = asyncio.run(finish())
     [shown] = (line for line in status if "AUROC" in line)

@@ -68,6 +68,9 @@ def test_every_kind_of_node_is_replaced_and_each_party_checks_its_own(tmp_path: 
         history = RunFolder(later).history("hospital-1")
         history.write_text(history.read_text().replace('"saved"', '"refused"', 1))
         assert "the log says saved" in splitledger("verify", later, status=1).stdout
+        history.unlink()
+        assert "--history-lost" in splitledger("verify", later, status=1).stdout
+        assert "NOT checked" in splitledger("verify", later, "--history-lost").stdout
         shutil.copy(
             kits.credentials("hospital-0").secret_file, kits.credentials("hospital-1").folder
         )

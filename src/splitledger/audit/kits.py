@@ -13,9 +13,11 @@ from splitledger.config.node import role_of
 from splitledger.errors import BadInputError
 
 
-def verify(kit: RunFolder) -> tuple[Log, Findings]:
+def verify(kit: RunFolder, is_history_lost: bool) -> tuple[Log, Findings]:
     async def check() -> tuple[Log, Findings]:
         with _checker(kit) as checker:
+            if isinstance(checker, Site):
+                return await checker.verify(is_history_lost)
             return await checker.verify()
 
     return asyncio.run(check())

@@ -74,7 +74,7 @@ class Site(contextlib.ExitStack):
         servers = Servers(network, random.Random())
         self._errands = Errands(job, model, self._boundary, servers, workers, Signal(), waits)
 
-    async def verify(self) -> tuple[Log, Findings]:
+    async def verify(self, is_history_lost: bool) -> tuple[Log, Findings]:
         # Its disk before its feed, so that in a live run that knows of nothing that is not in it.
         name, folder, findings = self._name, self._folder, Findings()
         history = disks.read_file(folder.history(name)) or b""
@@ -83,7 +83,13 @@ class Site(contextlib.ExitStack):
         log = self._as_log(await self._feed(findings.notes), is_done)
         findings.problems += decided_once_and_in_order(log)
         findings.problems += self._miscounted(log)
-        check_history(log, name, folder.history(name), history, findings)
+        if is_history_lost:
+            findings.notes.append("what it was told is NOT checked, as its history is lost")
+        else:
+            before = len(findings.problems)
+            check_history(log, name, folder.history(name), history, findings)
+            if len(findings.problems) > before:
+                findings.notes.append("if its history went with a machine, give `--history-lost`")
         if isinstance(standing, DamagedError):
             findings.problems.append(str(standing))
         else:

@@ -46,14 +46,19 @@ def log(folder: Folder, as_json: AsJson = False) -> None:
 
 
 @app.command(rich_help_panel=_PANEL)
-def verify(folder: Folder, as_json: AsJson = False) -> None:
+def verify(
+    folder: Folder,
+    as_json: AsJson = False,
+    history_lost: Annotated[
+        bool, typer.Option("--history-lost", help="Check a hospital's kit without its history.")
+    ] = False,
+) -> None:
     """Check the run's records against every promise."""
     numerics.pin()
     from splitledger.audit import kits, verify
 
-    log, findings = (
-        kits.verify(run) if (run := RunFolder(folder)).lone_node() else verify.verify(run)
-    )
+    run = RunFolder(folder)
+    log, findings = kits.verify(run, history_lost) if run.lone_node() else verify.verify(run)
     if as_json:
         print(json.dumps({"finished": log.state.finished, **vars(findings)}))
     else:
