@@ -128,7 +128,7 @@ def _check_missing_labels(network: Blueprint, logits: Tensor) -> None:
     labels[0, 0] = torch.nan
     try:
         value = network.loss(logits, labels)
-        bears_it = value.isfinite() and torch.autograd.grad(value, logits)[0].isfinite().all()
+        bears_it = bool((value + torch.autograd.grad(value, logits)[0]).isfinite().all())
     except (RuntimeError, ValueError):
         bears_it = False
     if not bears_it:
