@@ -243,6 +243,9 @@ class FakeDiary:
             self._oracle.reported(self._process.name, step_id, event)
             self._memo.change({"memo": memo})
 
+    async def sync(self) -> None:
+        await asyncio.sleep(0.001)
+
     def memo(self) -> bytes | None:
         memo = self._memo.visible.get("memo")
         return memo if isinstance(memo, bytes) else None

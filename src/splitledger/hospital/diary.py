@@ -1,5 +1,6 @@
 """The files in which a hospital tells its own people how it is doing."""
 
+import asyncio
 import collections
 import logging
 import os
@@ -42,6 +43,12 @@ class DiaryFiles:
         except OSError as error:
             log.warning("could not keep the memo: %s", error)
 
+    async def sync(self) -> None:
+        try:
+            await asyncio.to_thread(os.fdatasync, self._history)
+        except OSError as error:
+            log.warning("could not sync the history: %s", error)
+
     def memo(self) -> bytes | None:
         sealed = os.pread(self._memo, _MEMO_BYTES, 0)
         memo = sealed[18 : 18 + int.from_bytes(sealed[16:18])]
@@ -74,7 +81,14 @@ def metrics_path(state: Path) -> Path:
 
 
 def _open_lines(path: Path) -> int:
-    return os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)
+    """Cuts off a last line that a loss of power has torn, which the next would run into."""
+    descriptor = os.open(path, os.O_RDWR | os.O_APPEND | os.O_CREAT, 0o644)
+    whole_bytes = size_bytes = os.fstat(descriptor).st_size
+    while whole_bytes and os.pread(descriptor, 1, whole_bytes - 1) != b"\n":
+        whole_bytes -= 1
+    if whole_bytes < size_bytes:
+        os.ftruncate(descriptor, whole_bytes)
+    return descriptor
 
 
 def _append(descriptor: int, line: dict[str, object]) -> None:

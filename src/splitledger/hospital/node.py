@@ -154,9 +154,9 @@ class Hospital:
     async def _follow(self) -> None:
         standing = self.standing
         while True:
-            asked_s = now_s()
+            asked_s, memo = now_s(), await self._reports.synced_memo()
             news = await self._errands.news(
-                Follow(standing.heard, standing.position, standing.link, self._reports.memo)
+                Follow(standing.heard, standing.position, standing.link, memo)
             )
             standing.addresses = news.addresses
             self._ports.network.learn(news.addresses)

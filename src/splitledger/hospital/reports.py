@@ -25,6 +25,14 @@ class Reports:
         self._diary = diary
         stored = diary.memo()
         self.memo = msgspec.msgpack.decode(stored, type=Memo) if stored else Memo()
+        self._synced = Memo()
+
+    async def synced_memo(self) -> Memo:
+        """For the servers, who will hold the hospital to it after a loss of power."""
+        if (memo := self.memo) != self._synced:
+            await self._diary.sync()
+            self._synced = memo
+        return memo
 
     def left_open(self, incarnation: int) -> tuple[Step, ...]:
         return tuple(step for step in self.memo.open if step.id.incarnation == incarnation)

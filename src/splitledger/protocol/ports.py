@@ -192,6 +192,9 @@ class Diary(Protocol):
     ) -> None:
         """Adds to the history, and at once keeps `memo`, which may not survive a loss of power."""
 
+    async def sync(self) -> None:
+        """What has been added to the history so far will survive one."""
+
     def memo(self) -> bytes | None: ...
 
     def note_loss(self, index: int, loss: float) -> None:

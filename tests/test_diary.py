@@ -1,0 +1,34 @@
+"""A hospital's history, across a loss of power."""
+
+import asyncio
+import json
+import os
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from splitledger.hospital.diary import DiaryFiles
+from splitledger.hospital.reports import Reports
+from splitledger.protocol.steps import Step, StepId
+
+
+def test_a_torn_line_does_not_spoil_the_next(tmp_path: Path) -> None:
+    history = tmp_path / "history.jsonl"
+    history.write_bytes(b'{"step_id": "first"}\n{"step_id": "to' + bytes(1244))
+    with closing(DiaryFiles(tmp_path, history)) as diary:
+        diary.tell("second", "saved", b"")
+    lines = map(json.loads, history.read_bytes().splitlines())
+    assert [line["step_id"] for line in lines] == ["first", "second"]
+
+
+def test_servers_are_told_of_no_line_that_is_not_on_the_disk(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    history, durable = tmp_path / "history.jsonl", []
+    monkeypatch.setattr(os, "fdatasync", lambda _: durable.append(history.read_text()))
+    with closing(DiaryFiles(tmp_path, history)) as diary:
+        reports = Reports("run", diary)
+        reports.decided(0, Step(StepId("hospital-0", 1, 7), 7), "saved")
+        assert asyncio.run(reports.synced_memo()).heard == 1
+    assert "hospital-0/1/7" in durable[-1]
