@@ -4,6 +4,7 @@ It is hearsay, held in memory and passed on in heartbeats. No step's outcome res
 """
 
 import asyncio
+import collections
 import math
 from collections.abc import Awaitable, Callable
 
@@ -12,6 +13,7 @@ from splitledger.protocol.messages import Memo
 from splitledger.protocol.state import State
 
 _LATELY_S = 1.5
+_MEMOS_AT_ONCE = 40  # in a hub's answer
 
 
 class Attendance:
@@ -21,6 +23,7 @@ class Attendance:
         self._seen_s: dict[str, float] = {}  # by any server
         self._told_s: dict[str, float] = {}  # by this one, or by one that said so itself
         self._here_s: dict[str, float] = {}  # by this one
+        self._pages_told: collections.Counter[str] = collections.Counter()  # to each server
 
     def came(self, hospital: str, memo: Memo) -> None:
         self._here_s[hospital] = now_s()
@@ -46,14 +49,18 @@ class Attendance:
     def lately_here(self) -> dict[str, Memo]:
         return self._lately(self._here_s)
 
-    def lately_told(self) -> dict[str, Memo]:
-        return self._lately(self._told_s)
+    def next_page(self, server: str) -> dict[str, Memo]:
+        """Of those that it was lately told of. A hub could not tell all servers all, every time."""
+        pages = _pages(self._told_s)
+        self._pages_told[server] += 1
+        page = list(self._told_s.items())[self._pages_told[server] % pages :: pages]
+        return self._lately(dict(page), _LATELY_S * pages)
 
     def lately_seen(self) -> dict[str, Memo]:
-        return self._lately(self._seen_s)
+        return self._lately(self._seen_s, _LATELY_S * _pages(self._seen_s))
 
-    def _lately(self, times_s: dict[str, float]) -> dict[str, Memo]:
-        since_s = now_s() - _LATELY_S
+    def _lately(self, times_s: dict[str, float], within_s: float = _LATELY_S) -> dict[str, Memo]:
+        since_s = now_s() - within_s
         return {name: self._memos[name] for name, at_s in times_s.items() if at_s > since_s}
 
     def memo(self, hospital: str) -> Memo:
@@ -82,3 +89,7 @@ class Attendance:
                     self._seen_s[hospital] = now_s()  # the log is a witness too
                 if now_s() - max(since_s, self._seen_s.get(hospital, since_s)) > absent_s:
                     await retire(hospital)
+
+
+def _pages(times_s: dict[str, float]) -> int:
+    return math.ceil(len(times_s) / _MEMOS_AT_ONCE) or 1

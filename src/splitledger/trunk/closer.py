@@ -2,12 +2,15 @@
 
 A round takes all that has been saved when the one before it has been computed. So rounds grow when
 the closer is busy, and no backlog builds up. One that can grow no more is summed without waiting.
+A sum takes as long as its slowest summer, so the next rounds' sums do not wait for it.
 """
 
 import asyncio
+import collections
 import itertools
+from typing import NamedTuple
 
-from splitledger.concurrency import race
+from splitledger.concurrency import race, stop
 from splitledger.config.job import Job
 from splitledger.protocol.entries import Round, Saved
 from splitledger.protocol.models import RoundFacts, TrunkModel
@@ -21,6 +24,13 @@ from splitledger.trunk.follower import Follower
 from splitledger.trunk.tally import Tally
 from splitledger.trunk.turns import Turns
 from splitledger.trunk.versions import Versions
+
+SUMS_AT_ONCE = 3
+
+
+class _Summing(NamedTuple):
+    steps: list[Saved]
+    total: asyncio.Task[bytes]
 
 
 class Closer:
@@ -71,38 +81,47 @@ class Closer:
 
     async def _lead(self) -> bool:
         """Closes one round after another, for as long as the log takes them from this server."""
-        async with asyncio.TaskGroup() as group:
-            base, self._is_computing = self._built_on, False
-            summing = group.create_task(self._sum_from(base.steps if base else 0))
-            first = base.version + 1 if base else 1
-            trunk = await self._versions.state_at(first - 1)
-            for version in itertools.count(first):
-                steps, total = await summing
-                self._is_computing = True
-                summing = group.create_task(self._sum_from(steps[-1].index + 1))
-                trunk = await self._close(version, steps, total, trunk)
-                if self._state.newest != self._proposed:
-                    break
-                self._built_on = self._proposed
-                self._versions.remember(version, trunk)
-            summing.cancel()
-        return False
+        base, sums = self._built_on, collections.deque[_Summing]()
+        self._is_computing = False
+        try:
+            return await race(
+                self._sum_from(base.steps if base else 0, sums),
+                self._close_from(base.version + 1 if base else 1, sums),
+            )
+        finally:
+            await stop(*(summing.total for summing in sums))
 
-    async def _sum_from(self, start: int) -> tuple[list[Saved], bytes]:
-        """Waits until the round that begins with this step is due, and adds it up."""
+    async def _sum_from(self, start: int, sums: collections.deque[_Summing]) -> bool:
+        """Begins to add up each round as soon as it is due."""
         state, (fewest, most) = self._state, round_span(self._job.round_steps)
 
         def end_at(steps: int) -> int:
             return min(start + steps, state.marker_after(start))
 
-        await self._archive.changed.until(
-            lambda: (
-                state.applied <= start
-                and state.saved >= end_at(most if self._is_computing else fewest)
-            )
-        )
-        steps = state.unapplied[start - state.applied : end_at(most) - state.applied]
-        return steps, await self._tally.total(steps)
+        def is_due() -> bool:
+            is_busy = self._is_computing or any(summing.total.done() for summing in sums)
+            is_full = state.saved >= end_at(most if is_busy else fewest)
+            return is_full and state.applied <= start and len(sums) < SUMS_AT_ONCE
+
+        while True:
+            await self._archive.changed.until(is_due)
+            steps = state.unapplied[start - state.applied : end_at(most) - state.applied]
+            sums.append(_Summing(steps, asyncio.create_task(self._tally.total(steps))))
+            self._archive.changed.notify()
+            start += len(steps)
+
+    async def _close_from(self, first: int, sums: collections.deque[_Summing]) -> bool:
+        trunk = await self._versions.state_at(first - 1)
+        for version in itertools.count(first):
+            await self._archive.changed.until(lambda: sums)
+            total = await sums[0].total
+            self._is_computing = True
+            trunk = await self._close(version, sums.popleft().steps, total, trunk)
+            if self._state.newest != self._proposed:
+                break
+            self._built_on = self._proposed
+            self._versions.remember(version, trunk)
+        return False
 
     async def _close(self, version: int, steps: list[Saved], total: bytes, before: bytes) -> bytes:
         """Returns the state that it proposed, once the log has a round of this number."""

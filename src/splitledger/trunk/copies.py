@@ -42,8 +42,9 @@ class Copies:
         peers = self._peers
         group = group_of(peers.name, peers.ring(0))
         onwards = sorted(peers.keepers(peers.name), key=lambda server: server not in group)
-        # From the group's end, because closers begin at the other.
-        summer = peers.live(server for server in reversed(group) if server in onwards)[:1]
+        # From the group's middle, because closers begin at one end, and hubs are at the other.
+        in_line = group[len(group) // 2 :] + group
+        summer = peers.live(server for server in in_line if server in onwards)[:1]
         return await self._keep(blob, data, list(dict.fromkeys(summer + onwards)))
 
     async def keep_for_good(self, blob: Blob, data: bytes) -> None:

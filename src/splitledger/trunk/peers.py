@@ -170,7 +170,8 @@ class Peers:
         self._attendance.told_of(message.hospitals)
         if self.name not in self._hubs():
             return await channel.send(self._heartbeat(self._attendance.lately_here(), {}))
-        return await channel.send(self._heartbeat(self._attendance.lately_told(), self._hearsay()))
+        hospitals = self._attendance.next_page(channel.peer)
+        return await channel.send(self._heartbeat(hospitals, self._hearsay()))
 
     def _heartbeat(
         self, hospitals: dict[str, Memo], servers: dict[str, tuple[float, Health]]
