@@ -79,7 +79,7 @@ def _check_scans(job: Job, folder: RunFolder) -> None:
         except BadInputError as error:
             problems.append(str(error))
     if problems:
-        raise BadInputError("\n".join(problems if job.scans else problems[:1]))
+        raise BadInputError("\n".join(dict.fromkeys(problems) if job.scans else problems[:1]))
 
 
 def _check_links(job: Job, job_file: Path) -> None:

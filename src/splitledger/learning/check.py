@@ -105,7 +105,10 @@ def _check_optimiser(network: Blueprint, part: Part) -> None:
             state = encode(tensors)
         return decode(state)
 
-    mend = "Use one that needs no closure and keeps only tensors, such as `torch.optim.AdamW`."
+    mend = (
+        "Give a function that makes one, which needs no closure and keeps only tensors, such as "
+        "`lambda weights: torch.optim.AdamW(weights, lr=0.001)`."
+    )
     _check_repeats(network, f"the {part.name}'s optimiser", mend, two_steps)
 
 
