@@ -214,3 +214,10 @@ failure only on the code of its day: any change to the nodes moves every later r
   servers, and a server for a ledger whose members had moved.
 - **Cause.** Both addresses are in the log, which that server could get only from the ledger.
 - **Fix.** Heartbeats tell it of added servers, which it names when it testifies, and of moved members.
+
+## A server that was behind deleted a snapshot's trunk
+
+- **Symptom.** Simulation seed 21575, on 4b1bec5: the last server never settled.
+- **Cause.** After a blackout its log ended before the snapshot's marker, so it took the state of the
+  newest version for garbage. Its part of the snapshot could be made again, but not that blob.
+- **Fix.** The newest version's state is never garbage, as an unread marker may name it.
