@@ -17,7 +17,7 @@ from pathlib import Path
 from splitledger.cluster.drill import Drill
 from splitledger.cluster.links import Links
 from splitledger.cluster.lookout import Lookout
-from splitledger.cluster.machine import allow_many_sockets
+from splitledger.cluster.machine import allow_many_sockets, cores_for
 from splitledger.cluster.memory import EVERY_NODE, Memory, Stretch
 from splitledger.cluster.newcomers import grown, set_up
 from splitledger.cluster.operator import Operator
@@ -59,9 +59,9 @@ class Cluster:
     ) -> None:
         self.job, self.folder, self.memory, self.operator = job, folder, memory, operator
         self.changed = changed = Signal()
-        self.nodes = {n: NodeProcess(n, folder, memory, command, changed) for n in job.nodes}
-        self.lookout = Lookout([self.nodes[n] for n in job.servers], operator, memory, changed)
         self._links, self._command = links, command
+        self.nodes = {name: self._node(name) for name in job.nodes}
+        self.lookout = Lookout([self.nodes[n] for n in job.servers], operator, memory, changed)
         self._drill = Drill(job, folder, memory, self.nodes, links, operator, self.lookout, changed)
         self._is_drilled = False
 
@@ -131,11 +131,14 @@ class Cluster:
                 self.job = grown(self.job, status)
                 set_up(self.job, status, self.folder, self.memory, self._links)
                 for name in [name for name in self.job.nodes if name not in self.nodes]:
-                    node = NodeProcess(name, self.folder, self.memory, self._command, self.changed)
-                    self.nodes[name] = node
+                    self.nodes[name] = node = self._node(name)
                     group.create_task(node.run())
                     if name in self.job.servers:
                         group.create_task(self.lookout.watch(node))
+
+    def _node(self, name: str) -> NodeProcess:
+        cores = cores_for(name, self.job)
+        return NodeProcess(name, self.folder, self.memory, self._command, self.changed, cores)
 
     async def _note_pauses(self) -> None:
         """So that the report does not take a pause for a gap at a healthy hospital."""

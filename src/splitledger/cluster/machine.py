@@ -9,9 +9,12 @@ import socket
 from collections.abc import Iterator
 from pathlib import Path
 
+from splitledger.config.job import Job
 from splitledger.errors import FatalError
 
 HOST = "127.0.0.1"
+_NODE_CORES = 6
+_GOLDEN_SHARE = 0.618034  # steps of this size spread any run of neighbours evenly round a circle
 _BLOCK_PORTS = 32
 _BLOCKS = range(10_016, 65_504, _BLOCK_PORTS)
 
@@ -23,6 +26,23 @@ def usable_cores() -> int:
         quota, period = Path("/sys/fs/cgroup/cpu.max").read_text().split()
         cores = min(cores, math.ceil(int(quota) / int(period)))
     return cores
+
+
+def cores_for(name: str, job: Job) -> set[int]:
+    """On a crowded machine, hospitals and servers each keep to a few cores, which overlap.
+
+    Left to itself, Linux stacks threads that wake each other, and a sixth of the cores stand idle.
+    """
+    cores = sorted(os.sched_getaffinity(0))
+    fewest = min(len(job.servers), len(job.hospitals))
+    is_crowded = len(job.nodes) > len(cores) and fewest * _NODE_CORES >= 2 * len(cores)
+    if is_crowded and name in job.servers:
+        first = job.servers.index(name) * len(cores) // len(job.servers)
+    elif is_crowded and name in job.hospitals:  # neighbours in the list are often of a size
+        first = int(job.hospitals.index(name) * _GOLDEN_SHARE * len(cores))
+    else:
+        return set(cores)
+    return {cores[(first + step) % len(cores)] for step in range(_NODE_CORES)}
 
 
 def allow_many_sockets() -> None:

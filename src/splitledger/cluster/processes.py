@@ -36,7 +36,13 @@ def node_command(name: str, node_file: Path) -> list[str]:
 
 class NodeProcess:
     def __init__(
-        self, name: str, folder: RunFolder, memory: Memory, command: Command, changed: Signal
+        self,
+        name: str,
+        folder: RunFolder,
+        memory: Memory,
+        command: Command,
+        changed: Signal,
+        cores: set[int],
     ) -> None:
         self.name = name
         self.usage = memory.usage.setdefault(name, Usage())
@@ -47,6 +53,7 @@ class NodeProcess:
         self._memory = memory
         self._command = command
         self._changed = changed
+        self._cores = cores
         self._downs = 0
         self._pauses = 0
         self._is_struck = False  # we have killed the present process
@@ -136,6 +143,8 @@ class NodeProcess:
         log.parent.mkdir(exist_ok=True)
         command = self._command(self.name, self._folder.node_file(self.name))
         process = _spawn(command, log)
+        with contextlib.suppress(OSError):  # its threads, which it starts later, inherit this
+            os.sched_setaffinity(process.pid, self._cores)
         self.pid, self._is_struck, self._earlier_cpu_s = process.pid, False, self.usage.cpu_s
         self.usage.starts += 1
         if self._pauses:
