@@ -10,7 +10,9 @@ import math
 
 from splitledger.protocol.state import Batches
 
-BEHIND_SHARE = 1 / 3  # of the job: the hospitals that have come the least far, and never wait
+REAR_SHARE = 1 / 3  # of the job: the hospitals that have come the least far
+BEHIND_SHARE = 1 / 10  # of the job: the last of the rear that are within reach. They never wait.
+REACH_LEADS = 3  # one that trails the rear's foremost by more is not waited for
 MOVING_S = 0.25  # they are making use of the room if one has saved a step this lately
 LONGEST_WAIT_S = 2.5  # for a hospital of no size at all; the largest never waits
 # How far a hospital may lead before it waits. Without a lead they would all march in step, and
@@ -34,22 +36,38 @@ class Pace:
         totals = {name: batches.total for name, batches in self._training.items()}
         self._largest = max(totals.values(), default=1)
         self.most_left = max([total - saved[name] for name, total in totals.items()], default=0)
-        steps = BEHIND_SHARE * sum(totals.values())
-        for done, name in sorted([(saved[name] / total, name) for name, total in totals.items()]):
-            self._front = done
+        for name in self._behind():
+            self._front = _done(self._training[name])
             if saved[name] > self._saved.get(name, 0):
                 self._moved_s = now_s
-            if (steps := steps - totals[name]) < 0:
-                break
         self._saved = saved
 
     def holds_back(self, hospital: str, asked_s: float, now_s: float) -> bool:
         batches = self._training.get(hospital)
         if batches is None or now_s - self._moved_s >= MOVING_S:
             return False
-        if _done(batches) <= self._front + max(LEAD_SHARE, LEAD_STEPS / self._largest):
+        if _done(batches) <= self._front + self._lead():
             return False
         return now_s - asked_s < LONGEST_WAIT_S * (1 - batches.total / self._largest)
+
+    def _lead(self) -> float:
+        return max(LEAD_SHARE, LEAD_STEPS / self._largest)
+
+    def _behind(self) -> list[str]:
+        """Two at least, if the rear has them, so that one slow hospital does not set the pace."""
+        done = {name: _done(batches) for name, batches in self._training.items()}
+        rear = self._first(sorted(done, key=done.__getitem__), REAR_SHARE)
+        reach = REACH_LEADS * self._lead()
+        near = [name for name in rear if done[rear[-1]] - done[name] <= reach]
+        return max(self._first(near, BEHIND_SHARE), near[:2], key=len)
+
+    def _first(self, names: list[str], share: float) -> list[str]:
+        """As many of them as it takes to exceed that share of the job."""
+        steps = share * sum(batches.total for batches in self._training.values())
+        for count, name in enumerate(names, 1):
+            if (steps := steps - self._training[name].total) < 0:
+                return names[:count]
+        return names
 
 
 def _done(batches: Batches) -> float:
