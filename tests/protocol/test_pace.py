@@ -30,3 +30,19 @@ def test_a_small_lead_is_no_reason_to_wait(pace: Pace) -> None:
 
 def test_nobody_waits_for_long(pace: Pace) -> None:
     assert not pace.holds_back("small", asked_s=10 - LONGEST_WAIT_S, now_s=10)
+
+
+def held_among_twenty(saved: list[int]) -> list[int]:
+    """The others of twenty equal hospitals have saved 5,000 steps, and a larger one is far on."""
+    pace, counts = Pace(), saved + [5000] * (20 - len(saved))
+    done = {str(number): Batches(10_000, count) for number, count in enumerate(counts)}
+    pace.observe(done | {"largest": Batches(12_000, 9000)}, now_s=10)
+    return [number for number in range(20) if pace.holds_back(str(number), 10, now_s=10)]
+
+
+def test_the_rear_waits_for_its_own_last_tenth() -> None:
+    assert held_among_twenty([4800] * 3) == list(range(3, 20))
+
+
+def test_nobody_waits_for_one_alone_or_for_those_out_of_reach() -> None:
+    assert held_among_twenty([4800]) == held_among_twenty([4000] * 3) == []
