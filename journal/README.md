@@ -29,6 +29,7 @@ versions are measured against it.
 |---|---|
 | [the update rule](update-rule.md) | the optimisers compared |
 | [staleness](staleness.md) | what it, its bound and pace cost |
+| [one machine](one-machine.md) | why cores idled, why the largest site finished last, and knobs that did nothing |
 | [pace](pace.md) | keeping the sites together |
 | [synthetic studies](synthetic-studies.md) | how hard they are, and why |
 | [numerics](numerics.md) | the same bits everywhere |

@@ -23,7 +23,8 @@ Only the first and the last were built.
 - **A site that is ahead waits, but only while those behind are moving.** *Behind* is the third of the
   job that has come the least far. If none of them has saved a step for 0.25 s, nobody waits, so a
   stalled site or a thin link holds up no one. A wait lasts at most 2.5 s, less the larger the site.
-  Chosen: `protocol/pace.py`. It later had to [allow a small lead](long-links.md#then-the-pace-held-everyone).
+  Chosen: `protocol/pace.py`. It later had to [allow a small lead](long-links.md#then-the-pace-held-everyone),
+  and to [look at the last tenth](one-machine.md#the-largest-sites-fell-behind).
 
 ## Result
 
