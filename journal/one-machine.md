@@ -69,6 +69,10 @@ meanwhile; within each pair the whole job gained 11, 7 and 8%.
 | cores busy | 26.8 | 28.8 |
 | median staleness | 96 | 88 |
 
+One longer run (`splitledger bare --steps 22000 --seconds 15`, at 8a38565) made 111.5 steady and 109.0
+over the whole job, against 151.9 for `bare`. That is 72%, where we had aimed at 80. What is left is
+mostly processor time: 255 ms a step against 203.
+
 ## What made a step no cheaper
 
 None of these stood out from the noise: `gc.freeze` with rarer collections; never trimming the heap
