@@ -31,7 +31,7 @@ class Schedule:
 
 
 _USUAL = "studies = [1600, 1000, 650]\n"  # 103 steps, and two short last batches
-# Three groups. At first trunk-0 closes, 6, 7 and 8 sum, 6 and 7 are hubs, and 8 is the scribe.
+# Three groups. At first trunk-0 closes, 3, 4 and 5 sum, 6 and 7 are hubs, and 8 is the scribe.
 _WIDE = "studies = [2400, 2000, 1600, 1300, 970]\ntrunk_servers = 9\nlease_s = 3.0\n"
 _LONG_ROUNDS = "[training]\nround_steps = 8"
 _CHANGING = "studies = [4800, 3200, 1610]\n"
@@ -125,9 +125,9 @@ SCHEDULES = {
     ),
     "summers": Schedule(
         _WIDE + _LONG_ROUNDS,
-        "0.1 kill trunk-6 2, 0.2 pause trunk-7 5, 0.3 mute trunk-6 4, 0.3 deafen trunk-7 4,"
-        "0.45 kill trunk-6 3, 0.45 kill trunk-7 3, 0.45 kill trunk-8 3, 0.45 snapshot,"
-        "0.65 wipe trunk-6 0, 0.65 kill trunk-0 0, 0.65 wipe ledger-0 0,"
+        "0.1 kill trunk-3 2, 0.2 pause trunk-4 5, 0.3 mute trunk-3 4, 0.3 deafen trunk-4 4,"
+        "0.45 kill trunk-3 3, 0.45 kill trunk-4 3, 0.45 kill trunk-5 3, 0.45 snapshot,"
+        "0.65 wipe trunk-3 0, 0.65 kill trunk-0 0, 0.65 wipe ledger-0 0,"
         "0.8 kill trunk-0 5, 0.8 kill trunk-3 5, 0.8 kill trunk-6 5, 0.9 wipe hospital-4 0",
     ),
     "closers": Schedule(
