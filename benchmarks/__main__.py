@@ -56,6 +56,7 @@ def main(
     repeats: Annotated[int, Option(min=1)] = 3,
     replay: Annotated[bool, Option(help="Time `splitledger replay` after each run.")] = False,
     out: Annotated[Path, Option(help="Every figure of every run.")] = BUILD / "benchmarks.json",
+    plot: Annotated[Path | None, Option(help="Draw the steady speeds into this picture.")] = None,
 ) -> None:
     """Measure splitledger and its references side by side, on the cores that this may use."""
     names = names or USUAL
@@ -78,6 +79,8 @@ def main(
             record = {"job": msgspec.to_builtins(job), "cores": cores, "results": results}
             out.write_text(json.dumps(record, indent=1) + "\n")
     table.show(results, threads_of=names[:1])
+    if plot:
+        table.plot(results, plot)
 
 
 if __name__ == "__main__":

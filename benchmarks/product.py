@@ -12,7 +12,13 @@ from benchmarks.heat import BUILD, ROOT, Heat, Result
 from splitledger.errors import FatalError
 
 STEP_BYTES = 16 << 20
-_REPORTED = ("refused_steps", "step_latency_s", "staleness_steps", "peak_trunk_rss_mib")
+_REPORTED = (
+    "refused_steps",
+    "step_latency_s",
+    "staleness_steps",
+    "longest_healthy_gap_s",
+    "peak_trunk_rss_mib",
+)
 
 
 def run(heat: Heat, words: list[str]) -> Result:

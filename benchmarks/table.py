@@ -2,6 +2,9 @@
 
 import statistics
 from collections.abc import Iterable
+from pathlib import Path
+
+from matplotlib.figure import Figure
 
 from benchmarks.heat import Result
 
@@ -29,6 +32,21 @@ def show(results: dict[str, list[Result]], threads_of: Iterable[str]) -> None:
     keys = "cpu_ms", "replay_steps_per_s", "steady_steps_per_s", "whole_steps_per_s"
     figures = {k: _median(run[k] for run in results[name]) for k in keys if k in results[name][0]}
     print(f"{name}:", *(f"{key}={value:.1f}" for key, value in figures.items()))
+
+
+def plot(results: dict[str, list[Result]], path: Path) -> None:
+    """A bar for each median, fastest first, and a whisker from the worst run to the best."""
+    speeds = {name: [_steady(run) for run in runs] for name, runs in results.items()}
+    figure = Figure(figsize=(7, 3), layout="constrained")
+    axes = figure.subplots()
+    for name, values in sorted(speeds.items(), key=lambda each: _median(each[1])):
+        middle, colour = _median(values), "tab:blue" if name == OURS else "silver"
+        whisker = [[middle - min(values)], [max(values) - middle]]
+        bar = axes.barh(name, middle, xerr=whisker, color=colour, capsize=3)
+        axes.bar_label(bar, fmt="%.0f", padding=4)
+    axes.set_xlabel("steady steps a second: median and range")
+    axes.spines[["top", "right"]].set_visible(False)
+    figure.savefig(path)
 
 
 def _show_threads(name: str, runs: list[Result]) -> None:
