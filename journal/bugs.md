@@ -221,3 +221,11 @@ failure only on the code of its day: any change to the nodes moves every later r
 - **Cause.** After a blackout its log ended before the snapshot's marker, so it took the state of the
   newest version for garbage. Its part of the snapshot could be made again, but not that blob.
 - **Fix.** The newest version's state is never garbage, as an unread marker may name it.
+
+## A hospital that lost power lost the end of its history
+
+- **Symptom.** After the main job with faults on 59 virtual machines (9d939b0), `verify` failed at the three
+  hospitals that had lost power: a line began with zero bytes. One had lost 450 s of lines.
+- **Cause.** The history was never synced, which we had taken to cost a few lines at most. The servers'
+  memo said that those outcomes had been reported, so they were not reported again.
+- **Fix.** The history is synced before the memo is sent, and a torn last line is cut off at the start.

@@ -56,6 +56,21 @@ has the run on 64 servers.
   another took over, and all summed the same round. A turn now grows with the trunk, and with the time
   that the last round took.
 
+## On 119 virtual machines
+
+400 hospitals on 64 servers of 2 cores made 290 steps a second, with every round at its largest, 255 steps,
+and the processors not half busy. So the summers' being given up on had not been the whole cause. A trace
+of the closer showed two more:
+
+- Most subtotals came in 80 to 140 ms, but the slowest of eight took 400 to 1,200, and the next round's sum
+  began only after it. Up to three rounds are now summed at once.
+- The slowest were often the hubs, which were summers too, being at the end of the ring. A hub's event loop
+  was 92% busy telling every server every hospital's memo. It now tells of 40 at a time, and the summers
+  are in the middle of the ring.
+
+With both (0bc54a0) it made 342 to 351, in rounds of 175, as much for each server as 16 do. We did not
+measure the two apart.
+
 ## What is left
 
 One server still takes each optimiser step, on all its threads, and sends the version to four others.

@@ -30,10 +30,10 @@ CLOSING = 3  # one caller is let in each turn of the loop, and putting one out t
 def write_studies(path: Path) -> None:
     """The finding is a pair of faint stripes, upright or lying, in noise."""
     chance = np.random.default_rng(0)
-    labels = chance.integers(2, size=(5000, 1))
-    stripes = 40 * np.sin(np.arange(28) * 1.2 + chance.uniform(0, 7, (5000, 1)))
+    labels = chance.integers(2, size=(8000, 1))
+    stripes = 40 * np.sin(np.arange(28) * 1.2 + chance.uniform(0, 7, (8000, 1)))
     images = np.where(labels[:, None], stripes[:, :, None], stripes[:, None, :])
-    images = (images + chance.normal(128, 40, (5000, 28, 28))).clip(0, 255).astype(np.uint8)
+    images = (images + chance.normal(128, 40, (8000, 28, 28))).clip(0, 255).astype(np.uint8)
     train, test = slice(128, None), slice(128)
     splits = {"train": train, "test": test}.items()
     np.savez(
@@ -58,7 +58,7 @@ def held_for(server: psutil.Process, caller: psutil.Process) -> int:
 
 def test_honest_sites_train_and_learn_beside_hostile_ones(tmp_path: Path) -> None:
     write_studies(tmp_path / "stripes.npz")
-    size = "studies = [1024, 1024, 1024, 640, 32]\ntrunk_servers = 2"
+    size = "studies = [2048, 2048, 2048, 1280, 32]\ntrunk_servers = 2"
     job = write_job(tmp_path, size, '[data]\nnpz = "stripes.npz"')
     sockets: list[int] = []
     hostile_sockets: list[int] = []

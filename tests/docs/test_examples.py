@@ -6,6 +6,7 @@ few studies in one process. `make drills` runs the drills whole, and the tutoria
 
 import runpy
 import shutil
+import sys
 from pathlib import Path
 
 import numpy as np
@@ -18,6 +19,15 @@ from splitledger.config.job import load_job
 from tests.docs.examples import EXAMPLES, shrunk
 
 JOBS = sorted(str(path.relative_to(EXAMPLES)) for path in EXAMPLES.rglob("*.toml"))
+
+
+@pytest.fixture(autouse=True)
+def _forgetting_networks(monkeypatch: pytest.MonkeyPatch):
+    """Their modules are imported from copies, which are deleted after each test."""
+    monkeypatch.setattr(sys, "path", list(sys.path))
+    yield
+    for module in (EXAMPLES / "networks").glob("*.py"):
+        sys.modules.pop(module.stem, None)
 
 
 @pytest.mark.parametrize("name", JOBS)

@@ -87,6 +87,8 @@ class Desk:
     async def note(self, *_, **__) -> None:
         pass
 
+    sync = note
+
     def _forget(self, *_) -> None:
         pass
 
