@@ -66,9 +66,9 @@ class Books:
         stored = self._records.read("gradients", _key(step.incarnation, step.sequence))
         return stored if stored and self.digest(stored) == expected else None
 
-    async def checkpoint_if_due(self) -> None:
-        if self.standing.heard - self._checkpointed >= CHECKPOINT_FACTS:
-            await self.checkpoint()
+    @property
+    def is_checkpoint_due(self) -> bool:
+        return self.standing.heard - self._checkpointed >= CHECKPOINT_FACTS
 
     async def checkpoint(self, snapshot: int | None = None) -> None:
         """The one at a snapshot's marker is kept. Once history is pruned, replay begins there."""

@@ -112,7 +112,7 @@ class Hospital:
             await race(self._follow(), self._take_part(), self._score(), self._explain_refusals())
             for _, task in self._open.values():
                 task.cancel()
-        await self._books.checkpoint()
+        await self._checkpoint()
 
     # Submitting.
 
@@ -174,12 +174,17 @@ class Hospital:
                 standing.link = item.link
                 self._changed.notify()
                 if isinstance(item.fact, Marked):
-                    await self._books.checkpoint(item.fact.snapshot)
-                await self._books.checkpoint_if_due()
+                    await self._checkpoint(item.fact.snapshot)
+                elif self._books.is_checkpoint_due:
+                    await self._checkpoint()
             self._is_caught_up |= not news.more
             self._changed.notify()
             # It yields in any case, so that the steps submitted on this news are in the next memo.
             await asyncio.sleep(max(0, asked_s + _FOLLOW_S - now_s()))
+
+    async def _checkpoint(self, snapshot: int | None = None) -> None:
+        await self._reports.synced_memo()  # no fact before a checkpoint is ever heard again
+        await self._books.checkpoint(snapshot)
 
     async def _distrust_home(self) -> None:
         log.warning("%s tells of what cannot have happened", self._servers.home)
