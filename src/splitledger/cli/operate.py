@@ -33,10 +33,14 @@ def status(
 
     async def look(operator: "Operator") -> str:
         statuses = await operator.survey()
-        if not as_json:
-            return "\n".join(describe(folder, statuses, await operator.offices(statuses)))
-        named = {name: each and msgspec.structs.asdict(each) for name, each in statuses.items()}
-        return msgspec.json.encode(named).decode()
+        if as_json:
+            named = {name: each and msgspec.structs.asdict(each) for name, each in statuses.items()}
+            return msgspec.json.encode(named).decode()
+        lines = list(describe(folder, statuses, await operator.offices(statuses)))
+        # Of a node whose state is in this folder, that has been read from there.
+        away = [name for name in statuses if statuses[name] and not folder.state(name).exists()]
+        said = zip(away, await asyncio.gather(*map(operator.waiting, away)), strict=True)
+        return "\n".join(lines + [f"{name}: waiting for {words}" for name, words in said if words])
 
     folder = RunFolder(root)
     print(as_operator(folder, look))

@@ -11,6 +11,8 @@ from splitledger.errors import FatalError
 from splitledger.protocol.entries import Mark, Order, Retire
 from splitledger.protocol.messages import (
     Done,
+    Examine,
+    Examined,
     Inspect,
     LookAround,
     Office,
@@ -88,6 +90,14 @@ class Operator:
                     await channel.send(LookAround())
                     return (await channel.receive(Surroundings)).members
         return None
+
+    async def waiting(self, server: str) -> str:
+        """What the server says that it waits for, if anything."""
+        with contextlib.suppress(LinkError):
+            async with self.network.dial(server) as channel:
+                await channel.send(Examine())
+                return (await channel.receive(Examined)).vitals.waiting
+        return ""
 
     async def finds_a_server(self) -> bool:
         """As soon as one answers: a server that is down costs a timeout."""

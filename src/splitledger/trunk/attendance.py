@@ -57,7 +57,9 @@ class Attendance:
         return self._lately(dict(page), _LATELY_S * pages)
 
     def lately_seen(self) -> dict[str, Memo]:
-        return self._lately(self._seen_s, _LATELY_S * _pages(self._seen_s))
+        """The log may show a hospital before any memo of it has come, as when it is admitted."""
+        seen_s = {name: at_s for name, at_s in self._seen_s.items() if name in self._memos}
+        return self._lately(seen_s, _LATELY_S * _pages(self._seen_s))
 
     def _lately(self, times_s: dict[str, float], within_s: float = _LATELY_S) -> dict[str, Memo]:
         since_s = now_s() - within_s
