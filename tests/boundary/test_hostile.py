@@ -82,7 +82,7 @@ def test_honest_sites_train_and_learn_beside_hostile_ones(tmp_path: Path) -> Non
     run, took_s = asyncio.run(finish())
     steps, scores = run.steps(), run.report["auroc"]["hospitals"]
     saved = [step for step in steps if step["outcome"] == "saved"]
-    assert min(scores[name] for name in HONEST) > 0.9
+    assert min(scores[name] for name in HONEST) > 0.99
     assert max(step["weight"] for step in saved if step["hospital"] == POISONER) < 1e-12
     assert "non-finite" in {step.get("reason") for step in steps if step["hospital"] == POISONER}
     entries = (decode_entry(row.entry) for row in read_facts(run.folder).rows)
