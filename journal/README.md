@@ -51,5 +51,6 @@ versions are measured against it.
 | [using the result](using-the-result.md) | how a hospital knows that a snapshot is complete, and what is exported |
 | [the console](console.md) | what an operator can know, what health means, and what watching costs |
 | [documentation](documentation.md) | pages that a test types into real shells |
+| [first use](first-use.md) | a newcomer on ten machines, and each stumble |
 | [simulation](simulation.md) | the nodes on virtual time |
 | [bugs](bugs.md) | every one that was found |

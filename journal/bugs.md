@@ -229,3 +229,11 @@ failure only on the code of its day: any change to the nodes moves every later r
 - **Cause.** The history was never synced, which we had taken to cost a few lines at most. The servers'
   memo said that those outcomes had been reported, so they were not reported again.
 - **Fix.** The history is synced before the memo is sent, and a torn last line is cut off at the start.
+
+## A look from the console killed a server just after an admission
+
+- **Symptom.** In [a first use](first-use.md) on ten virtual machines, a trunk server died of a `KeyError`
+  a second after `admit`.
+- **Cause.** The log counts as a witness that a hospital is there. So a new one was among those lately
+  seen before any memo of it had come, and the answer to `LookAround` has a memo for each.
+- **Fix.** That answer leaves out a hospital without a memo.

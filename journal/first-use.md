@@ -1,0 +1,77 @@
+# A newcomer's first use
+
+**The problem.** The tutorial is typed by a test, but by one that makes no mistakes, on one machine. So
+someone who knew PyTorch and not this project followed the docs, made mistakes on purpose, and opened the
+source only after a stumble.
+
+**What they brought.** A residual network with BatchNorm and dropout, and Adam, SGD and RMSprop for its
+three parts. 2,200 PneumoniaMNIST pictures, resized to 56 to 89 pixels a side, as PNG, colour JPEG, 12-bit
+DICOM, and MONOCHROME1 DICOM in RLE without a suffix. Two findings, one of them drawn in and a tenth of
+its labels missing, in a CSV as a spreadsheet writes it.
+
+## On ten virtual machines
+
+First on one machine, and then on ten: a desk, three for a server and a member each, three hospitals and
+three spares. The hospitals were 20 ms from the rest, there and back. The nodes began on 0806b75, and those
+started after the crash below had its mend. They were started by hand, from packages that had been copied
+there, so the install was tried on one machine only. It took 17 minutes, and 4.7 core-hours.
+
+| in one run of 5,120 steps, with 21 more refused | seen |
+|---|---|
+| `provision`; `certificate request`, `sign` and `install`; `preflight` | Hospitals made their keys and secrets on site. |
+| `admit` a third hospital during training | It trained. **A server crashed**: see below. |
+| a machine with a server and a member destroyed | `retire`, `replace` and `add-server` put both at another address. |
+| `add-server` again, and `drain` during training | The drain took 9 s. |
+| a hospital's power cut, twice | Its history verifies. |
+| a hospital's machine destroyed | It rebuilt on another, from a backup of its credentials and node file. |
+| `snapshot`, `pause`, `resume`, the console | Three snapshots complete. The console's metrics were read there, and its page from the file. |
+| `predict` and `export` at each hospital | On 24 scans the scores differ by less than 0.000001, in a process without this package. |
+| `verify` and `replay` at the desk | All holds, and the trunk is identical, in 6 s. |
+| both at each hospital, from its kit | Identical, in 112 to 150 s. The rebuilt one needs `--history-lost`. |
+| `egress` at each | Intact: activations, feature gradients and control messages only. |
+
+No file on the servers or the desk held a secret, or the patient's name, ID or file names that the scans had.
+
+## The crash
+
+Within a second of `admit`, trunk-0 died of a `KeyError`. The console had asked it which hospitals it had
+seen, and the log had shown it a hospital whose memo had not come yet. Nobody noticed until a machine was
+destroyed ten seconds later. That left one server, and so no step was saved for five minutes, until trunk-0
+was started again. Nothing was lost. Under systemd it would have restarted at once, and hidden the bug.
+
+No test had caught a console's look in that second. `tests/console/test_attendance.py` now makes it, and
+fails without the mend. The admission itself was not repeated on the machines.
+
+Meanwhile `snapshot` said that `status` would say why, and `status` did not: it read what nodes wait for
+from their folders, which on separate machines are elsewhere. It now asks the servers.
+
+## The other stumbles
+
+| what happened | the mend |
+|---|---|
+| `nn.BCEWithLogitsLoss` met a missing label. The hospital stopped, and advised lower rates. | The check warns of such a loss, and the stop names it. We do not refuse it, as an alliance may have every label. |
+| With the loss mended, `run` resumed, and a hospital refused the code by its policy. | `run` says first that the code has changed, and asks for a new folder. |
+| `x.view(len(x), -1)` failed, with the advice to make the layers agree. | It says to write `flatten(1)`. |
+| An optimiser given as an object got advice on closures. | It shows the function to give. |
+| A CSV had `filename` for `file`. | The error lists the columns that it found. |
+| A hospital was told to `make install`, which takes root, etcd, Spin and the tests' tools. | `pip install .` is enough. |
+| Every machine needs the same release, and nothing said which it had. | `--version`. |
+| A hospital had to make two folders in its kit. Without the code, it was told to edit the job. | The kit has them, and the error names the folder. |
+| The digest went under the wrong table of the node file. | The error gives the two lines to write. |
+| A healthy server's log was empty. | It says that it starts, and where. |
+| `status` was silent on a dead ledger member. | It has a line for each. |
+| `egress` before the first start said that an anchor had been changed. | It says that the record was removed, or never begun. It still fails. |
+| A model named `.pt` made PyTorch say that it could not load it. | `export` asks for `.pt2`. |
+| No page said how to replace a whole machine. A retired server's line was removed from the alliance file. | The runbook has the steps, and the error says that the line stays. Our first version added the server before it replaced the member, which `replace` refuses. |
+| A hospital that had lost its machine could never pass `verify` again: it "was never told". | `--history-lost` checks all the rest, and says so. Passing by default would have let anyone delete a history that tells against them. |
+| The first power cut emptied the kit and the scans, unpacked eight minutes before. What the node had made durable was whole. | The guides say to `sync`. Unpacked again, the kit went on, with a cache of empty files. |
+| `export` was refused while a `replay` ran on the same kit. | The docs say so: they share one egress record. |
+
+## Left as it is
+
+- The console showed the rebuilding hospital as `refused`, for the leases that ran out with its old machine,
+  and blamed its link. It cannot see a rebuild. Its page now says so.
+- A member started on a new machine from the *old* kit joins and says `voting`, though nobody can reach it
+  at that address. Only `status` shows that. With the new kit too soon, it stops and names the mend.
+- `preflight` warns of a drained or retired server that is still in the node file.
+- A hospital's replay sent most of its steps to one server of three.
