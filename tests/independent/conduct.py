@@ -304,7 +304,8 @@ def kept(evidence: Evidence, reading: Reading, _):
             path = PurePath(line["path"])
             is_early = path.suffix == ".safetensors" and needed.get(path.stem, 0) > on_two
             if is_early and f"{path.name} is damaged" not in evidence.said.get(life.node, ""):
-                is_lost = needed[path.stem] == math.inf and not reading.is_finished
+                is_in_no_round = path.stem.startswith("gradient.") and needed[path.stem] == math.inf
+                is_lost = is_in_no_round and not reading.is_finished
                 why = "for an entry which the log has lost" if is_lost else f"at entry {on_two}"
                 yield f"{life.node} gave up {path.stem} {why}"
 

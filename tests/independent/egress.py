@@ -61,7 +61,8 @@ def recorded(evidence: Evidence, *_):
         ends = _ends(evidence.egress.get(file, b""))
         spare = Counter(departure[:3] for departure, lines in ends.items() for _ in lines)
         for life in (life for life in evidence.lives_of("hospital") if _record_of(life) == file):
-            flushes = [*life.of("flushed"), {"size": math.inf, "at_s": math.inf}]
+            flushes = [line for line in life.of("flushed") if line["file"] == file]
+            flushes.append({"size": math.inf, "at_s": math.inf})
             sizes = list(itertools.accumulate((line["size"] for line in flushes), max))
             for departure, frame in _departures(life):
                 end = ends[departure].pop(0) if ends[departure] else None
