@@ -237,3 +237,10 @@ failure only on the code of its day: any change to the nodes moves every later r
 - **Cause.** The log counts as a witness that a hospital is there. So a new one was among those lately
   seen before any memo of it had come, and the answer to `LookAround` has a memo for each.
 - **Fix.** That answer leaves out a hospital without a memo.
+
+## A starved scribe posted a Save just after its lease
+
+- **Symptom.** The independent audit's `random-10002`, at a load of 110 on 32 cores: a Save was posted again
+  0.17 s after its lease had ended. The step was refused.
+- **Cause.** Only cancellation stopped the ledger client's retries, and one began before that reached it.
+- **Fix.** Each attempt reads the clock before it posts.

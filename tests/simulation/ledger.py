@@ -56,7 +56,7 @@ class FakeLedger:
         self._process = process
         self._fences = 0
 
-    async def append(self, proposal: bytes) -> int:
+    async def append(self, proposal: bytes, until_s: float = 0) -> int:
         log, chance = self._log, self._world.chance
         if not self._process.alive:
             raise asyncio.CancelledError

@@ -106,6 +106,7 @@ class Scribe:
         at_s, is_over = now_s(), self._state.is_over
         if due := [h for h in taken if at_s < h.expires_s and not is_over(h.save.step.id)]:
             # The ledger's client tries one member after another, which must end with the leases.
+            until_s = min(handed.expires_s for handed in due)
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout_at(min(handed.expires_s for handed in due)):
-                    await self._follower.append(Bundle(tuple(handed.save for handed in due)))
+                async with asyncio.timeout_at(until_s):
+                    await self._follower.append(Bundle(tuple(h.save for h in due)), until_s)
