@@ -72,6 +72,7 @@ from their folders, which on separate machines are elsewhere. It now asks the se
 - The console showed the rebuilding hospital as `refused`, for the leases that ran out with its old machine,
   and blamed its link. It cannot see a rebuild. Its page now says so.
 - A member started on a new machine from the *old* kit joins and says `voting`, though nobody can reach it
-  at that address. Only `status` shows that. With the new kit too soon, it stops and names the mend.
+  at that address. Only `status` shows that. With the new kit too soon, it stops and names the mend. The
+  runbook has this symptom, and the next.
 - `preflight` warns of a drained or retired server that is still in the node file.
 - A hospital's replay sent most of its steps to one server of three.
