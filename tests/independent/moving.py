@@ -1,11 +1,14 @@
 """The schedules that take kits, each on an address of its own, whose node files grow stale."""
 
 import asyncio
+import contextlib
 import os
 import shutil
 import signal
 import subprocess
+import threading
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from splitledger.config.folder import RunFolder
@@ -39,6 +42,25 @@ class TappedKits(Kits):
 
     def order(self, *words: str) -> None:
         asyncio.run(command(self.root, *words))
+
+    @contextlib.contextmanager
+    def kept_below(self, name: str, steps: int) -> Iterator[None]:
+        """Pauses the hospital if it comes so far, as slow orders must not outlast the job."""
+        pid, is_over = self.processes[name].pid, threading.Event()
+
+        def watch() -> None:
+            while not is_over.wait(0.1):
+                if self.saved_by(name) >= steps:
+                    os.killpg(pid, signal.SIGSTOP)
+                    return
+
+        (watcher := threading.Thread(target=watch)).start()
+        try:
+            yield
+        finally:
+            is_over.set()
+            watcher.join()
+            os.killpg(pid, signal.SIGCONT)
 
     def move(self, member: str) -> None:
         """Its old machine is not touched."""
@@ -100,13 +122,15 @@ def outgrow_the_files(home: Path, root: Path) -> str:
         kits.provision("--trial")
         kits.start(*kits.job.nodes)
         kits.until_more_saved("hospital-0", 10)
-        kits.hosts["trunk-3"] = kits.hosts["trunk-0"] + "00"
-        kits.provision("--trial")
-        kits.order("add-server", "trunk-3")
-        kits.start("trunk-3")
-        wait_until(lambda: (kits.status().get("trunk-3") or {}).get("ready"), within_s=60)
-        kits.order("drain", "trunk-0")
-        kits.order("drain", "trunk-1")
+        with kits.kept_below("hospital-0", 300):  # of 400
+            kits.hosts["trunk-3"] = kits.hosts["trunk-0"] + "00"
+            kits.provision("--trial")
+            kits.order("add-server", "trunk-3")
+            kits.start("trunk-3")
+            wait_until(lambda: (kits.status().get("trunk-3") or {}).get("ready"), within_s=60)
+            kits.order("drain", "trunk-0")
+            kits.order("drain", "trunk-1")
+        kits.until_more_saved("hospital-0", 10)  # so the blackout strikes under load
 
         left = ["trunk-2", "trunk-3", *kits.job.members, *kits.job.hospitals]
         kits.kill(*left)
