@@ -244,3 +244,11 @@ failure only on the code of its day: any change to the nodes moves every later r
   0.17 s after its lease had ended. The step was refused.
 - **Cause.** Only cancellation stopped the ledger client's retries, and one began before that reached it.
 - **Fix.** Each attempt reads the clock before it posts.
+
+## The launcher took a dying server's word
+
+- **Symptom.** The audit's `old-disks`, which is beyond the fault model, on an overloaded machine: a hospital
+  repeated two outcomes before the run stopped with the right error.
+- **Cause.** The launcher holds such a hospital back until it has checked a running server's log. Servers
+  that it had just killed took a second to die, and their last answers still counted.
+- **Fix.** They no longer do.

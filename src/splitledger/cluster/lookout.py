@@ -40,7 +40,8 @@ class Lookout:
 
     def has_checked_a_server(self) -> bool:
         """One that is running now has caught up, and its log is the one that we saw before."""
-        statuses = filter(None, map(self.status_of, self._servers))
+        living = (server for server in self._servers if not server.is_struck)
+        statuses = filter(None, map(self.status_of, living))
         return any(status.ready for status in statuses)
 
     async def run(self) -> None:

@@ -56,7 +56,7 @@ class NodeProcess:
         self._cores = cores
         self._downs = 0
         self._pauses = 0
-        self._is_struck = False  # we have killed the present process
+        self.is_struck = False  # we have killed the present process
         self._earlier_cpu_s = 0.0
 
     @property
@@ -70,7 +70,7 @@ class NodeProcess:
             await self._changed.until(lambda: not (self._downs or self.is_done or self.is_gone))
             started_s, log_start = now_s(), self._log_bytes()
             status = await self._live()
-            if self._is_struck:
+            if self.is_struck:
                 continue
             if status == 0 and role_of(self.name) == "hospital":
                 self.is_done = True
@@ -145,14 +145,14 @@ class NodeProcess:
         process = _spawn(command, log)
         with contextlib.suppress(OSError):  # its threads, which it starts later, inherit this
             os.sched_setaffinity(process.pid, self._cores)
-        self.pid, self._is_struck, self._earlier_cpu_s = process.pid, False, self.usage.cpu_s
+        self.pid, self.is_struck, self._earlier_cpu_s = process.pid, False, self.usage.cpu_s
         self.usage.starts += 1
         if self._pauses:
             self.signal(signal.SIGSTOP)
         self._changed.notify()
         try:
             while process.poll() is None:
-                await asyncio.sleep(0.02 if self._is_struck else 0.1)
+                await asyncio.sleep(0.02 if self.is_struck else 0.1)
         finally:
             self.measure()
             await self._insist(signal.SIGKILL, "ZX")
@@ -163,7 +163,7 @@ class NodeProcess:
 
     def _kill(self) -> None:
         self.measure()
-        self._is_struck = True
+        self.is_struck = True
         self.signal(signal.SIGKILL)
 
     async def _insist(self, number: int, states: str) -> None:
