@@ -64,7 +64,8 @@ def recorded(evidence: Evidence, *_):
             flushes = [line for line in life.of("flushed") if line["file"] == file]
             flushes.append({"size": math.inf, "at_s": math.inf})
             sizes = list(itertools.accumulate((line["size"] for line in flushes), max))
-            for departure, frame in _departures(life):
+            # In the order in which they left, or one would be held to the line of a later twin.
+            for departure, frame in sorted(_departures(life), key=lambda each: each[1]["began_s"]):
                 end = ends[departure].pop(0) if ends[departure] else None
                 if end is None:
                     yield f"{life.node} sent {departure}, which is not in its record"
