@@ -6,7 +6,7 @@ Each block has the two matrices of an average DenseNet-121 layer, which weigh 0.
 import torch
 from torch import Tensor, nn
 
-from splitledger.learning.network import Setting, SplitNetwork
+from splitledger.learning.network.definition import Setting, SplitNetwork
 
 WIDTH = 1152
 

@@ -11,8 +11,8 @@ from pathlib import Path
 import psutil
 
 from splitledger.config.job import load_job
+from splitledger.heap import Heap
 from splitledger.learning import numerics
-from splitledger.learning.heap import Heap
 
 WAITING = 3
 

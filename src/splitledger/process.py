@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from splitledger.concurrency import Waits, first_cause, race, to_the_end
-from splitledger.learning.heap import Heap
+from splitledger.heap import Heap
 from splitledger.protocol.ports import Args, DamagedError, R
 from splitledger.storage.files import exclusive
 from splitledger.storage.records import set_aside

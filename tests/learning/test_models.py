@@ -10,11 +10,13 @@ import torch
 
 from splitledger.audit.baseline import train_step
 from splitledger.config.job import Job
+from splitledger.config.network import NetworkChoice
 from splitledger.config.training import Training
 from splitledger.data.hospital import open_hospital
-from splitledger.learning import numerics, optimisers
+from splitledger.learning import optimisers
 from splitledger.learning.scores import auroc
 from splitledger.learning.tensors import decode
+from splitledger.learning.terms import fingerprint
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.models import NonFiniteError, RoundFacts
 from tests.learning.plain import weights_in
@@ -158,13 +160,15 @@ from splitledger.learning import numerics
 numerics.pin()
 assert "torch" not in sys.modules
 {change}
-print(numerics.fingerprint())
+from splitledger.config.network import NetworkChoice
+from splitledger.learning.terms import fingerprint
+print(fingerprint(NetworkChoice()))
 assert not {{"sympy", "torch._dynamo"}} & sys.modules.keys()
 """
     return subprocess.check_output([sys.executable, "-c", script], text=True).strip()
 
 
 def test_the_fingerprint_is_repeatable_and_notices_other_kernels():
-    assert fingerprint_after("") == numerics.fingerprint()
+    assert fingerprint_after("") == fingerprint(NetworkChoice())
     other = fingerprint_after("os.environ['ONEDNN_MAX_CPU_ISA'] = 'SSE41'")
-    assert other != numerics.fingerprint()
+    assert other != fingerprint(NetworkChoice())

@@ -22,10 +22,10 @@ from splitledger.config.training import Training
 from splitledger.data.hospital import open_hospital
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import stand_in
-from splitledger.learning.blueprint import blueprint, build_network
-from splitledger.learning.chance import Keyed
-from splitledger.learning.check import check_network
-from splitledger.learning.code import code_digest
+from splitledger.learning.network.building import build_network, network_of
+from splitledger.learning.network.check import check_network
+from splitledger.learning.network.torch_draws import KeyedDraws
+from splitledger.learning.network.user_code import code_digest
 from splitledger.learning.scores import auroc
 from splitledger.learning.tensors import decode
 from splitledger.learning.terms import own_terms
@@ -64,7 +64,7 @@ def test_batch_norm_and_torch_optimisers_train_as_in_plain_pytorch(monkeypatch):
 
         scans, labels = hospital.read(batch)
         whole.zero_grad()
-        logits = plain.head(plain.trunk(plain.bottom(blueprint(job).images(scans))))
+        logits = plain.head(plain.trunk(plain.bottom(network_of(job).images(scans))))
         plain.loss(logits, torch.tensor(labels)).backward()
         with monkeypatch.context() as patch:  # ours take roots that are the same on any processor
             patch.setattr(torch.Tensor, "sqrt", lambda self: torch.tensor(np.sqrt(self.numpy())))
@@ -108,7 +108,7 @@ def test_dropout_repeats_in_any_thread_and_differs_from_batch_to_batch():
 def test_every_way_of_drawing_is_keyed_and_leaves_the_shared_generator_alone():
     def draw(key):
         ones = torch.ones(50)
-        with Keyed(key):
+        with KeyedDraws(key):
             made = [torch.rand(50), torch.randn(50), torch.randint(9, (50,)), torch.randperm(50)]
             alike = [torch.rand_like(ones), torch.randn_like(ones), torch.randint_like(ones, 2, 9)]
             of_values = [torch.bernoulli(ones / 2), torch.bernoulli(ones, 0.5), torch.poisson(ones)]
@@ -147,7 +147,7 @@ def test_only_the_bottom_depends_on_the_secret():
     )
     assert not torch.equal(ours["bottom.0.weight"], theirs["bottom.0.weight"])
     assert torch.equal(ours["head.1.weight"], theirs["head.1.weight"])
-    with Keyed("any key"):
+    with KeyedDraws("any key"):
         drawn = torch.rand(10_000)
     assert drawn.mean() == pytest.approx(0.5, abs=0.02) and len(drawn.unique()) > 9_900
 
@@ -295,7 +295,7 @@ def test_the_guides_example_passes_the_check(tmp_path):
         (tmp_path / name).write_text(text)
     job = load_job(tmp_path / "job.toml")
     check_network(job, findings=14)
-    assert blueprint(job).activation_shape == (8, 30, 30)
+    assert network_of(job).activation_shape == (8, 30, 30)
 
 
 def test_a_cluster_trains_and_replays_densenet(tmp_path):

@@ -17,7 +17,7 @@ from splitledger.config.training import Training
 from splitledger.data.hospital import open_studies
 from splitledger.errors import BadInputError
 from splitledger.learning.hospital import Hospital
-from splitledger.learning.recipe import hospital_rules
+from splitledger.learning.hyperparameters import hospital_rules
 from splitledger.learning.studies import Batch, Indices, Studies
 from splitledger.learning.tensors import decode, encode
 from splitledger.learning.trunk import Trunk

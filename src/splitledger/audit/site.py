@@ -29,8 +29,8 @@ from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.errands import Errands, PrunedError
 from splitledger.hospital.rebuilding import Rebuilder
 from splitledger.hospital.servers import Servers
-from splitledger.learning.code import code_digest
 from splitledger.learning.hospital import Hospital
+from splitledger.learning.network.user_code import code_digest
 from splitledger.learning.terms import own_terms
 from splitledger.process import ThreadWorkers
 from splitledger.protocol.entries import (

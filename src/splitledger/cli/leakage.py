@@ -70,7 +70,7 @@ def leakage(
 
 def _overhear(source: Path, name: str | None, steps: int) -> tuple[str, list["Victim"]]:
     from splitledger.audit.leakage.wiretap import overhear, rehearse
-    from splitledger.learning.code import code_digest
+    from splitledger.learning.network.user_code import code_digest
 
     if source.is_dir() and len(RunFolder(source).node_files()) != 1:
         victims = overhear(RunFolder(source), name, steps)

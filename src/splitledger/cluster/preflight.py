@@ -25,7 +25,7 @@ from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig, role_of, split_address
 from splitledger.config.policy import Policy
 from splitledger.errors import BadInputError, FatalError
-from splitledger.learning.code import code_digest
+from splitledger.learning.network.user_code import code_digest
 from splitledger.ledger.etcd import find_etcd
 from splitledger.storage.files import exclusive, make_folder, write_durably
 from splitledger.transport.identity import RENEW, Credentials
@@ -184,7 +184,7 @@ class _Machine:
         return f"{job.studies_of(name):,} studies, {self._findings} findings"
 
     def _network(self) -> str:
-        from splitledger.learning.check import check_network
+        from splitledger.learning.network.check import check_network
         from splitledger.trunk.process import check_budget
 
         check_network(self._job, self._findings)
@@ -203,12 +203,12 @@ class _Machine:
         return f"{own.numerics}, as at the servers"
 
     def _link(self) -> str:
-        from splitledger.learning.blueprint import blueprint
+        from splitledger.learning.network.building import network_of
 
         job, name, bytes_per_s = self._job, self._config.name, self._sounding.bytes_per_s
         if bytes_per_s is None:
             raise BadInputError("It broke off while it was timed. Check the VPN, and its MTU.")
-        step_s = job.batch_studies(name, 0) * blueprint(job).cut.activation_bytes / bytes_per_s
+        step_s = job.batch_studies(name, 0) * network_of(job).cut.activation_bytes / bytes_per_s
         words = f"{16e-6 * bytes_per_s:,.0f} Mbit/s: a step is on it for {step_s:.2f} s"
         if _LEASE_MARGIN * step_s < job.lease_s:
             least = datetime.timedelta(seconds=round(job.steps_of(name) * step_s / 2))

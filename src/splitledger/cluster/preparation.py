@@ -22,7 +22,7 @@ from splitledger.config.job import Job, load_job
 from splitledger.config.node import Member, role_of
 from splitledger.data.hospital import check_data, open_studies
 from splitledger.errors import BadInputError
-from splitledger.learning.code import code_digest
+from splitledger.learning.network.user_code import code_digest
 from splitledger.ledger.etcd import find_etcd
 from splitledger.storage.files import exclusive
 from splitledger.transport.authorities import Authorities
@@ -58,7 +58,7 @@ def _check_job(job: Job, job_file: Path) -> None:
     find_etcd()
     check_data(job)
     # Last, as these wait for PyTorch to load.
-    from splitledger.learning.check import check_network
+    from splitledger.learning.network.check import check_network
     from splitledger.trunk.process import check_budget
 
     try:
@@ -83,9 +83,9 @@ def _check_scans(job: Job, folder: RunFolder) -> None:
 
 
 def _check_links(job: Job, job_file: Path) -> None:
-    from splitledger.learning.blueprint import blueprint
+    from splitledger.learning.network.building import network_of
 
-    cut = blueprint(job).cut
+    cut = network_of(job).cut
     for hospital in job.hospitals:
         paces = [pace for pace in job.pace if pace.target in (hospital, "hospital-*")]
         if paces and (link_mbit_s := paces[-1].link_mbit_s):

@@ -21,7 +21,7 @@ from splitledger.config.node import Member, NodeConfig, role_of, split_address
 from splitledger.config.policy import Policy
 from splitledger.config.scans import Scans
 from splitledger.errors import BadInputError
-from splitledger.learning.code import code_digest
+from splitledger.learning.network.user_code import code_digest
 from splitledger.transport.authorities import Authorities
 from splitledger.transport.identity import CORE_ROLES, Credentials
 

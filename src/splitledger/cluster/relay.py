@@ -25,7 +25,7 @@ from splitledger.cluster.processes import group_of
 from splitledger.concurrency import Signal, both, now_s, race
 from splitledger.config.job import Pace
 from splitledger.config.node import split_address
-from splitledger.learning.heap import keep_freed_memory
+from splitledger.heap import keep_freed_memory
 
 _TURN_S = 0.004
 _SLACK_S = 0.01  # a timer that fires this late costs no bandwidth

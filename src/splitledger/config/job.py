@@ -122,7 +122,7 @@ class Job(Section, frozen=True, kw_only=True):
 
     @property
     def total_steps(self) -> int:
-        """As the run began. The recipe follows from it, so a later hospital leaves it alone."""
+        """As the run began. The rates follow from it, so a later hospital leaves it alone."""
         return sum(map(self.steps_of, self.hospitals[: len(self.studies)]))
 
     @property

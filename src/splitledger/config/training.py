@@ -1,6 +1,7 @@
 """The `[training]` table of a job, and the size of a round and the staleness bound by default.
 
-A key that is left out follows from the job's size. `learning/recipe.py` has the other defaults.
+A key that is left out follows from the job's size. The other defaults are in
+`learning/hyperparameters.py`.
 """
 
 from typing import Annotated, Literal

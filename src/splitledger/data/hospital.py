@@ -56,12 +56,12 @@ def open_hospital(job: Job, name: str, secret: bytes, start: bytes | None = None
 
 def _open_own(job: Job, name: str) -> "OwnStudies":
     from splitledger.data.own import OwnStudies
-    from splitledger.learning.blueprint import blueprint
+    from splitledger.learning.network.building import network_of
 
     if job.scans is None:
         raise BadInputError(
             f"The job has `data.findings`, but no `[scans]` says where {name}'s studies are. Add "
             "that table to its node file or, on one machine, to the job file: see docs/scans.md."
         )
-    shape = blueprint(job, len(job.data.findings)).input_shape
+    shape = network_of(job, len(job.data.findings)).input_shape
     return OwnStudies(job, name, job.scans.of(name), shape)

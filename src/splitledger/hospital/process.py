@@ -12,9 +12,9 @@ from splitledger.data.hospital import open_unchanged
 from splitledger.hospital.diary import DiaryFiles
 from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.node import Hospital, HospitalPorts
-from splitledger.learning.check import check_network
-from splitledger.learning.code import code_digest
 from splitledger.learning.hospital import Hospital as Model
+from splitledger.learning.network.check import check_network
+from splitledger.learning.network.user_code import code_digest
 from splitledger.learning.terms import own_terms
 from splitledger.process import PassWorkers, ThreadWorkers, live_in
 from splitledger.storage.files import PartFiles

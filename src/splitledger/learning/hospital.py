@@ -7,10 +7,10 @@ import numpy as np
 import torch
 
 from splitledger.config.job import BATCH_STUDIES, Job
-from splitledger.learning import draws, optimisers, privacy, recipe, scores
-from splitledger.learning.blueprint import Blueprint, blueprint
+from splitledger.learning import draws, hyperparameters, optimisers, privacy, scores
+from splitledger.learning.network.building import BuiltNetwork, network_of
+from splitledger.learning.network.parts import Part
 from splitledger.learning.optimisers import Rule
-from splitledger.learning.parts import Part
 from splitledger.learning.studies import Batch, Indices, Studies
 from splitledger.learning.tensors import Tensors, decode, encode, from_wire, require_finite, to_wire
 from splitledger.protocol.models import Buffer, HospitalPass, Scores
@@ -27,7 +27,7 @@ class Hospital:
         self._name = name
         self._secret = secret
         self._studies = studies
-        self._network = blueprint(job, len(studies.findings))
+        self._network = network_of(job, len(studies.findings))
         self._bottom = self._network.secret_bottom(secret)
         self.findings = studies.findings
         self.cut = self._network.cut
@@ -58,7 +58,7 @@ class Hospital:
         tensors, steps = decode(state), self._job.steps_of(self._name)
         # Rates fall with the site's own work, since a slow site trains on after the rest are done.
         done = optimisers.updates_in(tensors) / steps
-        rules = recipe.hospital_rules(self._job, steps, done, progress)
+        rules = hyperparameters.hospital_rules(self._job, steps, done, progress)
         self.update(tensors, decode(gradient), rules)
         return encode(tensors)
 
@@ -93,7 +93,7 @@ class Hospital:
 class _Pass:
     def __init__(
         self,
-        network: Blueprint,
+        network: BuiltNetwork,
         bottom: Part,
         weights: Tensors,
         batch: Batch,

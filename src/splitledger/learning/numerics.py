@@ -2,17 +2,13 @@
 
 PyTorch picks its kernels by processor and splits its sums by thread count, and both change the last
 bits. `pin` takes those choices away. No library promises that this is enough, so each node also
-proves it with `fingerprint`. This module imports torch only when asked for a fingerprint.
+proves it with a fingerprint: see `terms.py`.
 """
 
 import os
 import sys
-from importlib.metadata import version
 
-from blake3 import blake3
-
-from splitledger.config.network import NetworkChoice
-from splitledger.learning.heap import keep_freed_memory
+from splitledger.heap import keep_freed_memory
 
 _ENVIRONMENT = {
     "ONEDNN_MAX_CPU_ISA": "AVX2",
@@ -31,12 +27,3 @@ def pin() -> None:
         raise RuntimeError("The numerics must be pinned before torch is imported.")
     os.environ.update(_ENVIRONMENT, THP_MEM_ALLOC_ENABLE="1")  # huge pages change no bit
     keep_freed_memory()
-
-
-def fingerprint(network: NetworkChoice | None = None) -> str:
-    """Names the profile, and digests one small step and one round of the network under it."""
-    from splitledger.learning.probe import rehearse
-
-    release = version("torch").partition("+")[0]
-    bits = blake3(rehearse(network or NetworkChoice())).hexdigest(8)
-    return f"torch-{release}/avx2/1-thread/channels-last/{bits}"

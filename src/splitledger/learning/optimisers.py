@@ -22,8 +22,8 @@ from torch.overrides import TorchFunctionMode
 
 from splitledger.config.training import Optimiser
 from splitledger.errors import BadInputError
-from splitledger.learning.network import OptimiserFactory, PartName
-from splitledger.learning.parts import Part
+from splitledger.learning.network.definition import OptimiserFactory, PartName
+from splitledger.learning.network.parts import Part
 from splitledger.learning.tensors import Tensors, decode, encode
 
 _KEPT = "optimiser."

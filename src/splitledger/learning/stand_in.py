@@ -9,7 +9,7 @@ import torch
 from torch import Tensor, nn
 from torch.nn import functional
 
-from splitledger.learning.network import Setting, SplitNetwork
+from splitledger.learning.network.definition import Setting, SplitNetwork
 from splitledger.learning.studies import SIDE_PIXELS
 
 _FEATURES = 128

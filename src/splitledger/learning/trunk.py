@@ -12,8 +12,8 @@ from blake3 import blake3
 from torch import Tensor
 
 from splitledger.config.job import Job
-from splitledger.learning import optimisers, recipe
-from splitledger.learning.blueprint import Blueprint, blueprint
+from splitledger.learning import hyperparameters, optimisers
+from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.tensors import (
     Tensors,
     decode,
@@ -35,7 +35,7 @@ class Trunk:
         """`threads` may share the work of a round. How many there are changes no bit."""
         self._start = start
         self._job = job
-        self._network = blueprint(job)
+        self._network = network_of(job)
         self._last_read: tuple[bytes, Tensors] = (b"", {})
         is_large = sum(map(Tensor.numel, self._network.trunk.initial.values())) > _LARGE_WEIGHTS
         self._each = ThreadPoolExecutor(threads, "rounds").map if is_large and threads > 1 else map
@@ -73,12 +73,12 @@ class Trunk:
         tensors, sums, trunk = decode(state), decode(total), self._network.trunk
         before = {name: tensors[name].clone() for name in trunk.trained}
         gradients = {name: sums[name].div_(self._job.round_steps) for name in trunk.trained}
-        rules = {"trunk": recipe.trunk_rule(self._job, facts)}
+        rules = {"trunk": hyperparameters.trunk_rule(self._job, facts)}
         optimisers.update(tensors, gradients, [trunk], rules, self._network.optimisers, self._each)
         if facts.weight:
             measured = {name: sums[name] / facts.weight for name in trunk.momenta}
             trunk.blend_statistics(tensors, measured, facts.weight)
-        ahead = recipe.rounds_ahead(self._job, facts)
+        ahead = hyperparameters.rounds_ahead(self._job, facts)
         for name, old in before.items():
             optimisers.kept(tensors, "lead", name).copy_((tensors[name] - old) * ahead)
         return encode(tensors)
@@ -93,7 +93,7 @@ class Trunk:
 
 
 class _Pass:
-    def __init__(self, network: Blueprint, weights: Tensors, activations: Buffer) -> None:
+    def __init__(self, network: BuiltNetwork, weights: Tensors, activations: Buffer) -> None:
         received = network.wire.unpack(activations).requires_grad_()
         # A hospital that rebuilds its weights names no step, but it does send the same activations.
         key = blake3(activations).digest() if network.trunk.is_random else b""

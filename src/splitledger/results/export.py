@@ -11,16 +11,16 @@ from collections import OrderedDict
 import torch
 from torch import nn
 
-from splitledger.learning.blueprint import blamed, build_network
-from splitledger.learning.network import Setting
+from splitledger.learning.network.building import blamed, build_network
+from splitledger.learning.network.definition import Setting
 from splitledger.learning.tensors import decode
 from splitledger.learning.trunk import Trunk
 from splitledger.results.holders import Holder
 
 
 def export(holder: Holder, trunk_part: bytes) -> bytes:
-    job, blueprint = holder.job, holder.network
-    common = build_network(job.network, blueprint.setting)
+    job, network = holder.job, holder.network
+    common = build_network(job.network, network.setting)
     own = build_network(job.network, Setting(len(holder.findings), (job.seed, holder.secret)))
     model = nn.Sequential(
         OrderedDict(bottom=own.bottom, trunk=common.trunk, head=common.head, sigmoid=nn.Sigmoid())
@@ -29,7 +29,7 @@ def export(holder: Holder, trunk_part: bytes) -> bytes:
     weights = decode(holder.part) | decode(Trunk(job).served(trunk_part))
     held = dict(model.named_parameters()) | dict(model.named_buffers())
     with torch.no_grad():
-        for part in blueprint.parts:
+        for part in network.parts:
             for name in part.initial:
                 held[name].copy_(weights[name])
 
@@ -37,7 +37,7 @@ def export(holder: Holder, trunk_part: bytes) -> bytes:
     with blamed(job.network, "`torch.export` cannot follow it", mend):
         program = torch.export.export(
             model.eval().requires_grad_(False),
-            (torch.zeros(2, *blueprint.input_shape),),
+            (torch.zeros(2, *network.input_shape),),
             dynamic_shapes=({0: torch.export.Dim.DYNAMIC},),
         )
     program.example_inputs = None  # which would be pickled

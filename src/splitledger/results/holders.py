@@ -23,8 +23,8 @@ from splitledger.data.hospital import findings_of
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.boundary import Boundary, Parcel
 from splitledger.hospital.egress import EgressFile
-from splitledger.learning.blueprint import blueprint
-from splitledger.learning.code import code_digest
+from splitledger.learning.network.building import network_of
+from splitledger.learning.network.user_code import code_digest
 from splitledger.learning.terms import own_terms
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.entries import TRUNK, Begin
@@ -73,7 +73,7 @@ class Holder(contextlib.ExitStack):
         (config.policy or Policy()).require(self.job, code_digest(self.job.network))
         self.secret = Credentials(Path(config.credentials)).secret()
         self.findings = findings_of(self.job, config.name)
-        self.network = blueprint(self.job, len(self.findings))
+        self.network = network_of(self.job, len(self.findings))
         self.bottom = self.network.secret_bottom(self.secret)  # its fixed buffers are its own too
 
     async def open(self, number: int | None) -> None:

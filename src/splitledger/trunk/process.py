@@ -10,7 +10,7 @@ from splitledger.concurrency import Waits, race
 from splitledger.config.job import Job, load_job
 from splitledger.config.node import NodeConfig
 from splitledger.errors import BadInputError, DrainedError
-from splitledger.learning.check import check_network
+from splitledger.learning.network.check import check_network
 from splitledger.learning.terms import own_terms
 from splitledger.learning.trunk import Trunk
 from splitledger.ledger.client import EtcdLedger

@@ -28,9 +28,9 @@ from torch.nn import functional
 
 from splitledger.audit.leakage.wiretap import Overheard, Victim
 from splitledger.config.job import Privacy
-from splitledger.learning.blueprint import Blueprint, blueprint
 from splitledger.learning.draws import Key
 from splitledger.learning.hospital import Hospital
+from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.scores import auroc
 from splitledger.learning.studies import Batch, Indices
 from splitledger.learning.tensors import Tensors, decode, from_wire
@@ -89,7 +89,7 @@ def _windows(victim: Victim) -> Iterator[tuple[Seen, Seen]]:
     bare = Hospital(replace(job, privacy=Privacy()), victim.name, victim.secret, studies)
     mixed = dataclasses.replace(studies, training=passed_on)
     twin = Hospital(job, victim.name, victim.secret, mixed)
-    network = blueprint(job, len(studies.findings))
+    network = network_of(job, len(studies.findings))
 
     def see(step: Overheard) -> tuple[Seen, Seen]:
         truth = torch.tensor(bare.read(step.batch).labels)
@@ -117,7 +117,9 @@ def _joined(steps: tuple[Seen, ...]) -> Seen:
 class _Head:
     """A study's gradient is a sum of one direction a finding, each scaled by that one's error."""
 
-    def __init__(self, network: Blueprint, weights: Tensors, features: Tensor, *key: Key) -> None:
+    def __init__(
+        self, network: BuiltNetwork, weights: Tensors, features: Tensor, *key: Key
+    ) -> None:
         features = features.detach().requires_grad_()
         logits = network.head.train(weights, features, *key).output
         slope = functools.partial(torch.autograd.grad, retain_graph=True)

@@ -21,9 +21,9 @@ from torch.nn import functional
 
 from splitledger.audit.leakage.wiretap import Victim
 from splitledger.config.job import Privacy
-from splitledger.learning.blueprint import blueprint, build_network
 from splitledger.learning.hospital import Hospital
-from splitledger.learning.network import Setting
+from splitledger.learning.network.building import build_network, network_of
+from splitledger.learning.network.definition import Setting
 from splitledger.learning.tensors import decode
 
 Network = Callable[[Tensor], Tensor]
@@ -50,7 +50,7 @@ class ScanLeak(NamedTuple):
 def attack_scans(victim: Victim) -> ScanLeak:
     """Attacks the last steps that were overheard, and is scored on the fullest of them."""
     job, studies = victim.job, victim.studies
-    network = blueprint(job, len(studies.findings))
+    network = network_of(job, len(studies.findings))
     steps = sorted(victim.steps()[-_STEPS:], key=lambda step: -len(step.features))
     sent = [victim.begin(step.state, step.batch).activations for step in steps]
     overheard = [network.wire.unpack(each) for each in sent]

@@ -19,10 +19,10 @@ from splitledger.config.job import Job
 from splitledger.config.network import NetworkChoice
 from splitledger.errors import BadInputError
 from splitledger.learning import draws
-from splitledger.learning.chance import Keyed
-from splitledger.learning.code import load_function
-from splitledger.learning.network import Setting, SplitNetwork
-from splitledger.learning.parts import Part
+from splitledger.learning.network.definition import Setting, SplitNetwork
+from splitledger.learning.network.parts import Part
+from splitledger.learning.network.torch_draws import KeyedDraws
+from splitledger.learning.network.user_code import load_function
 from splitledger.learning.studies import Floats
 from splitledger.learning.tensors import from_wire, to_wire
 from splitledger.learning.wire import WIRES
@@ -36,7 +36,7 @@ _WEIGHT_COPIES = 4  # a pass's version and its gradient, as tensors and as bytes
 def build_network(choice: NetworkChoice, setting: Setting) -> SplitNetwork:
     function = load_function(choice)
     mend = "Mend the function, or `network.options`."
-    with blamed(choice, "the function fails", mend), Keyed("initial weights", *setting.key):
+    with blamed(choice, "the function fails", mend), KeyedDraws("initial weights", *setting.key):
         network = function(setting, **choice.options)
     if not isinstance(network, SplitNetwork):
         raise fault(choice, f"it returns a {type(network).__name__}. Return a `SplitNetwork`.")
@@ -61,7 +61,7 @@ def build_network(choice: NetworkChoice, setting: Setting) -> SplitNetwork:
     return network
 
 
-class Blueprint:
+class BuiltNetwork:
     """All that is the same at every party. `bottom` is one that no hospital has."""
 
     def __init__(self, choice: NetworkChoice, seed: int, findings: int) -> None:
@@ -128,7 +128,7 @@ class Blueprint:
         with (
             blamed(self.choice, problem, mend),
             torch.autograd.graph.saved_tensors_hooks(keep, lambda tensor: tensor),
-            Keyed() as chance,
+            KeyedDraws() as chance,
         ):
             output = part.train(part.initial, given).output
         part.is_random, part.overwrites_input = chance.has_drawn, given._version > 0
@@ -144,11 +144,9 @@ class Blueprint:
         return output.detach(), list(kept.values())
 
 
-def blueprint(job: Job, findings: int | None = None) -> Blueprint:
+def network_of(job: Job, findings: int | None = None) -> BuiltNetwork:
     """Raises `BadInputError` if the network cannot be built, or its parts do not fit together."""
-    network = _blueprint(
-        msgspec.msgpack.encode(job.network), job.seed, findings or _MADE_UP_FINDINGS
-    )
+    network = _built(msgspec.msgpack.encode(job.network), job.seed, findings or _MADE_UP_FINDINGS)
     if network.logit_shape != (findings or network.findings,):
         raise fault(
             job.network,
@@ -159,8 +157,8 @@ def blueprint(job: Job, findings: int | None = None) -> Blueprint:
 
 
 @functools.lru_cache(maxsize=4)
-def _blueprint(choice: bytes, seed: int, findings: int) -> Blueprint:
-    return Blueprint(msgspec.msgpack.decode(choice, type=NetworkChoice), seed, findings)
+def _built(choice: bytes, seed: int, findings: int) -> BuiltNetwork:
+    return BuiltNetwork(msgspec.msgpack.decode(choice, type=NetworkChoice), seed, findings)
 
 
 def fault(choice: NetworkChoice, problem_and_mend: str) -> BadInputError:

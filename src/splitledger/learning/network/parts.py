@@ -17,8 +17,8 @@ from torch import Tensor, nn
 from torch.nn.modules.batchnorm import _NormBase
 
 from splitledger.learning import draws
-from splitledger.learning.chance import Keyed
-from splitledger.learning.network import PartName
+from splitledger.learning.network.definition import PartName
+from splitledger.learning.network.torch_draws import KeyedDraws
 from splitledger.learning.tensors import Tensors, pull_back
 
 _USUAL_MOMENTUM = 0.1  # for a layer that asks for a plain average, which would never forget
@@ -76,7 +76,7 @@ class Part:
         return output
 
     def _chance(self, key: tuple[draws.Key, ...]) -> contextlib.AbstractContextManager[object]:
-        return Keyed(self.name, *key) if self.is_random else contextlib.nullcontext()
+        return KeyedDraws(self.name, *key) if self.is_random else contextlib.nullcontext()
 
 
 class PartPass:

@@ -1,7 +1,7 @@
 """Makes torch's random numbers a pure function of a key, in any number of threads at once.
 
-Dropout and `nn.init` draw from one generator that the whole process shares. Under `Keyed`, each
-random operation of this thread is handed a generator of its own instead.
+Dropout and `nn.init` draw from one generator that the whole process shares. Under `KeyedDraws`,
+each random operation of this thread is handed a generator of its own instead.
 """
 
 import functools
@@ -16,7 +16,7 @@ from splitledger.learning import draws
 _TWISTER_WORDS = slice(3, 3 + 624)  # within a generator's state, read as 64-bit numbers
 
 
-class Keyed(TorchDispatchMode):
+class KeyedDraws(TorchDispatchMode):
     """A context. It slows every operation a little, so parts that draw nothing go without it."""
 
     def __init__(self, *key: draws.Key) -> None:

@@ -15,8 +15,14 @@ from torch import Tensor
 from splitledger.config.job import Job
 from splitledger.config.network import STAND_IN
 from splitledger.learning import draws, optimisers
-from splitledger.learning.blueprint import Blueprint, as_received, blamed, blueprint, fault
-from splitledger.learning.parts import Part
+from splitledger.learning.network.building import (
+    BuiltNetwork,
+    as_received,
+    blamed,
+    fault,
+    network_of,
+)
+from splitledger.learning.network.parts import Part
 from splitledger.learning.tensors import Tensors, decode, encode
 
 log = logging.getLogger(__name__)
@@ -31,7 +37,7 @@ _PIXELS_FOLLOWED = 64
 
 def check_network(job: Job, findings: int | None = None) -> None:
     """Raises `BadInputError`, which names the mend. `findings` is made up if not known."""
-    network = blueprint(job, findings)
+    network = network_of(job, findings)
     if job.network.build == STAND_IN:
         return  # the tests have checked it, and a node should start quickly
     _check_initial_weights(network)
@@ -47,8 +53,8 @@ def check_network(job: Job, findings: int | None = None) -> None:
     _check_scans_stay(network)
 
 
-def _check_initial_weights(network: Blueprint) -> None:
-    again = Blueprint(network.choice, network.seed, network.setting.findings)
+def _check_initial_weights(network: BuiltNetwork) -> None:
+    again = BuiltNetwork(network.choice, network.seed, network.setting.findings)
     for first, second in zip(network.parts, again.parts, strict=True):
         if encode(first.initial) != encode(second.initial):
             problem = f"the {first.name}'s initial weights differ from one call to the next."
@@ -60,13 +66,13 @@ def _check_initial_weights(network: Blueprint) -> None:
         )
 
 
-def _check_short_batch(network: Blueprint, part: Part, inputs: Tensor) -> None:
+def _check_short_batch(network: BuiltNetwork, part: Part, inputs: Tensor) -> None:
     problem = f"the {part.name} cannot train on a batch of {len(inputs)}, as a site's last one is"
     with blamed(network.choice, problem, "Use GroupNorm there, or change `studies` by one."):
         part.train(part.initial, inputs.detach().clone())
 
 
-def _check_pure(network: Blueprint, part: Part, inputs: Tensor) -> Tensor:
+def _check_pure(network: BuiltNetwork, part: Part, inputs: Tensor) -> Tensor:
     """Returns the part's output, as the next part would receive it."""
 
     def results(scale: float) -> Tensors:
@@ -92,7 +98,7 @@ def _check_pure(network: Blueprint, part: Part, inputs: Tensor) -> Tensor:
     return as_received(first["output"])
 
 
-def _check_optimiser(network: Blueprint, part: Part) -> None:
+def _check_optimiser(network: BuiltNetwork, part: Part) -> None:
     if not part.trained or part.name not in network.optimisers:
         return
 
@@ -112,7 +118,7 @@ def _check_optimiser(network: Blueprint, part: Part) -> None:
     _check_repeats(network, f"the {part.name}'s optimiser", mend, two_steps)
 
 
-def _check_loss(network: Blueprint, logits: Tensor) -> None:
+def _check_loss(network: BuiltNetwork, logits: Tensor) -> None:
     labels = torch.tensor(draws.uniform(tuple(logits.shape), "made-up labels")).round()
 
     def loss() -> Tensors:
@@ -125,7 +131,7 @@ def _check_loss(network: Blueprint, logits: Tensor) -> None:
     _check_repeats(network, "the loss", mend, loss)
 
 
-def _check_missing_labels(network: Blueprint, logits: Tensor) -> None:
+def _check_missing_labels(network: BuiltNetwork, logits: Tensor) -> None:
     """Only a warning, since an alliance may have every label."""
     labels = torch.zeros_like(logits)
     labels[0, 0] = torch.nan
@@ -141,14 +147,16 @@ def _check_missing_labels(network: Blueprint, logits: Tensor) -> None:
         )
 
 
-def _check_repeats(network: Blueprint, what: str, mend: str, work: Callable[[], Tensors]) -> None:
+def _check_repeats(
+    network: BuiltNetwork, what: str, mend: str, work: Callable[[], Tensors]
+) -> None:
     with blamed(network.choice, f"{what} fails", mend):
         first, second = encode(work()), encode(work())
     if first != second:
         raise fault(network.choice, f"{what} is not deterministic. Let it draw no random numbers.")
 
 
-def _check_scans_stay(network: Blueprint) -> None:
+def _check_scans_stay(network: BuiltNetwork) -> None:
     """Follows some pixels through many scans, and looks for an activation that moves as each does.
 
     That finds a pixel wherever it was put and however it was scaled. It guards against mistakes:

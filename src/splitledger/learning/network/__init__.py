@@ -1,0 +1,9 @@
+"""From the function that a job's `[network]` names to three parts that passes can run.
+
+definition.py    what that function is given and returns: the public API
+user_code.py     finds the function, and digests its code
+building.py      calls it, and measures the network that it returns
+parts.py         makes each of its three modules a pure function of named weights
+torch_draws.py   makes dropout and initial weights a pure function of a key
+check.py         tries a user's network for what would spoil a run
+"""
