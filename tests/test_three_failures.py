@@ -23,7 +23,7 @@ STEP_POINTS = [p for p in POINTS if p.startswith("hospital.") and p != "hospital
 
 
 def saved_by(cluster: Cluster, hospital: str) -> int:
-    status = cluster.lookout.newest
+    status = cluster.progress.newest
     return status.saved_by_hospital[hospital] if status else 0
 
 

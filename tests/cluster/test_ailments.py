@@ -87,7 +87,7 @@ def test_ailing_machines(tmp_path: Path, studies: int, for_s: float) -> None:
                 machines.ailing(pair, clock_ahead_s=-DAY_S),
             ]
             for ailment in ailments:
-                await cluster.until_saved(min(cluster.lookout.saved + 2, cluster.job.total_steps))
+                await cluster.until_saved(min(cluster.progress.saved + 2, cluster.job.total_steps))
                 with ailment:
                     await asyncio.sleep(for_s)
             await cluster.finish()

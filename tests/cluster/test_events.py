@@ -7,8 +7,8 @@ from pathlib import Path
 import pytest
 
 from splitledger.cluster import disks
-from splitledger.cluster.chance import with_random_faults
 from splitledger.cluster.launcher import launch
+from splitledger.cluster.random_faults import with_random_faults
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Action, Job, load_job
 from splitledger.console.scores import read_notes
@@ -92,7 +92,7 @@ def test_a_rollback_lacks_steps_since_saved(tmp_path: Path) -> None:
         async with launch(job_file, tmp_path / "run") as cluster:
             await cluster.until_saved(42)
             earlier = cluster.folder.launcher / "earlier"
-            await asyncio.to_thread(wait_until, lambda: cluster.memory.fired)
+            await asyncio.to_thread(wait_until, lambda: cluster.logbook.fired)
             await asyncio.to_thread(wait_until, lambda: not any(earlier.iterdir()))
             notes = read_notes(cluster.folder, ["hospital-0"])["hospital-0"]
             return len(notes), len(Run(cluster.folder).history("hospital-0", "saved"))

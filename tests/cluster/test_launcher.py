@@ -14,8 +14,8 @@ import psutil
 import pytest
 
 from splitledger.cluster.launcher import launch
+from splitledger.cluster.logbook import Logbook
 from splitledger.cluster.machine import free_addresses
-from splitledger.cluster.memory import Memory
 from splitledger.cluster.processes import node_command
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import split_address
@@ -70,7 +70,7 @@ def test_a_run_is_killed_interrupted_and_resumed(tmp_path: Path) -> None:
 
     taken = split_address(folder.node("trunk-0").listen or "")
     with socket.create_server(taken), launcher(job_file, folder.root) as second:
-        wait_until(lambda: len(Memory.load(folder).fired) == 3)
+        wait_until(lambda: len(Logbook.load(folder).fired) == 3)
         family = family_of(second)
         second.send_signal(signal.SIGINT)
         assert "Run the same command to resume" in second.communicate()[1]

@@ -2,7 +2,7 @@
 
 import pytest
 
-from splitledger.cluster.memory import Outage, Stretch
+from splitledger.cluster.logbook import Outage, Stretch
 from splitledger.console.timing import Line, latencies_s, longest_healthy_gap_s, wall_s
 
 

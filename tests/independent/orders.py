@@ -24,7 +24,7 @@ async def give(cluster: Cluster, stories: str) -> None:
     deeds = Deeds(cluster)
 
     async def follow(share: float, thread: str) -> None:
-        await cluster.changed.until(lambda: cluster.lookout.has_reached(share))
+        await cluster.changed.until(lambda: cluster.progress.has_reached(share))
         for verb, *words in map(str.split, thread.split(";")):
             await (getattr(deeds, verb)(*words) if verb in vars(Deeds) else deeds.say(verb, *words))
 
@@ -70,8 +70,8 @@ class Deeds:
                 return any(each.complete for each in status.snapshots[int(name) :][:1])
             return status.roster.stage_of(name) in stages[stages.index(stage) :]
 
-        lookout = self._cluster.lookout
-        await self._cluster.changed.until(lambda: lookout.newest and is_reached(lookout.newest))
+        progress = self._cluster.progress
+        await self._cluster.changed.until(lambda: progress.newest and is_reached(progress.newest))
 
     async def kill(self, target: str, for_s: str) -> None:
         await self._strike(target, "down", lambda _: asyncio.sleep(float(for_s)))

@@ -38,8 +38,8 @@ async def _stall(cluster: Cluster) -> str:
     saved, since_s = 0, now_s()
     while now_s() - since_s < STALL_S:
         await asyncio.sleep(1)
-        if cluster.lookout.saved != saved:
-            saved, since_s = cluster.lookout.saved, now_s()
+        if cluster.progress.saved != saved:
+            saved, since_s = cluster.progress.saved, now_s()
     notices = sorted(cluster.folder.root.glob("nodes/*/waiting"))
     said = "; ".join(f"{path.parent.name} for {path.read_text().strip()}" for path in notices)
     return f"waits: {said}" if said else "hangs"

@@ -5,7 +5,7 @@ import random
 from dataclasses import dataclass
 from pathlib import Path
 
-from splitledger.cluster.chance import with_random_faults
+from splitledger.cluster.random_faults import with_random_faults
 from splitledger.config.files import write_toml
 from splitledger.config.job import load_job
 from tests.independent.moving import ON_KITS

@@ -7,10 +7,10 @@ from pathlib import Path
 
 import pytest
 
-from splitledger.cluster import orders
 from splitledger.cluster.launcher import Cluster, launch
 from splitledger.config.folder import RunFolder
 from splitledger.errors import FatalError
+from splitledger.operations import orders
 from splitledger.protocol.messages import Status
 from tests.clusters import Run, splitledger, wait_until, write_job
 
@@ -98,7 +98,7 @@ def test_no_step_is_refused_for_a_pause_or_a_drain(tmp_path: Path) -> None:
             await say(cluster, "drain", "trunk-0")
             assert "would stay" in await say(cluster, "drain", "trunk-2", status=1)
             await cluster.finish()
-            assert cluster.memory.usage["hospital-0"].starts == 1
+            assert cluster.logbook.usage["hospital-0"].starts == 1
             steps = Run(cluster.folder).steps()[before.saved + before.refused :]
             assert {step["outcome"] for step in steps} == {"saved"}
             assert "trunk-3" in {step["server"] for step in steps}
@@ -126,7 +126,7 @@ def test_pruning_says_what_it_costs_and_then_costs_that(tmp_path: Path) -> None:
             await say(cluster, "prune", "--yes")
             await asyncio.to_thread(wait_until, lambda: not oldest_sums())
             await say(cluster, "resume")
-            await cluster.until_saved(cluster.lookout.saved + 10)
+            await cluster.until_saved(cluster.progress.saved + 10)
             for name in ("trunk-0", "hospital-0"):
                 async with cluster.nodes[name].down():
                     shutil.rmtree(folder.state(name))

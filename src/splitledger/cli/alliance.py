@@ -34,7 +34,7 @@ def provision(
     ] = False,
 ) -> None:
     """Make the authorities, and a kit for each node. Run it again for the kits of new nodes."""
-    from splitledger.cluster.provision import provision
+    from splitledger.operations.provision import provision
 
     folder = RunFolder(root)
     new, own = provision(alliance_file, folder, trial), folder.node(OPERATOR)
@@ -53,7 +53,7 @@ def preflight(
 ) -> None:
     """Check on a node's machine all that it will need, and say how to mend what is lacking."""
     numerics.pin()
-    from splitledger.cluster.preflight import preflight
+    from splitledger.operations.preflight import preflight
 
     results = {}
     for check, verdict, words in preflight(load_kit(kit)):

@@ -12,7 +12,7 @@ from splitledger.config.node import role_of
 from splitledger.errors import BadInputError, FatalError
 
 if TYPE_CHECKING:
-    from splitledger.cluster.operator import Operator
+    from splitledger.operations.operator import Operator
 
 T = TypeVar("T")
 
@@ -25,7 +25,7 @@ _LEDGER_S = 60.0
 @app.command(rich_help_panel=_PANEL)
 def pause(root: Root) -> None:
     """Have every hospital finish its open steps and submit no more, until `resume`."""
-    from splitledger.cluster import orders
+    from splitledger.operations import orders
 
     status = as_operator(RunFolder(root), lambda operator: _in_time(orders.pause(operator)))
     print(f"Paused at step {status.saved:,}. The steps that are open will still be decided.")
@@ -34,7 +34,7 @@ def pause(root: Root) -> None:
 @app.command(rich_help_panel=_PANEL)
 def resume(root: Root) -> None:
     """End a pause."""
-    from splitledger.cluster import orders
+    from splitledger.operations import orders
 
     status = as_operator(RunFolder(root), lambda operator: _in_time(orders.resume(operator)))
     print(f"Training, with {status.steps_left:,} steps left.")
@@ -50,7 +50,7 @@ def admit(
     ] = None,
 ) -> None:
     """Let a new hospital into the run. It trains all its epochs, and the run waits for that."""
-    from splitledger.cluster import orders
+    from splitledger.operations import orders
 
     folder = RunFolder(root)
     count = _studies_of(folder, hospital, studies)
@@ -73,8 +73,8 @@ def admit(
 @app.command(rich_help_panel=_PANEL)
 def add_server(root: Root, server: Annotated[str, typer.Argument(metavar="SERVER")]) -> None:
     """Add a trunk server. Every node learns its address, and none is restarted."""
-    from splitledger.cluster import orders
     from splitledger.cluster.machine import free_addresses
+    from splitledger.operations import orders
 
     folder = RunFolder(root)
     address = folder.node(OPERATOR).servers.get(server, "")
@@ -93,7 +93,7 @@ def drain(
     root: Root, server: Annotated[str, typer.Argument(metavar="SERVER")], wait_s: Wait = 600
 ) -> None:
     """Have a trunk server take no more steps, hand over its copies, and leave for good."""
-    from splitledger.cluster import orders
+    from splitledger.operations import orders
 
     async def see_off(operator: "Operator") -> None:
         await _in_time(orders.drain(operator, server))
@@ -110,7 +110,7 @@ def drain(
 @app.command(rich_help_panel=_PANEL)
 def replace(root: Root, member: Annotated[str, typer.Argument(metavar="MEMBER")]) -> None:
     """Give a ledger member's place to the new machine that the alliance file names for it."""
-    from splitledger.cluster import orders
+    from splitledger.operations import orders
 
     folder = RunFolder(root)
     if folder.launcher.exists():
@@ -135,8 +135,8 @@ def prune(
     yes: Annotated[bool, typer.Option("--yes", help="Do it. Otherwise, only say.")] = False,
 ) -> None:
     """Free the history before a snapshot. It first says what that makes unrecoverable."""
-    from splitledger.cluster import orders
     from splitledger.console.status import describe_pruning
+    from splitledger.operations import orders
 
     async def free(operator: "Operator") -> str:
         status = await _in_time(operator.newest())

@@ -13,7 +13,7 @@ from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.errors import BadInputError, FatalError
 
 if TYPE_CHECKING:
-    from splitledger.cluster.operator import Operator
+    from splitledger.operations.operator import Operator
 
 T = TypeVar("T")
 
@@ -92,7 +92,7 @@ async def _require_answer(operator: "Operator", folder: RunFolder) -> None:
 
 
 def as_operator(folder: RunFolder, errand: Callable[["Operator"], Awaitable[T]]) -> T:
-    from splitledger.cluster.operator import Operator
+    from splitledger.operations.operator import Operator
 
     async def run() -> T:
         with contextlib.closing(Operator(folder.node(OPERATOR))) as operator:

@@ -53,7 +53,7 @@ def drill(
     faults: Annotated[int, typer.Option(min=1, help="How many events to draw.")] = 30,
 ) -> None:
     """Write a copy of a job with random, overlapping faults that it must survive."""
-    from splitledger.cluster.chance import with_random_faults
+    from splitledger.cluster.random_faults import with_random_faults
 
     job = with_random_faults(load_job(job_file), seed, faults)
     try:
@@ -73,11 +73,11 @@ async def _train(job_file: Path, root: Path, console: str | None) -> None:
         for number in (signal.SIGTERM, signal.SIGINT):  # a shell's `&` leaves SIGINT ignored
             asyncio.get_running_loop().add_signal_handler(number, task.cancel)
     async with launch(job_file, root) as cluster:
-        if cluster.memory.is_over:
+        if cluster.logbook.is_over:
             print(f"The run in {root} is finished already.")
             return
-        verb = "Resuming" if len(cluster.memory.stretches) > 1 else "Starting"
-        print(f"{verb} run {cluster.memory.run} in {root}: {_describe(cluster.job)}", flush=True)
+        verb = "Resuming" if len(cluster.logbook.stretches) > 1 else "Starting"
+        print(f"{verb} run {cluster.logbook.run} in {root}: {_describe(cluster.job)}", flush=True)
         serving = [serve(cluster.folder, console)] if console else []
         await race(cluster.finish(), show_progress(cluster), keep_watch(cluster.folder), *serving)
 

@@ -19,16 +19,16 @@ import msgspec
 
 from splitledger.cluster import disks
 from splitledger.cluster.links import Links
-from splitledger.cluster.lookout import Lookout
-from splitledger.cluster.memory import Fired, Memory
-from splitledger.cluster.operator import Operator
+from splitledger.cluster.logbook import Fired, Logbook
 from splitledger.cluster.processes import NodeProcess
+from splitledger.cluster.progress import Progress
 from splitledger.concurrency import Signal, race
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Event, Job
 from splitledger.config.node import role_of
 from splitledger.errors import FatalError
 from splitledger.ledger.gateway import Gateway, MemberError, open_session
+from splitledger.operations.operator import Operator
 from splitledger.protocol.steps import digest
 from splitledger.transport.identity import Credentials
 
@@ -43,22 +43,22 @@ class Drill:
         self,
         job: Job,
         folder: RunFolder,
-        memory: Memory,
+        logbook: Logbook,
         nodes: dict[str, NodeProcess],
         links: Links,
         operator: Operator,
-        lookout: Lookout,
+        progress: Progress,
         changed: Signal,
     ) -> None:
-        self._job, self._folder, self._memory = job, folder, memory
+        self._job, self._folder, self._logbook = job, folder, logbook
         self._nodes, self._links = nodes, links
-        self._operator, self._lookout = operator, lookout
+        self._operator, self._progress = operator, progress
         self._changed = changed
         self._tasks = asyncio.TaskGroup()
         self._disks = {name: asyncio.Lock() for name in nodes}
         self._copies: dict[tuple[Event, str], asyncio.Task[None]] = {}
         self._vanished = [
-            name for each in memory.fired if each.event.action == "vanish" for name in each.nodes
+            name for each in logbook.fired if each.event.action == "vanish" for name in each.nodes
         ]
         for name in self._vanished:
             nodes[name].vanish()
@@ -80,7 +80,7 @@ class Drill:
 
     def _unfired(self) -> list[Event]:
         """Told by their content, because the job's events may be edited before it resumes."""
-        fired = collections.Counter(each.event for each in self._memory.fired)
+        fired = collections.Counter(each.event for each in self._logbook.fired)
         events = []
         for event in self._job.event:
             fired[event] -= 1
@@ -89,7 +89,7 @@ class Drill:
         return sorted(events, key=lambda event: event.at)
 
     async def _fire(self, share: float, events: list[Event]) -> None:
-        await self._changed.until(lambda: self._lookout.has_reached(share))
+        await self._changed.until(lambda: self._progress.has_reached(share))
         for (event, _), copying in self._copies.items():
             if event in events:
                 await copying
@@ -97,9 +97,9 @@ class Drill:
         firings = []
         for event in events:
             names = leader if event.target == "leader" else self._job.targets(event.target or "")
-            firings.append(Fired(event, names, time.time(), self._lookout.saved))
-        self._memory.fired += firings
-        self._memory.save(self._folder)
+            firings.append(Fired(event, names, time.time(), self._progress.saved))
+        self._logbook.fired += firings
+        self._logbook.save(self._folder)
         for fired in firings:
             log.info("%s", describe(fired))
             if fired.event.action == "snapshot":
@@ -115,7 +115,7 @@ class Drill:
                     await self._last(event.for_s)
             case "isolate" | "mute" | "deafen":
                 cut = self._links.cut(node.name, event.action != "deafen", event.action != "mute")
-                with cut, self._memory.outage(node.name, restarts=False):
+                with cut, self._logbook.outage(node.name, restarts=False):
                     await self._last(event.for_s)
             case "vanish":
                 await self._vanish(node, event.for_s)
@@ -123,13 +123,13 @@ class Drill:
                 async with node.down():
                     await asyncio.gather(self._harm_disk(event, node), self._last(event.for_s))
                     if event.action != "kill" and role_of(node.name) == "hospital":
-                        # It has forgotten the log. If every node has, only the lookout can notice,
+                        # It has forgotten the log. If every node has, only the launcher can notice,
                         # and it must before this hospital is told anything from another.
-                        await self._changed.until(self._lookout.has_checked_a_server)
+                        await self._changed.until(self._progress.has_checked_a_server)
 
     async def _last(self, for_s: float) -> None:
         async def linger() -> None:
-            await self._changed.until(lambda: self._memory.completed)
+            await self._changed.until(lambda: self._logbook.completed)
             await asyncio.sleep(_LINGER_S)
 
         await race(asyncio.sleep(for_s), linger())
@@ -147,12 +147,12 @@ class Drill:
 
     async def _keep_earlier_copy(self, event: Event, node: NodeProcess) -> None:
         """A hospital that is ahead of the others is copied sooner, while it has steps to lose."""
-        share, lookout = max(event.at / 2, event.at - _ROLLBACK_SHARE), self._lookout
+        share, progress = max(event.at / 2, event.at - _ROLLBACK_SHARE), self._progress
 
         def is_due() -> bool:
-            saved = lookout.newest.saved_by_hospital.get(node.name) if lookout.newest else None
+            saved = progress.newest.saved_by_hospital.get(node.name) if progress.newest else None
             is_ahead = saved is not None and saved + 1 > share * self._job.steps_of(node.name)
-            return is_ahead or lookout.has_reached(share)
+            return is_ahead or progress.has_reached(share)
 
         await self._changed.until(is_due)
         if not (copy := self._copy_path(event, node)).exists():
@@ -164,7 +164,7 @@ class Drill:
         return self._folder.launcher / "earlier" / f"{node.name}-{label}"
 
     async def _vanish(self, node: NodeProcess, retired_after_s: float) -> None:
-        with self._memory.outage(node.name, restarts=True):
+        with self._logbook.outage(node.name, restarts=True):
             node.vanish()
             left = [role_of(name) for name, each in self._nodes.items() if not each.is_gone]
             if left.count("trunk") < 1 or left.count("ledger") < 2:

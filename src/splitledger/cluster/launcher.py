@@ -16,16 +16,16 @@ from pathlib import Path
 
 from splitledger.cluster.drill import Drill
 from splitledger.cluster.links import Links
-from splitledger.cluster.lookout import Lookout
+from splitledger.cluster.logbook import EVERY_NODE, Logbook, Stretch
 from splitledger.cluster.machine import allow_many_sockets, cores_for
-from splitledger.cluster.memory import EVERY_NODE, Memory, Stretch
-from splitledger.cluster.newcomers import grown, set_up
-from splitledger.cluster.operator import Operator
+from splitledger.cluster.new_nodes import grown, set_up
 from splitledger.cluster.preparation import prepared, write_node_files
 from splitledger.cluster.processes import Command, NodeProcess, node_command
+from splitledger.cluster.progress import Progress
 from splitledger.concurrency import Signal, first_cause, stop
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Job
+from splitledger.operations.operator import Operator
 from splitledger.protocol.messages import Status
 
 log = logging.getLogger(__name__)
@@ -38,12 +38,12 @@ async def launch(
     """A run that is over starts no node. A node that stops with an error raises it in the block."""
     folder = RunFolder(root)
     allow_many_sockets()
-    with prepared(job_file, folder) as (job, memory), Links(job, folder) as links:
-        if not memory.is_over:
-            write_node_files(job, memory.run, folder, links)
+    with prepared(job_file, folder) as (job, logbook), Links(job, folder) as links:
+        if not logbook.is_over:
+            write_node_files(job, logbook.run, folder, links)
         with contextlib.closing(Operator(folder.node(OPERATOR))) as operator:
-            cluster = Cluster(job, folder, memory, links, operator, command)
-            async with contextlib.nullcontext() if memory.is_over else cluster.running():
+            cluster = Cluster(job, folder, logbook, links, operator, command)
+            async with contextlib.nullcontext() if logbook.is_over else cluster.running():
                 yield cluster
 
 
@@ -52,35 +52,37 @@ class Cluster:
         self,
         job: Job,
         folder: RunFolder,
-        memory: Memory,
+        logbook: Logbook,
         links: Links,
         operator: Operator,
         command: Command,
     ) -> None:
-        self.job, self.folder, self.memory, self.operator = job, folder, memory, operator
+        self.job, self.folder, self.logbook, self.operator = job, folder, logbook, operator
         self.changed = changed = Signal()
         self._links, self._command = links, command
         self.nodes = {name: self._node(name) for name in job.nodes}
-        self.lookout = Lookout([self.nodes[n] for n in job.servers], operator, memory, changed)
-        self._drill = Drill(job, folder, memory, self.nodes, links, operator, self.lookout, changed)
+        self.progress = Progress([self.nodes[n] for n in job.servers], operator, logbook, changed)
+        self._drill = Drill(
+            job, folder, logbook, self.nodes, links, operator, self.progress, changed
+        )
         self._is_drilled = False
 
     async def until_saved(self, steps: int) -> None:
-        await self.changed.until(lambda: self.lookout.saved >= steps)
+        await self.changed.until(lambda: self.progress.saved >= steps)
 
     async def finish(self) -> None:
         """Returns when the final snapshot is complete and every node has caught up with it."""
-        await self.changed.until(lambda: self.memory.is_over or self._has_settled())
-        self.memory.is_over = True
+        await self.changed.until(lambda: self.logbook.is_over or self._has_settled())
+        self.logbook.is_over = True
 
     @contextlib.asynccontextmanager
     async def running(self) -> AsyncIterator[None]:
         stretch = Stretch(time.time(), time.time())
-        self.memory.stretches.append(stretch)
-        self.memory.save(self.folder)
+        self.logbook.stretches.append(stretch)
+        self.logbook.save(self.folder)
         self._links.start_relays()
         work = [node.run() for node in self.nodes.values()]
-        work += [self.lookout.run(), self._rehearse(), self._keep_books(stretch)]
+        work += [self.progress.run(), self._rehearse(), self._keep_books(stretch)]
         work += [self._links.watch_relays(), self._introduce_members()]
         work += [self._welcome(), self._note_pauses()]
         try:
@@ -92,11 +94,11 @@ class Cluster:
             raise first_cause(errors) from None
         finally:
             stretch.end = time.time()
-            self.memory.save(self.folder)
+            self.logbook.save(self.folder)
 
     def awaited(self) -> Iterator[str]:
         """The hospitals and trunk servers that are still in the run, and not yet done with it."""
-        newest = self.lookout.newest
+        newest = self.progress.newest
         job = grown(self.job, newest) if newest else self.job
         for name in (*job.hospitals, *job.servers):
             node = self.nodes.get(name)
@@ -104,7 +106,7 @@ class Cluster:
                 yield name
 
     def _is_settled(self, node: NodeProcess) -> bool:
-        newest, status = self.lookout.newest, self.lookout.status_of(node)
+        newest, status = self.progress.newest, self.progress.status_of(node)
         if newest is None or node.name in newest.retired:
             return newest is not None
         if status is None or newest.roster.stage_of(node.name) != "serving":
@@ -113,7 +115,7 @@ class Cluster:
         return status.settled and outlook == (newest.retired, newest.roster, newest.pruned)
 
     def _has_settled(self) -> bool:
-        return self._is_drilled and self.memory.completed is not None and not any(self.awaited())
+        return self._is_drilled and self.logbook.completed is not None and not any(self.awaited())
 
     async def _rehearse(self) -> None:
         await self._drill.run()
@@ -126,29 +128,29 @@ class Cluster:
 
         async with asyncio.TaskGroup() as group:
             while True:
-                await self.changed.until(lambda: has_grown(self.lookout.newest))
+                await self.changed.until(lambda: has_grown(self.progress.newest))
                 status = await self.operator.until_final(has_grown)
                 self.job = grown(self.job, status)
-                set_up(self.job, status, self.folder, self.memory, self._links)
+                set_up(self.job, status, self.folder, self.logbook, self._links)
                 for name in [name for name in self.job.nodes if name not in self.nodes]:
                     self.nodes[name] = node = self._node(name)
                     group.create_task(node.run())
                     if name in self.job.servers:
-                        group.create_task(self.lookout.watch(node))
+                        group.create_task(self.progress.watch(node))
 
     def _node(self, name: str) -> NodeProcess:
         cores = cores_for(name, self.job)
-        return NodeProcess(name, self.folder, self.memory, self._command, self.changed, cores)
+        return NodeProcess(name, self.folder, self.logbook, self._command, self.changed, cores)
 
     async def _note_pauses(self) -> None:
         """So that the report does not take a pause for a gap at a healthy hospital."""
 
         def is_paused() -> bool:
-            return self.lookout.newest is not None and self.lookout.newest.paused
+            return self.progress.newest is not None and self.progress.newest.paused
 
         while True:
             await self.changed.until(is_paused)
-            with self.memory.outage(EVERY_NODE, restarts=False):
+            with self.logbook.outage(EVERY_NODE, restarts=False):
                 await self.changed.until(lambda: not is_paused())
 
     async def _keep_books(self, stretch: Stretch) -> None:
@@ -159,7 +161,7 @@ class Cluster:
                 node.measure()
             stretch.end = time.time()
             try:
-                self.memory.save(self.folder)
+                self.logbook.save(self.folder)
             except OSError as error:
                 log.warning("cannot write to %s: %s", self.folder.launcher, error.strerror)
 

@@ -1,6 +1,6 @@
 """From a job file to a folder in which nodes can start.
 
-Everything that can be checked is checked before the folder is touched. The launcher's memory is
+Everything that can be checked is checked before the folder is touched. The launcher's logbook is
 written last, so a folder that has it is whole, and one that has not has never held a node.
 """
 
@@ -11,11 +11,10 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from splitledger.cluster.inheritance import inherited_files
+from splitledger.cluster.from_snapshot import inherited_files
 from splitledger.cluster.links import Links
+from splitledger.cluster.logbook import Logbook, logbook_path
 from splitledger.cluster.machine import HOST, usable_cores
-from splitledger.cluster.memory import Memory, memory_path
-from splitledger.cluster.provision import node_config, write_node_file
 from splitledger.config.files import write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Job, load_job
@@ -24,34 +23,35 @@ from splitledger.data.hospital import check_data, open_studies
 from splitledger.errors import BadInputError
 from splitledger.learning.network.user_code import code_digest
 from splitledger.ledger.etcd import find_etcd
+from splitledger.operations.provision import node_config, write_node_file
 from splitledger.storage.files import exclusive
 from splitledger.transport.authorities import Authorities
 from splitledger.transport.identity import write_private
 
 
 @contextlib.contextmanager
-def prepared(job_file: Path, folder: RunFolder) -> Iterator[tuple[Job, Memory]]:
+def prepared(job_file: Path, folder: RunFolder) -> Iterator[tuple[Job, Logbook]]:
     """Holds the folder against a second launcher."""
     job = load_job(job_file)
     _check_folder(job, job_file, folder)
     _check_job(job, job_file)
-    inherited = {} if memory_path(folder).exists() else inherited_files(job, job_file, folder)
+    inherited = {} if logbook_path(folder).exists() else inherited_files(job, job_file, folder)
     with contextlib.ExitStack() as stack:
         try:
             stack.enter_context(exclusive(folder.launcher))
             _check_folder(job, job_file, folder)  # another launcher may have been quicker
-            if not memory_path(folder).exists():
+            if not logbook_path(folder).exists():
                 _check_scans(job, folder)
             if not (folder.job_file.exists() and folder.job_file.samefile(job_file)):
                 write_toml(folder.job_file, job)
-            if not memory_path(folder).exists():
+            if not logbook_path(folder).exists():
                 _found(job, folder, inherited)
-            memory = Memory.load(folder)
+            logbook = Logbook.load(folder)
         except OSError as error:
             raise BadInputError(
                 f"{folder.root}: {error.strerror}. Give `--dir` a folder that you can write to."
             ) from None
-        yield job.grown(memory.admitted, memory.added_servers), memory
+        yield job.grown(logbook.admitted, logbook.added_servers), logbook
 
 
 def _check_job(job: Job, job_file: Path) -> None:
@@ -100,14 +100,14 @@ def _check_links(job: Job, job_file: Path) -> None:
 
 def _check_folder(job: Job, job_file: Path, folder: RunFolder) -> None:
     root = folder.root
-    if memory_path(folder).exists():
-        memory = Memory.load(folder)
-        if memory.job != job.identity():
+    if logbook_path(folder).exists():
+        logbook = Logbook.load(folder)
+        if logbook.job != job.identity():
             raise BadInputError(
                 f"{root} holds a run of another job than {job_file}. Give `--dir` a new folder, "
                 f"or resume that run with {folder.job_file}."
             )
-        if memory.code != code_digest(job.network):
+        if logbook.code != code_digest(job.network):
             raise BadInputError(
                 f"{root} holds a run that was begun before the code of {job.network.build} "
                 "changed. Give `--dir` a new folder, or put the code back to resume that run."
@@ -130,7 +130,7 @@ def _found(job: Job, folder: RunFolder, inherited: dict[Path, bytes]) -> None:
         authorities.issue(name, folder.credentials(name), [HOST] if name in job.members else [])
     for path, content in inherited.items():
         write_private(path, content)
-    Memory(run=authorities.run, job=job.identity(), code=code_digest(job.network)).save(folder)
+    Logbook(run=authorities.run, job=job.identity(), code=code_digest(job.network)).save(folder)
 
 
 def write_node_files(job: Job, run: str, folder: RunFolder, links: Links) -> None:

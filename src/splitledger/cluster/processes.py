@@ -17,7 +17,7 @@ from pathlib import Path
 
 import psutil
 
-from splitledger.cluster.memory import Memory, Usage
+from splitledger.cluster.logbook import Logbook, Usage
 from splitledger.concurrency import Signal, now_s
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import role_of
@@ -39,18 +39,18 @@ class NodeProcess:
         self,
         name: str,
         folder: RunFolder,
-        memory: Memory,
+        logbook: Logbook,
         command: Command,
         changed: Signal,
         cores: set[int],
     ) -> None:
         self.name = name
-        self.usage = memory.usage.setdefault(name, Usage())
+        self.usage = logbook.usage.setdefault(name, Usage())
         self.pid: int | None = None  # of its process, and of that one's group
         self.is_done = False  # a hospital that has ended of its own accord
         self.is_gone = False  # vanished or retired
         self._folder = folder
-        self._memory = memory
+        self._logbook = logbook
         self._command = command
         self._changed = changed
         self._cores = cores
@@ -76,7 +76,7 @@ class NodeProcess:
                 self.is_done = True
             elif status < 0 and short_lives < _SHORT_LIVES:
                 short_lives = short_lives + 1 if now_s() - started_s < _SHORT_LIFE_S else 0
-                with self._memory.outage(self.name, restarts=True):
+                with self._logbook.outage(self.name, restarts=True):
                     await asyncio.sleep(_RESTART_S)
             elif "has been retired" in (words := self._last_words(log_start)):
                 self.is_gone = True
@@ -89,7 +89,7 @@ class NodeProcess:
         """Kills it at once, and lets it start again at the end."""
         self._downs += 1
         try:
-            with self._memory.outage(self.name, restarts=True):
+            with self._logbook.outage(self.name, restarts=True):
                 self._kill()
                 await self._changed.until(lambda: self.pid is None)
                 yield
@@ -103,7 +103,7 @@ class NodeProcess:
         """Sends SIGSTOP at once, and goes on when no thread of the node can touch its disk."""
         self._pauses += 1
         try:
-            with self._memory.outage(self.name, restarts=False):
+            with self._logbook.outage(self.name, restarts=False):
                 await self._insist(signal.SIGSTOP, "TtZX")
                 yield
         finally:

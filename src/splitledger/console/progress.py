@@ -40,9 +40,9 @@ async def show_progress(cluster: Cluster) -> None:
             print(meter.headline(), *_holdups(cluster), sep="\n  ", flush=True)
     with Live(console=console, auto_refresh=False, transient=True) as live:
         while True:
-            status = cluster.lookout.newest
+            status = cluster.progress.newest
             total = status.saved + status.steps_left if status else None
-            bar = ProgressBar(total, cluster.lookout.saved)
+            bar = ProgressBar(total, cluster.progress.saved)
             holdups = (Text(f"  {line}", "yellow") for line in _holdups(cluster))
             live.update(Group(bar, Text(f"\n{meter.headline()}"), *holdups), refresh=True)
             await asyncio.sleep(_REFRESH_S)
@@ -54,7 +54,7 @@ class _Meter:
         self._readings: collections.deque[tuple[float, int]] = collections.deque()
 
     def headline(self) -> str:
-        status, readings = self._cluster.lookout.newest, self._readings
+        status, readings = self._cluster.progress.newest, self._readings
         if status is None:
             return "starting the nodes"
         readings.append((now_s(), status.saved))

@@ -1,4 +1,4 @@
-"""report.json: what a finished run did, from its log, its histories and the launcher's memory.
+"""report.json: what a finished run did, from its log, its histories and the launcher's logbook.
 
 docs/running.md says what each figure means.
 """
@@ -13,7 +13,7 @@ import msgspec
 import numpy
 
 from splitledger.audit.log import Log, read_facts
-from splitledger.cluster.memory import EVERY_NODE, Memory
+from splitledger.cluster.logbook import EVERY_NODE, Logbook
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.node import role_of
@@ -25,18 +25,18 @@ Report = dict[str, Any]
 
 
 def write_report(folder: RunFolder) -> Report:
-    log, memory = read_facts(folder), Memory.load(folder)
+    log, logbook = read_facts(folder), Logbook.load(folder)
     notes = scores.read_notes(folder, log.remaining(log.job.hospitals))
     drained = log.state.roster.at("drained")
     report = {
         "run": log.run,
         "saved_steps": log.state.saved,
         "refused_steps": log.state.refused,
-        **_times(folder, log, memory),
+        **_times(folder, log, logbook),
         "auroc": scores.final_auroc(notes),
         "label_epsilon": log.job.privacy.label_epsilon,
         **_steps(log),
-        **_resources(folder, log.job, memory),
+        **_resources(folder, log.job, logbook),
         "retired": [name for name in log.state.retired if name not in drained],
         "drained": drained,
         "admitted": log.job.hospitals[len(log.job.studies) :],
@@ -44,11 +44,11 @@ def write_report(folder: RunFolder) -> Report:
         "pauses": log.state.pauses + log.state.paused,
         "oldest_version": log.state.pruned,
         "snapshots": [{"steps": s.steps, "complete": s.complete} for s in log.state.snapshots],
-        "events_fired": len(memory.fired),
+        "events_fired": len(logbook.fired),
         "events": [
             msgspec.to_builtins(each.event)
             | {"nodes": each.nodes, "time": each.time, "saved_steps": each.saved}
-            for each in memory.fired
+            for each in logbook.fired
         ],
     }
     scores.draw_curves(notes, folder.curves)
@@ -69,14 +69,14 @@ def summary(report: Report) -> list[str]:
     return lines
 
 
-def _times(folder: RunFolder, log: Log, memory: Memory) -> Report:
-    stretches = memory.stretches
+def _times(folder: RunFolder, log: Log, logbook: Logbook) -> Report:
+    stretches = logbook.stretches
     histories = {
         name: list(timing.read_lines(folder.history(name), timing.Line))
         for name in log.job.hospitals
     }
     everyone = list(itertools.chain(*histories.values()))
-    wall_s = timing.wall_s(everyone, stretches, memory.completed or stretches[-1].end)
+    wall_s = timing.wall_s(everyone, stretches, logbook.completed or stretches[-1].end)
     latencies_s = [
         s for part in timing.by_stretch(everyone, stretches) for s in timing.latencies_s(part)
     ]
@@ -114,8 +114,9 @@ def _steps(log: Log) -> Report:
     }
 
 
-def _resources(folder: RunFolder, job: Job, memory: Memory) -> Report:
-    servers = [memory.usage[name] for name in job.servers]
+def _resources(folder: RunFolder, job: Job, logbook: Logbook) -> Report:
+    servers = [logbook.usage[name] for name in job.servers]
+    hospitals = [logbook.usage[name] for name in job.hospitals]
     cpu_s: dict[str, float] = collections.defaultdict(float)
     disk_mib: dict[str, float] = collections.defaultdict(float)
     for name in job.nodes:
@@ -123,15 +124,15 @@ def _resources(folder: RunFolder, job: Job, memory: Memory) -> Report:
         paths = (path for path in folder.state(name).rglob("*") if not path.name.endswith("-shm"))
         files = (path for path in paths if path.is_file())
         disk_mib[role_of(name)] += sum(path.stat().st_size for path in files) / 2**20
-        cpu_s[role_of(name)] += memory.usage[name].cpu_s
+        cpu_s[role_of(name)] += logbook.usage[name].cpu_s
     return {
         "peak_held_mib": max(server.peak_held_bytes for server in servers) / 2**20,
         "peak_trunk_rss_mib": max(server.peak_rss_bytes for server in servers) / 2**20,
         "idle_trunk_rss_mib": max(server.idle_rss_bytes for server in servers) / 2**20,
-        "peak_hospital_rss_mib": max(memory.usage[n].peak_rss_bytes for n in job.hospitals) / 2**20,
+        "peak_hospital_rss_mib": max(each.peak_rss_bytes for each in hospitals) / 2**20,
         "cpu_s": {role: round(total, 1) for role, total in cpu_s.items()},
         "disk_mib": {role: round(total, 1) for role, total in disk_mib.items()},
-        "starts": {name: memory.usage[name].starts for name in job.nodes},
+        "starts": {name: logbook.usage[name].starts for name in job.nodes},
     }
 
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from splitledger.cluster.newcomers import grown
+from splitledger.cluster.new_nodes import grown
 from splitledger.config.folder import RunFolder
 from splitledger.console.certificates import certificate_warnings
 from splitledger.console.progress import tally, waits

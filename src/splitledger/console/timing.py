@@ -1,4 +1,4 @@
-"""How long things took, from the hospitals' histories and the launcher's memory.
+"""How long things took, from the hospitals' histories and the launcher's logbook.
 
 Only time within a *stretch*, while a launcher kept the nodes going, is counted.
 """
@@ -11,7 +11,7 @@ from typing import TypeVar
 
 import msgspec
 
-from splitledger.cluster.memory import Outage, Stretch
+from splitledger.cluster.logbook import Outage, Stretch
 
 T = TypeVar("T")
 Span = tuple[float, float]

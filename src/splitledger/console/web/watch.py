@@ -19,8 +19,7 @@ import msgspec
 
 from splitledger.audit.log import longest_copy
 from splitledger.cluster.drill import describe
-from splitledger.cluster.memory import Memory, memory_path
-from splitledger.cluster.operator import Operator
+from splitledger.cluster.logbook import Logbook, logbook_path
 from splitledger.concurrency import Waits, both, now_s, race, stop
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.console.certificates import certificate_warnings
@@ -29,6 +28,7 @@ from splitledger.console.web.notices import notices
 from splitledger.console.web.overview import Notice, Overview, Sight, survey, troubles
 from splitledger.console.web.store import Store
 from splitledger.errors import BadInputError
+from splitledger.operations.operator import Operator
 from splitledger.protocol import messages
 from splitledger.protocol.entries import Closed
 from splitledger.protocol.messages import Examine, FetchLog, LookAround, Surroundings, Vitals
@@ -179,8 +179,8 @@ class Watch:
 
     async def _read_folder(self) -> None:
         """A run on this machine that is over has no servers, but the log is in its folder."""
-        memory = self._launchers_memory()
-        date = self._date(memory.stretches[-1].end) if memory else None
+        logbook = self._launchers_logbook()
+        date = self._date(logbook.stretches[-1].end) if logbook else None
         rows = await asyncio.to_thread(longest_copy, self._folder, self._run)
         for start in range(self._chronicle.state.position, len(rows), 100):
             await self._take([row.entry for row in rows[start : start + 100]], date)
@@ -222,11 +222,11 @@ class Watch:
         steps, rounds, self._steps, self._rounds = self._steps, self._rounds, [], []
         await asyncio.to_thread(self._store.write, self._chronicle, overview, steps, rounds)
 
-    def _launchers_memory(self) -> Memory | None:
-        return Memory.load(self._folder) if memory_path(self._folder).exists() else None
+    def _launchers_logbook(self) -> Logbook | None:
+        return Logbook.load(self._folder) if logbook_path(self._folder).exists() else None
 
     def _drill(self) -> list[Event]:
-        fired = memory.fired if (memory := self._launchers_memory()) else []
+        fired = logbook.fired if (logbook := self._launchers_logbook()) else []
         return [
             Event("drill", describe(it).split(": ")[1], it.saved, it.time, it.time + it.event.for_s)
             for it in fired

@@ -49,7 +49,7 @@ class Usage(msgspec.Struct):
     starts: int = 0
 
 
-class Memory(msgspec.Struct):
+class Logbook(msgspec.Struct):
     run: str
     job: str  # its identity
     code: str  # the digest of its network
@@ -63,15 +63,15 @@ class Memory(msgspec.Struct):
     is_over: bool = False  # and every node has caught up with that
 
     @classmethod
-    def load(cls, folder: RunFolder) -> "Memory":
-        path = memory_path(folder)
+    def load(cls, folder: RunFolder) -> "Logbook":
+        path = logbook_path(folder)
         try:
             return msgspec.json.decode(path.read_bytes(), type=cls)
         except (OSError, msgspec.DecodeError) as error:
             raise BadInputError(f"{path}: {error}. Restore it, or name another folder.") from None
 
     def save(self, folder: RunFolder) -> None:
-        write_durably(memory_path(folder), msgspec.json.encode(self))
+        write_durably(logbook_path(folder), msgspec.json.encode(self))
 
     @contextlib.contextmanager
     def outage(self, node: str, restarts: bool) -> Iterator[None]:
@@ -81,5 +81,5 @@ class Memory(msgspec.Struct):
         outage.end = time.time()
 
 
-def memory_path(folder: RunFolder) -> Path:
+def logbook_path(folder: RunFolder) -> Path:
     return folder.launcher / "memory.json"

@@ -27,19 +27,19 @@ _ENOUGH_S = 1.0  # to tell a link's speed from its delay
 
 
 @dataclass
-class Sounding:
+class Probed:
     terms: dict[str, Begin] = field(default_factory=dict)  # of each server that answered
     reached: list[str] = field(default_factory=list)
     failures: dict[str, str] = field(default_factory=dict)
     bytes_per_s: float | None = None  # of a payload that goes there, and then comes back
 
 
-async def sound(config: NodeConfig) -> Sounding:
-    credentials, found = Credentials(Path(config.credentials)), Sounding()
+async def probe(config: NodeConfig) -> Probed:
+    credentials, found = Credentials(Path(config.credentials)), Probed()
 
     async def ask(server: str) -> None:
         try:
-            found.terms[server], _ = await _probe(network, server, pieces=0)
+            found.terms[server], _ = await _echo(network, server, pieces=0)
             found.reached.append(server)
         except LinkError as error:
             found.failures[server] = str(error)
@@ -68,13 +68,13 @@ async def sound(config: NodeConfig) -> Sounding:
 async def _time_link(network: TlsNetwork, server: str) -> float:
     pieces = 1
     while True:
-        _, took_s = await _probe(network, server, pieces)
+        _, took_s = await _echo(network, server, pieces)
         if took_s >= _ENOUGH_S or pieces == MAX_PROBE_PIECES:
             return pieces * PROBE_PIECE_BYTES / took_s
         pieces = min(4 * pieces, MAX_PROBE_PIECES)
 
 
-async def _probe(network: TlsNetwork, server: str, pieces: int) -> tuple[Begin, float]:
+async def _echo(network: TlsNetwork, server: str, pieces: int) -> tuple[Begin, float]:
     zeros = bytes(PROBE_PIECE_BYTES)
     async with network.dial(server) as channel:
         await channel.send(Probe(pieces))

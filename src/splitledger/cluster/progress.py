@@ -4,23 +4,23 @@ import asyncio
 import random
 import time
 
-from splitledger.cluster.memory import Memory
-from splitledger.cluster.operator import Operator
+from splitledger.cluster.logbook import Logbook
 from splitledger.cluster.processes import NodeProcess
 from splitledger.concurrency import Signal
+from splitledger.operations.operator import Operator
 from splitledger.protocol.messages import Status
 
 _FRESH_S = 0.025  # an answer from some server this often, so that events fire on time
 
 
-class Lookout:
+class Progress:
     def __init__(
-        self, servers: list[NodeProcess], operator: Operator, memory: Memory, changed: Signal
+        self, servers: list[NodeProcess], operator: Operator, logbook: Logbook, changed: Signal
     ) -> None:
         self.newest: Status | None = None  # of the ready server that has read the furthest
         self._servers = servers
         self._operator = operator
-        self._memory = memory
+        self._logbook = logbook
         self._changed = changed
         self._answers: dict[str, tuple[int | None, Status | None]] = {}  # and which process gave it
 
@@ -53,11 +53,11 @@ class Lookout:
         while True:
             await self._changed.until(lambda: server.pid and not server.is_paused)
             pid = server.pid
-            status = await self._operator.inspect(server.name, seen := self._memory.witnessed)
+            status = await self._operator.inspect(server.name, seen := self._logbook.witnessed)
             self._answers[server.name] = pid, status
             if status:
-                if seen == self._memory.witnessed and status.witnessed[0] > (seen or [0])[0]:
-                    self._memory.witnessed = status.witnessed
+                if seen == self._logbook.witnessed and status.witnessed[0] > (seen or [0])[0]:
+                    self._logbook.witnessed = status.witnessed
                 self._heed(server, status)
             await asyncio.sleep(_FRESH_S * len(self._servers) * random.uniform(0.5, 1.5))
 
@@ -68,6 +68,6 @@ class Lookout:
             server.measure_idle()
         if status.ready and (self.newest is None or status.position >= self.newest.position):
             self.newest = status
-        if status.finished and self._memory.completed is None:
-            self._memory.completed = time.time()
+        if status.finished and self._logbook.completed is None:
+            self._logbook.completed = time.time()
         self._changed.notify()

@@ -20,13 +20,13 @@ from typing import Literal, NamedTuple
 
 import psutil
 
-from splitledger.cluster.sounding import Sounding, sound
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig, role_of, split_address
 from splitledger.config.policy import Policy
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning.network.user_code import code_digest
 from splitledger.ledger.etcd import find_etcd
+from splitledger.operations.probe import Probed, probe
 from splitledger.storage.files import exclusive, make_folder, write_durably
 from splitledger.transport.identity import RENEW, Credentials
 from splitledger.transport.trust import Trust
@@ -97,8 +97,8 @@ class _Machine:
         }
 
     @functools.cached_property
-    def _sounding(self) -> Sounding:
-        return asyncio.run(sound(self._config))
+    def _probed(self) -> Probed:
+        return asyncio.run(probe(self._config))
 
     def _certificate(self) -> str:
         credentials, name = self._credentials, self._config.name
@@ -116,7 +116,7 @@ class _Machine:
         return f"{name}, until {own.expiry}"
 
     def _connections(self) -> str:
-        found = self._sounding
+        found = self._probed
         count = f"{len(found.reached)} of {len(found.reached) + len(found.failures)} nodes answer"
         if not found.failures:
             return count
@@ -196,16 +196,16 @@ class _Machine:
         from splitledger.learning.terms import own_terms
 
         own = own_terms(self._job)
-        for terms in self._sounding.terms.values():
+        for terms in self._probed.terms.values():
             terms.require(own)
-        if not self._sounding.terms:
+        if not self._probed.terms:
             raise DoubtError(f"{own.numerics}. No server answers to compare that with.")
         return f"{own.numerics}, as at the servers"
 
     def _link(self) -> str:
         from splitledger.learning.network.building import network_of
 
-        job, name, bytes_per_s = self._job, self._config.name, self._sounding.bytes_per_s
+        job, name, bytes_per_s = self._job, self._config.name, self._probed.bytes_per_s
         if bytes_per_s is None:
             raise BadInputError("It broke off while it was timed. Check the VPN, and its MTU.")
         step_s = job.batch_studies(name, 0) * network_of(job).cut.activation_bytes / bytes_per_s

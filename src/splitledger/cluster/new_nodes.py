@@ -5,7 +5,7 @@ the command that let it in, or the launcher itself, was killed on the way.
 """
 
 from splitledger.cluster.links import Links
-from splitledger.cluster.memory import Memory
+from splitledger.cluster.logbook import Logbook
 from splitledger.cluster.preparation import write_node_files
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
@@ -21,7 +21,7 @@ def grown(job: Job, status: Status) -> Job:
     return job.grown(max(job.admitted, admitted), added_servers)
 
 
-def set_up(job: Job, status: Status, folder: RunFolder, memory: Memory, links: Links) -> None:
+def set_up(job: Job, status: Status, folder: RunFolder, logbook: Logbook, links: Links) -> None:
     """Until the run is next resumed, a new node's links are direct: neither paced nor cut."""
     for name in job.nodes:
         if not Credentials(folder.credentials(name)).certificate.exists():
@@ -32,6 +32,6 @@ def set_up(job: Job, status: Status, folder: RunFolder, memory: Memory, links: L
     for server, place in status.roster.places.items():
         if place.address:
             links.listens.setdefault(server, place.address)
-    write_node_files(job, memory.run, folder, links)
-    memory.admitted, memory.added_servers = job.admitted, job.added_servers
-    memory.save(folder)
+    write_node_files(job, logbook.run, folder, links)
+    logbook.admitted, logbook.added_servers = job.admitted, job.added_servers
+    logbook.save(folder)

@@ -5,9 +5,9 @@ Every one may be given again after it was cut short, or has succeeded, and then 
 
 import asyncio
 
-from splitledger.cluster.operator import Operator
 from splitledger.config.node import Member
 from splitledger.errors import BadInputError, FatalError
+from splitledger.operations.operator import Operator
 from splitledger.protocol.entries import Add, Admit, Drain, Move, Pause, Prune, Resume
 from splitledger.protocol.messages import Status
 from splitledger.protocol.roster import FEWEST_STAYING
