@@ -16,8 +16,8 @@ from typing import Any
 import numpy
 from matplotlib.figure import Figure
 
-from splitledger.console.scores import Note, final_auroc
-from splitledger.console.timing import Line, latencies_s, read_lines
+from splitledger.console.report.scores import Note, final_auroc
+from splitledger.console.report.timing import Line, latencies_s, read_lines
 
 BIN_S = 10
 

@@ -31,7 +31,7 @@ from splitledger.audit.leakage.labels import attack_labels
 from splitledger.audit.leakage.scans import attack_scans
 from splitledger.audit.leakage.wiretap import Victim
 from splitledger.config.job import Job, Privacy, load_job
-from splitledger.console.leakage import describe, draw
+from splitledger.console.terminal.leakage import describe, draw
 from splitledger.data.hospital import open_studies
 
 SMALLEST = "hospital-0"

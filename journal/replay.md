@@ -4,7 +4,7 @@
 In log order, one step after another, the main job's 100,000 steps would use one.
 
 **What makes it possible.** A step needs only the two versions that it read, and read them about a
-hundred steps before it was saved. So replay is a graph of small pure tasks (`audit/tasks.py`), in
+hundred steps before it was saved. So replay is a graph of small pure tasks (`audit/replay/tasks.py`), in
 which only the rounds and each hospital's updates form chains.
 
 All figures here are from a log of the main job's shape (40 hospitals, rounds of 32, steps 84 to 115

@@ -24,7 +24,7 @@ from pathlib import Path
 from typing import Any
 
 from splitledger.config.folder import RunFolder
-from splitledger.console.report import write_report
+from splitledger.console.report.figures import write_report
 
 SPLITLEDGER = [sys.executable, "-m", "splitledger"]
 

@@ -10,7 +10,7 @@ import pytest
 
 from splitledger.cluster.launcher import launch
 from splitledger.config.folder import RunFolder
-from splitledger.console.report import write_report
+from splitledger.console.report.figures import write_report
 from tests.audit.forger import Forger
 from tests.clusters import write_job
 

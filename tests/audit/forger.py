@@ -9,8 +9,9 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from splitledger.audit import disks, tasks
+from splitledger.audit import disks
 from splitledger.audit.log import read_facts
+from splitledger.audit.replay import tasks
 from splitledger.concurrency import Waits, race
 from splitledger.config.folder import RunFolder
 from splitledger.data.hospital import open_hospital

@@ -7,8 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from splitledger.audit.log import read_facts
-from splitledger.audit.promises import broken_promises
-from splitledger.audit.verify import verify
+from splitledger.audit.verify.folder import verify
+from splitledger.audit.verify.promises import broken_promises
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.entries import Closed, Join, Refused, Saved, encode
 from splitledger.storage.blobs import blob_path

@@ -10,7 +10,7 @@ from splitledger.config.files import write_toml
 from splitledger.config.job import Job, Privacy
 from splitledger.config.node import NodeConfig, load_node
 from splitledger.config.policy import Policy
-from splitledger.console.status import describe
+from splitledger.console.terminal.status import describe
 from splitledger.errors import BadInputError
 from splitledger.transport.authorities import Authorities
 from tests.clusters import Run, splitledger, write_job

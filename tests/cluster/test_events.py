@@ -11,7 +11,7 @@ from splitledger.cluster.launcher import launch
 from splitledger.cluster.random_faults import with_random_faults
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Action, Job, load_job
-from splitledger.console.scores import read_notes
+from splitledger.console.report.scores import read_notes
 from tests.clusters import Run, event, splitledger, train, wait_until, write_job
 
 EXAMPLES = Path(__file__).parents[2] / "examples" / "drills"

@@ -3,7 +3,7 @@
 import pytest
 
 from splitledger.cluster.logbook import Outage, Stretch
-from splitledger.console.timing import Line, latencies_s, longest_healthy_gap_s, wall_s
+from splitledger.console.report.timing import Line, latencies_s, longest_healthy_gap_s, wall_s
 
 
 def history(submitted: list[float], saved: list[float]) -> list[Line]:

@@ -4,8 +4,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from splitledger.audit import disks
-from splitledger.audit.findings import Findings
 from splitledger.audit.log import Log
+from splitledger.audit.verify.findings import Findings
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import role_of
 from splitledger.errors import BadInputError, FatalError

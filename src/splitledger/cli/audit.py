@@ -30,7 +30,7 @@ def log(folder: Folder, as_json: AsJson = False) -> None:
 
     run = RunFolder(folder)
     if run.lone_node() and run.node_file(OPERATOR).exists():
-        from splitledger.audit.kits import read_log
+        from splitledger.audit.kits.checks import read_log
 
         facts = read_log(run)
     else:
@@ -55,10 +55,11 @@ def verify(
 ) -> None:
     """Check the run's records against every promise."""
     numerics.pin()
-    from splitledger.audit import kits, verify
+    from splitledger.audit.kits.checks import verify_kit
+    from splitledger.audit.verify.folder import verify
 
     run = RunFolder(folder)
-    log, findings = kits.verify(run, history_lost) if run.lone_node() else verify.verify(run)
+    log, findings = verify_kit(run, history_lost) if run.lone_node() else verify(run)
     if as_json:
         print(json.dumps({"finished": log.state.finished, **vars(findings)}))
     else:
@@ -87,7 +88,8 @@ def replay(
     from rich.console import Console
     from rich.progress import MofNCompleteColumn, Progress
 
-    from splitledger.audit import kits, replay
+    from splitledger.audit.kits.checks import replay_kit
+    from splitledger.audit.replay.folder import replay
 
     began_s, columns = time.monotonic(), (*Progress.get_default_columns(), MofNCompleteColumn())
     # No thread refreshes the bar, because workers are forked while it is up.
@@ -101,9 +103,9 @@ def replay(
 
     try:
         if is_kit := (run := RunFolder(folder)).lone_node():
-            result = kits.replay(run, show)
+            result = replay_kit(run, show)
         else:
-            result = replay.replay(run, workers or len(os.sched_getaffinity(0)), show)
+            result = replay(run, workers or len(os.sched_getaffinity(0)), show)
     finally:
         bar.live.stop()
     if as_json:

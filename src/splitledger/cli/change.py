@@ -135,7 +135,7 @@ def prune(
     yes: Annotated[bool, typer.Option("--yes", help="Do it. Otherwise, only say.")] = False,
 ) -> None:
     """Free the history before a snapshot. It first says what that makes unrecoverable."""
-    from splitledger.console.status import describe_pruning
+    from splitledger.console.terminal.status import describe_pruning
     from splitledger.operations import orders
 
     async def free(operator: "Operator") -> str:

@@ -30,7 +30,7 @@ def console(
 ) -> None:
     """Serve a web page that shows how the run stands, and metrics for Prometheus."""
     from splitledger.console.web.page import write_page
-    from splitledger.console.web.site import serve
+    from splitledger.console.web.server import serve
     from splitledger.console.web.watch import keep_watch
     from splitledger.transport.identity import Credentials
 

@@ -26,7 +26,7 @@ def egress(
 ) -> None:
     """Verify the record of all that has left a hospital, and sum it up."""
     from splitledger.audit.log import hospitals_in, read_facts
-    from splitledger.console.egress import describe, summarise
+    from splitledger.console.terminal.egress import describe, summarise
     from splitledger.protocol.entries import Saved
 
     files, saves = [place], []

@@ -47,7 +47,7 @@ def leakage(
 
     from splitledger.audit.leakage.labels import attack_labels
     from splitledger.audit.leakage.scans import attack_scans
-    from splitledger.console.leakage import describe, draw, show
+    from splitledger.console.terminal.leakage import describe, draw, show
 
     with Console(stderr=True).status("computing what a trunk receives") as status:
         how, victims = _overhear(source, hospital, steps)

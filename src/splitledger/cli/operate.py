@@ -29,7 +29,7 @@ def status(
     root: Root, as_json: Annotated[bool, typer.Option("--json", help="Print JSON.")] = False
 ) -> None:
     """Show how far the run has come, and what anyone waits for."""
-    from splitledger.console.status import describe
+    from splitledger.console.terminal.status import describe
 
     async def look(operator: "Operator") -> str:
         statuses = await operator.survey()
@@ -52,7 +52,7 @@ def snapshot(
     wait_s: Annotated[float, typer.Option(help="How long to wait for every party's part.")] = 60,
 ) -> None:
     """Take a snapshot while training goes on."""
-    from splitledger.console.status import describe_snapshot
+    from splitledger.console.terminal.status import describe_snapshot
 
     async def take(operator: "Operator") -> str:
         try:

@@ -106,8 +106,8 @@ def export(
 
 def _hand_out_trunk(config: NodeConfig, number: int | None, out: Path | None) -> None:
     numerics.pin()
-    from splitledger.audit.core import Core
-    from splitledger.audit.findings import Findings
+    from splitledger.audit.kits.operator import Core
+    from splitledger.audit.verify.findings import Findings
     from splitledger.results.holders import choose
 
     async def fetch() -> tuple[int, bytes]:

@@ -30,8 +30,8 @@ def run(
 ) -> None:
     """Start every node and train to the end. Run it again to resume."""
     numerics.pin()
-    from splitledger.console.progress import Printer
-    from splitledger.console.report import summary, write_report
+    from splitledger.console.report.figures import summary, write_report
+    from splitledger.console.terminal.progress import Printer
     from splitledger.console.web.page import write_page
 
     logging.basicConfig(level=logging.INFO, handlers=[Printer()])
@@ -65,8 +65,8 @@ def drill(
 
 async def _train(job_file: Path, root: Path, console: str | None) -> None:
     from splitledger.cluster.launcher import launch
-    from splitledger.console.progress import show_progress
-    from splitledger.console.web.site import serve
+    from splitledger.console.terminal.progress import show_progress
+    from splitledger.console.web.server import serve
     from splitledger.console.web.watch import keep_watch
 
     if task := asyncio.current_task():

@@ -1,1 +1,6 @@
-"""What people see of a run: its progress while it goes on, and its report afterwards."""
+"""What people see of a run. Nothing here changes one.
+
+terminal/  what the commands print: a run's progress, `status`, `egress` and `leakage`
+report/    report.json and curves.png, written once a run has finished
+web/       the web page and the metrics of `splitledger console`
+"""

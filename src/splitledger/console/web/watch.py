@@ -22,7 +22,7 @@ from splitledger.cluster.drill import describe
 from splitledger.cluster.logbook import Logbook, logbook_path
 from splitledger.concurrency import Waits, both, now_s, race, stop
 from splitledger.config.folder import OPERATOR, RunFolder
-from splitledger.console.certificates import certificate_warnings
+from splitledger.console.terminal.certificates import certificate_warnings
 from splitledger.console.web.chronicle import Chronicle, Decided, Event
 from splitledger.console.web.notices import notices
 from splitledger.console.web.overview import Notice, Overview, Sight, survey, troubles

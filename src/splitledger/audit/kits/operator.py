@@ -12,11 +12,11 @@ from pathlib import Path
 
 import msgspec
 
-from splitledger.audit.findings import Findings
 from splitledger.audit.log import Log, decide
-from splitledger.audit.promises import broken_promises, changes
-from splitledger.audit.records import check_copies
-from splitledger.audit.replay import Replayed
+from splitledger.audit.replay.folder import Replayed
+from splitledger.audit.verify.findings import Findings
+from splitledger.audit.verify.promises import broken_promises, changes
+from splitledger.audit.verify.records import check_copies
 from splitledger.concurrency import both
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig

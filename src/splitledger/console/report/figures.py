@@ -17,7 +17,7 @@ from splitledger.cluster.logbook import EVERY_NODE, Logbook
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.node import role_of
-from splitledger.console import scores, timing
+from splitledger.console.report import scores, timing
 from splitledger.protocol.entries import Closed, Refused, Saved
 from splitledger.storage.files import write_durably
 

@@ -17,8 +17,8 @@ from typing import Literal
 
 import msgspec
 
-from splitledger.audit.findings import Findings
 from splitledger.audit.log import Log
+from splitledger.audit.verify.findings import Findings
 from splitledger.protocol.entries import Refused, Save, Saved
 from splitledger.protocol.steps import StepId
 

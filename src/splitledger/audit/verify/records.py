@@ -7,8 +7,8 @@ from pathlib import Path
 import msgspec
 
 from splitledger.audit import disks
-from splitledger.audit.findings import Findings
 from splitledger.audit.log import Log, read_facts
+from splitledger.audit.verify.findings import Findings
 from splitledger.config.folder import RunFolder
 from splitledger.hospital.books import Standing
 from splitledger.protocol.entries import Closed, Marked, Saved, encode

@@ -4,8 +4,8 @@ from collections.abc import Iterator
 
 from splitledger.cluster.new_nodes import grown
 from splitledger.config.folder import RunFolder
-from splitledger.console.certificates import certificate_warnings
-from splitledger.console.progress import tally, waits
+from splitledger.console.terminal.certificates import certificate_warnings
+from splitledger.console.terminal.progress import tally, waits
 from splitledger.protocol.messages import Office, Status
 from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.state import Snapshot

@@ -6,12 +6,12 @@ Whether the weights are the *right* ones is for `replay` to say.
 """
 
 from splitledger.audit import disks
-from splitledger.audit.findings import Findings
-from splitledger.audit.histories import check_history
 from splitledger.audit.log import Log, hospitals_in, read_facts
-from splitledger.audit.promises import broken_promises, changes
-from splitledger.audit.records import check_archives, check_blobs, check_standing
 from splitledger.audit.snapshots import check_snapshots
+from splitledger.audit.verify.findings import Findings
+from splitledger.audit.verify.histories import check_history
+from splitledger.audit.verify.promises import broken_promises, changes
+from splitledger.audit.verify.records import check_archives, check_blobs, check_standing
 from splitledger.config.folder import RunFolder
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.ports import DamagedError

@@ -3,17 +3,17 @@
 import asyncio
 from collections.abc import Callable
 
-from splitledger.audit.core import Core
-from splitledger.audit.findings import Findings
+from splitledger.audit.kits.hospital import Site
+from splitledger.audit.kits.operator import Core
 from splitledger.audit.log import Log
-from splitledger.audit.replay import Replayed
-from splitledger.audit.site import Site
+from splitledger.audit.replay.folder import Replayed
+from splitledger.audit.verify.findings import Findings
 from splitledger.config.folder import OPERATOR, RunFolder, load_kit
 from splitledger.config.node import role_of
 from splitledger.errors import BadInputError
 
 
-def verify(kit: RunFolder, is_history_lost: bool) -> tuple[Log, Findings]:
+def verify_kit(kit: RunFolder, is_history_lost: bool) -> tuple[Log, Findings]:
     async def check() -> tuple[Log, Findings]:
         with _checker(kit) as checker:
             if isinstance(checker, Site):
@@ -23,7 +23,7 @@ def verify(kit: RunFolder, is_history_lost: bool) -> tuple[Log, Findings]:
     return asyncio.run(check())
 
 
-def replay(kit: RunFolder, on_progress: Callable[[int, int], None]) -> Replayed:
+def replay_kit(kit: RunFolder, on_progress: Callable[[int, int], None]) -> Replayed:
     async def check() -> Replayed:
         with _checker(kit) as checker:
             return await checker.replay(on_progress)

@@ -10,10 +10,11 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from splitledger.audit import disks, tasks
-from splitledger.audit.dataflow import run_tasks
+from splitledger.audit import disks
 from splitledger.audit.log import Log, hospitals_in, read_facts
-from splitledger.audit.tasks import gradients_of, served_at, state_of, sum_through
+from splitledger.audit.replay import tasks
+from splitledger.audit.replay.tasks import gradients_of, served_at, state_of, sum_through
+from splitledger.audit.replay.workers import run_tasks
 from splitledger.config.folder import RunFolder
 from splitledger.data.hospital import open_unchanged
 from splitledger.errors import BadInputError, FatalError

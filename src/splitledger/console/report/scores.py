@@ -9,7 +9,7 @@ import msgspec
 import numpy
 
 from splitledger.config.folder import RunFolder
-from splitledger.console.timing import read_lines
+from splitledger.console.report.timing import read_lines
 from splitledger.hospital.diary import metrics_path
 from splitledger.protocol.models import Scores
 

@@ -11,12 +11,12 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from splitledger.audit import disks
-from splitledger.audit.findings import Findings
-from splitledger.audit.histories import check_history
 from splitledger.audit.log import Log
-from splitledger.audit.promises import decided_once_and_in_order
-from splitledger.audit.records import check_standing
-from splitledger.audit.replay import Replayed
+from splitledger.audit.replay.folder import Replayed
+from splitledger.audit.verify.findings import Findings
+from splitledger.audit.verify.histories import check_history
+from splitledger.audit.verify.promises import decided_once_and_in_order
+from splitledger.audit.verify.records import check_standing
 from splitledger.concurrency import Signal, Waits
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import NodeConfig
