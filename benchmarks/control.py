@@ -34,15 +34,15 @@ from splitledger.config.policy import Policy
 from splitledger.hospital.diary import DiaryFiles
 from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.node import Hospital, HospitalPorts
+from splitledger.identity.authorities import Authorities
+from splitledger.identity.credentials import Credentials
 from splitledger.ledger.client import EtcdLedger
-from splitledger.ledger.etcd import dying_with_us
-from splitledger.ledger.member import run_member
+from splitledger.ledger.member.process import run_member
+from splitledger.process import dying_with_us
 from splitledger.protocol.entries import Begin
 from splitledger.storage.blobs import BlobFiles
 from splitledger.storage.files import PartFiles, make_folder
 from splitledger.storage.records import SqliteRecords
-from splitledger.transport.authorities import Authorities
-from splitledger.transport.identity import Credentials
 from splitledger.transport.network import TlsNetwork
 from splitledger.trunk.server import ServerPorts, TrunkServer
 from tests.simulation.model import HospitalHashes, Overflows, TrunkHashes

@@ -27,8 +27,8 @@ rtt_ms = {rtt_ms}
 async def measure(home: Path, steps: int, rtt_ms: int, repeats: int) -> None:
     from splitledger.cluster.launcher import launch
     from splitledger.hospital.egress import read_record
+    from splitledger.identity.credentials import Credentials
     from splitledger.operations import orders
-    from splitledger.transport.identity import Credentials
 
     (job := home / "job.toml").write_text(JOB.format(rtt_ms=rtt_ms))
     async with launch(job, home / "run") as cluster:

@@ -1,4 +1,4 @@
-/* The ledger's gate (src/splitledger/ledger/gate.py and rules.py), in front of a small Raft.
+/* The ledger's gate (src/splitledger/ledger/member/gate.py and rules.py), in front of a small Raft.
  *
  * Three members agree on one entry, which two trunk servers read. Any member may crash at any
  * time, any number of times. Member 0 may lose its disk once, to an empty or an earlier one, and

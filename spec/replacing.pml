@@ -1,5 +1,5 @@
 /* A ledger member is replaced at another address, while its old machine may only be asleep
- * (src/splitledger/ledger/gate.py, whereabouts.py and rules.py).
+ * (src/splitledger/ledger/member/gate.py, whereabouts.py and rules.py).
  *
  * gate.pml rests on two facts: no member commits alone, and once a cluster is founded no earlier
  * one commits again. This checks them with four machines for three places, and leaves the log out.

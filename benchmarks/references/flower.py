@@ -24,8 +24,8 @@ from flwr.common import Code, FitIns, FitRes, Parameters, Status, bytes_to_ndarr
 
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import split_address
+from splitledger.identity.authorities import Authorities
 from splitledger.protocol.models import Buffer
-from splitledger.transport.authorities import Authorities
 
 role, config, job, words = command_line()
 

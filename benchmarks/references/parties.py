@@ -27,9 +27,9 @@ from benchmarks.references import History
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig
 from splitledger.data.hospital import open_hospital
+from splitledger.identity.credentials import Credentials
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.models import Buffer, RoundFacts, TrunkPass
-from splitledger.transport.identity import Credentials
 
 CUT_BYTES = 16 << 20
 

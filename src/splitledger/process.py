@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import ctypes
 import logging
 import os
+import signal
 import threading
 from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
@@ -20,6 +22,7 @@ log = logging.getLogger(__name__)
 
 # On a saturated machine, heartbeats and decisions must not queue for a processor behind passes.
 PASS_NICENESS = 10
+_PR_SET_PDEATHSIG = 1
 
 
 class ThreadWorkers:
@@ -101,3 +104,15 @@ def say_waiting(path: Path, words: str) -> None:
             path.write_text(f"{words}\n")
         else:
             path.unlink(missing_ok=True)
+
+
+def dying_with_us() -> Callable[[], None]:
+    """A `preexec_fn` by which the kernel kills a child when we end, even if it is paused."""
+    parent, prctl = os.getpid(), ctypes.CDLL(None).prctl
+
+    def die_with_parent() -> None:
+        prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+        if os.getppid() != parent:
+            os._exit(1)
+
+    return die_with_parent

@@ -14,8 +14,8 @@ from pathlib import Path
 
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.job import load_job
-from splitledger.ledger.etcd import dying_with_us
-from splitledger.transport.identity import Credentials
+from splitledger.identity.credentials import Credentials
+from splitledger.process import dying_with_us
 from tests.clusters import SPLITLEDGER, splitledger, wait_until, write_job
 
 

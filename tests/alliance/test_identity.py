@@ -12,13 +12,13 @@ import pytest
 
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.node import split_address
+from splitledger.identity.authorities import Authorities
+from splitledger.identity.credentials import Credentials
 from splitledger.ledger.gateway import Gateway, MemberError, open_session
 from splitledger.protocol import messages as m
 from splitledger.protocol.entries import Join, Mark, Part, Refuse, Retire
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError
 from splitledger.protocol.steps import Blob, Step, StepId, first_link
-from splitledger.transport.authorities import Authorities
-from splitledger.transport.identity import Credentials
 from splitledger.transport.network import TlsNetwork
 from tests.alliance.kits import Kits
 from tests.clusters import Run, splitledger, wait_until

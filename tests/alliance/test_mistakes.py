@@ -5,7 +5,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from splitledger.config.folder import load_kit
-from splitledger.transport.authorities import Authorities
+from splitledger.identity.authorities import Authorities
 from tests.alliance.kits import Kits
 from tests.alliance.links import blocked_port, thin_link
 from tests.clusters import splitledger, wait_until

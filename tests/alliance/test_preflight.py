@@ -15,10 +15,10 @@ import pytest
 from splitledger.concurrency import race
 from splitledger.config.folder import load_kit
 from splitledger.config.node import split_address
-from splitledger.ledger.etcd import dying_with_us
+from splitledger.identity.authorities import Authorities
+from splitledger.process import dying_with_us
 from splitledger.protocol.ports import LinkError
 from splitledger.transport import routes
-from splitledger.transport.authorities import Authorities
 from tests.alliance.kits import Kits
 from tests.alliance.links import blocked_port, thin_link
 from tests.clusters import splitledger, wait_until

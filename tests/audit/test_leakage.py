@@ -16,11 +16,11 @@ from splitledger.audit.leakage.scans import attack_scans
 from splitledger.audit.leakage.wiretap import Victim, rehearse
 from splitledger.config.job import Data, Job, Privacy, load_job
 from splitledger.data.hospital import open_hospital, open_studies
+from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import Hospital
 from splitledger.learning.studies import Batch, Studies
 from splitledger.learning.tensors import decode, from_wire
 from splitledger.learning.trunk import Trunk
-from splitledger.transport.identity import Credentials
 from tests.alliance.kits import Kits
 from tests.clusters import event, splitledger, train
 

@@ -18,13 +18,13 @@ import numpy as np
 from splitledger import cli
 from splitledger.cluster.machine import allow_many_sockets
 from splitledger.config.node import NodeConfig, load_node, split_address
+from splitledger.identity.credentials import Credentials
 from splitledger.learning import numerics
 from splitledger.protocol.entries import Refuse
 from splitledger.protocol.messages import Borrow, Done, Follow, Grant, Memo, News, Propose
 from splitledger.protocol.ports import LinkError
 from splitledger.protocol.steps import Step, StepId
 from splitledger.transport.crowd import MOST_STRANGERS, SITE_CONNECTIONS
-from splitledger.transport.identity import Credentials
 from splitledger.transport.network import TlsNetwork
 
 

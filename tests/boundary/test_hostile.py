@@ -15,11 +15,11 @@ from splitledger.cluster.machine import allow_many_sockets, free_addresses
 from splitledger.cluster.processes import node_command
 from splitledger.concurrency import now_s, race, stop
 from splitledger.config.node import split_address
+from splitledger.identity.authorities import Authorities
 from splitledger.protocol.entries import Refuse, decode_entry
 from splitledger.protocol.messages import Borrow, Done, Grant, Message
 from splitledger.protocol.ports import Channel, LinkError
 from splitledger.transport import crowd
-from splitledger.transport.authorities import Authorities
 from splitledger.transport.network import TlsNetwork
 from tests.clusters import Run, splitledger, write_job
 

@@ -12,7 +12,7 @@ from splitledger.config.node import NodeConfig, load_node
 from splitledger.config.policy import Policy
 from splitledger.console.terminal.status import describe
 from splitledger.errors import BadInputError
-from splitledger.transport.authorities import Authorities
+from splitledger.identity.authorities import Authorities
 from tests.clusters import Run, splitledger, write_job
 
 

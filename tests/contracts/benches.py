@@ -12,12 +12,12 @@ from unittest import mock
 import pytest
 
 from splitledger.concurrency import Waits, race, stop
+from splitledger.identity.authorities import Authorities
 from splitledger.protocol.ports import Blobs, Handler, Ledger, Network, Parts, Records
 from splitledger.protocol.steps import Blob
 from splitledger.storage.blobs import BlobFiles, blob_path
 from splitledger.storage.files import PartFiles
 from splitledger.storage.records import SqliteRecords, records_path
-from splitledger.transport.authorities import Authorities
 from splitledger.transport.network import TlsNetwork
 from tests.ledger.rig import running_rig
 from tests.simulation.disk import Disk, FakeBlobs, FakeParts, FakeRecords, Harm

@@ -6,9 +6,9 @@ import struct
 
 import pytest
 
+from splitledger.identity.authorities import Authorities
 from splitledger.protocol.messages import Content, Done, Grant, Inspect, Message, Witness
 from splitledger.protocol.ports import DEAF_S, SILENCE_S, Channel, DeclinedError, LinkError, Network
-from splitledger.transport.authorities import Authorities
 from splitledger.transport.channel import MAX_MESSAGE_BYTES
 from splitledger.transport.network import TlsNetwork
 from tests.contracts.benches import CLIENT, SERVER, Bench, RealBench, on_both, on_real

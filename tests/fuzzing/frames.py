@@ -23,13 +23,13 @@ from splitledger.config.job import Job
 from splitledger.config.policy import Policy
 from splitledger.errors import FatalError
 from splitledger.hospital.node import Hospital, HospitalPorts
+from splitledger.identity.authorities import Authorities
 from splitledger.protocol.entries import Begin, encode
 from splitledger.protocol.messages import Message
 from splitledger.protocol.ports import LinkError
 from splitledger.storage.blobs import BlobFiles
 from splitledger.storage.files import PartFiles
 from splitledger.storage.records import SqliteRecords
-from splitledger.transport.authorities import Authorities
 from splitledger.transport.channel import TlsChannel
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.upkeep import keep_up

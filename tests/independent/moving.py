@@ -12,7 +12,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from splitledger.config.folder import RunFolder
-from splitledger.ledger.etcd import dying_with_us
+from splitledger.process import dying_with_us
 from tests.alliance.kits import Kits
 from tests.clusters import wait_until
 from tests.independent.orders import command

@@ -19,14 +19,14 @@ import psutil
 
 from splitledger.concurrency import stop
 from splitledger.config.node import Member, NodeConfig
+from splitledger.identity.authorities import Authorities
+from splitledger.identity.credentials import Credentials
 from splitledger.ledger.client import EtcdLedger
 from splitledger.ledger.gateway import Gateway, MemberError, open_session
 from splitledger.protocol.entries import Move
 from splitledger.protocol.messages import Locate, Located, Message, Testify, Testimony
 from splitledger.protocol.ports import Channel, LedgerUnavailableError
 from splitledger.protocol.steps import first_link, next_link
-from splitledger.transport.authorities import Authorities
-from splitledger.transport.identity import Credentials
 from splitledger.transport.network import TlsNetwork
 
 MEMBERS = A, B, C = ["ledger-0", "ledger-1", "ledger-2"]
@@ -34,7 +34,7 @@ MEMBERS = A, B, C = ["ledger-0", "ledger-1", "ledger-2"]
 _RUN_MEMBER = """
 import asyncio, logging, sys, msgspec
 from splitledger.config.node import NodeConfig
-from splitledger.ledger.member import run_member
+from splitledger.ledger.member.process import run_member
 logging.basicConfig(level="INFO", format="%(asctime)s %(message)s")
 asyncio.run(run_member(msgspec.json.decode(sys.argv[1], type=NodeConfig)))
 """

@@ -10,9 +10,9 @@ import pytest
 from splitledger.errors import BadInputError, FatalError
 from splitledger.ledger import layout
 from splitledger.ledger.client import EtcdLedger
-from splitledger.ledger.disk import read_copy
-from splitledger.ledger.etcd import find_etcd
 from splitledger.ledger.gateway import Gateway, MemberError
+from splitledger.ledger.member.disk import read_copy
+from splitledger.ledger.member.etcd import find_etcd
 from splitledger.protocol.ports import DamagedError, LedgerUnavailableError, TrimmedError
 from tests.ledger.rig import MEMBERS, A, Rig, running_rig, until, waited
 

@@ -4,7 +4,7 @@ import functools
 
 from msgspec.structs import replace
 
-from splitledger.ledger.rules import BLANK, Copy, Found, Stop, Wait, decide
+from splitledger.ledger.member.rules import BLANK, Copy, Found, Stop, Wait, decide
 from splitledger.protocol.entries import Move
 from splitledger.protocol.messages import Testimony as Seen
 from splitledger.protocol.steps import first_link, next_link

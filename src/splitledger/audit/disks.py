@@ -9,12 +9,12 @@ import safetensors
 
 from splitledger.config.folder import RunFolder
 from splitledger.hospital.books import Standing
+from splitledger.identity.credentials import Credentials
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.steps import Blob, digest
 from splitledger.storage.blobs import blob_path
 from splitledger.storage.files import part_path
 from splitledger.storage.records import RecordReader, records_path
-from splitledger.transport.identity import Credentials
 
 
 def read_file(path: Path) -> bytes | None:

@@ -14,7 +14,7 @@ from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import numerics
 
 if TYPE_CHECKING:
-    from splitledger.transport.authorities import Authorities
+    from splitledger.identity.authorities import Authorities
 
 _PANEL = "Set an alliance up on separate machines"
 app = typer.Typer()
@@ -68,7 +68,7 @@ def preflight(
 @certificate.command()
 def request(kit: Kit, out: Out = None) -> None:
     """On site: make a key, and the request for the operator to sign. Also to renew."""
-    from splitledger.transport.identity import Credentials
+    from splitledger.identity.credentials import Credentials
 
     config = load_kit(kit)
     out = out or Path(f"{config.name}.csr")
@@ -105,8 +105,8 @@ def install(
     kit: Kit, certificate_file: Annotated[Path, typer.Argument(metavar="CERTIFICATE.pem")]
 ) -> None:
     """On site: take up the signed certificate. A node that is running need not be stopped."""
-    from splitledger.transport.certificates import Certificate
-    from splitledger.transport.identity import Credentials
+    from splitledger.identity.certificates import Certificate
+    from splitledger.identity.credentials import Credentials
 
     config, signed = load_kit(kit), Certificate.read(certificate_file)
     if signed.name != config.name:
@@ -151,7 +151,7 @@ def list_(root: Home) -> None:
 
 
 def _authorities(folder: RunFolder, node: str) -> "Authorities":
-    from splitledger.transport.authorities import Authorities
+    from splitledger.identity.authorities import Authorities
 
     if not folder.authorities.is_dir():
         raise BadInputError(

@@ -32,7 +32,7 @@ def console(
     from splitledger.console.web.page import write_page
     from splitledger.console.web.server import serve
     from splitledger.console.web.watch import keep_watch
-    from splitledger.transport.identity import Credentials
+    from splitledger.identity.credentials import Credentials
 
     folder = RunFolder(root)
     config = folder.node(OPERATOR)

@@ -66,7 +66,7 @@ def trunk(kit: Kit, form: Format = "text") -> None:
 def ledger(kit: Kit, form: Format = "text") -> None:
     """Run a ledger member: etcd, behind a gate."""
     with _started("ledger", kit, form) as config:
-        from splitledger.ledger.member import run_member
+        from splitledger.ledger.member.process import run_member
 
         asyncio.run(run_member(config))
 
@@ -76,7 +76,7 @@ def _started(role: str, kit: Path, form: LogFormat) -> Iterator[NodeConfig]:
     config = load_kit(kit)
     if role_of(config.name) != role:
         raise BadInputError(f"{kit}: `name` is {config.name}. Use `splitledger start`.")
-    from splitledger.transport.identity import Credentials
+    from splitledger.identity.credentials import Credentials
 
     start_logging(config.name, form)
     try:

@@ -27,10 +27,10 @@ from splitledger.config.folder import RunFolder
 from splitledger.config.job import Event, Job
 from splitledger.config.node import role_of
 from splitledger.errors import FatalError
+from splitledger.identity.credentials import Credentials
 from splitledger.ledger.gateway import Gateway, MemberError, open_session
 from splitledger.operations.operator import Operator
 from splitledger.protocol.steps import digest
-from splitledger.transport.identity import Credentials
 
 log = logging.getLogger(__name__)
 

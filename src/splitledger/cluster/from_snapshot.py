@@ -11,8 +11,8 @@ from splitledger.audit.snapshots import load_snapshot
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.errors import BadInputError, FatalError
+from splitledger.identity.credentials import Credentials
 from splitledger.protocol.entries import TRUNK
-from splitledger.transport.identity import Credentials
 
 
 def inherited_files(job: Job, job_file: Path, folder: RunFolder) -> dict[Path, bytes]:

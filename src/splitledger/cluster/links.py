@@ -18,7 +18,7 @@ from splitledger.cluster.relay import Conditions, Plan, Route
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.errors import FatalError
-from splitledger.ledger.etcd import dying_with_us
+from splitledger.process import dying_with_us
 
 CUTS = ("isolate", "mute", "deafen")
 _CORES_A_RELAY = 3

@@ -9,9 +9,9 @@ from splitledger.cluster.logbook import Logbook
 from splitledger.cluster.preparation import write_node_files
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
+from splitledger.identity.authorities import Authorities
+from splitledger.identity.credentials import Credentials, write_private
 from splitledger.protocol.messages import Status
-from splitledger.transport.authorities import Authorities
-from splitledger.transport.identity import Credentials, write_private
 
 
 def grown(job: Job, status: Status) -> Job:

@@ -21,12 +21,12 @@ from splitledger.config.job import Job, load_job
 from splitledger.config.node import Member, role_of
 from splitledger.data.hospital import check_data, open_studies
 from splitledger.errors import BadInputError
+from splitledger.identity.authorities import Authorities
+from splitledger.identity.credentials import write_private
 from splitledger.learning.network.user_code import code_digest
-from splitledger.ledger.etcd import find_etcd
+from splitledger.ledger.member.etcd import find_etcd
 from splitledger.operations.provision import node_config, write_node_file
 from splitledger.storage.files import exclusive
-from splitledger.transport.authorities import Authorities
-from splitledger.transport.identity import write_private
 
 
 @contextlib.contextmanager

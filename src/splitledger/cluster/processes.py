@@ -22,7 +22,7 @@ from splitledger.concurrency import Signal, now_s
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import role_of
 from splitledger.errors import BadInputError, FatalError
-from splitledger.ledger.etcd import dying_with_us
+from splitledger.process import dying_with_us
 
 Command = Callable[[str, Path], Sequence[str]]  # given a node's name and its file
 

@@ -12,6 +12,7 @@ from splitledger.data.hospital import open_unchanged
 from splitledger.hospital.diary import DiaryFiles
 from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.node import Hospital, HospitalPorts
+from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import Hospital as Model
 from splitledger.learning.network.check import check_network
 from splitledger.learning.network.user_code import code_digest
@@ -19,7 +20,6 @@ from splitledger.learning.terms import own_terms
 from splitledger.process import PassWorkers, ThreadWorkers, live_in
 from splitledger.storage.files import PartFiles
 from splitledger.storage.records import SqliteRecords
-from splitledger.transport.identity import Credentials
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.upkeep import keep_up
 

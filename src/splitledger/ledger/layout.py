@@ -1,7 +1,7 @@
 """How the log lies in etcd.
 
 An etcd cluster lives only as long as it keeps a quorum. Its successor is founded with the log as
-it stood (see gate.py). The first write to a cluster, revision 2, is one transaction of three keys:
+it stood (see member/gate.py). A cluster's first write, revision 2, is a transaction of three keys:
 
     founding   which clusters came before, and the position at which this one takes over
     carried    the entries that its predecessor had not yet trimmed

@@ -8,6 +8,7 @@ from pathlib import Path
 from splitledger.concurrency import now_s, race, stop
 from splitledger.config.node import NodeConfig
 from splitledger.errors import FatalError
+from splitledger.identity.credentials import Credentials
 from splitledger.protocol.entries import Mark, Order, Retire
 from splitledger.protocol.messages import (
     Done,
@@ -23,7 +24,6 @@ from splitledger.protocol.messages import (
 )
 from splitledger.protocol.ports import DeclinedError, LinkError
 from splitledger.protocol.state import Snapshot
-from splitledger.transport.identity import Credentials
 from splitledger.transport.network import TlsNetwork
 
 _RETRY_S = 0.1

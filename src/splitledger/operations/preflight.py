@@ -24,11 +24,11 @@ from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig, role_of, split_address
 from splitledger.config.policy import Policy
 from splitledger.errors import BadInputError, FatalError
+from splitledger.identity.credentials import RENEW, Credentials
 from splitledger.learning.network.user_code import code_digest
-from splitledger.ledger.etcd import find_etcd
+from splitledger.ledger.member.etcd import find_etcd
 from splitledger.operations.probe import Probed, probe
 from splitledger.storage.files import exclusive, make_folder, write_durably
-from splitledger.transport.identity import RENEW, Credentials
 from splitledger.transport.trust import Trust
 
 _LEASE_MARGIN = 1.5  # for computing, and for a link that others use too

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from splitledger.concurrency import now_s
 from splitledger.config.node import NodeConfig, role_of
+from splitledger.identity.credentials import Credentials
 from splitledger.protocol.entries import Begin
 from splitledger.protocol.messages import (
     MAX_PROBE_PIECES,
@@ -19,7 +20,6 @@ from splitledger.protocol.messages import (
     Terms,
 )
 from splitledger.protocol.ports import LinkError
-from splitledger.transport.identity import Credentials
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.routes import Routes
 

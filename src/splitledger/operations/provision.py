@@ -21,9 +21,9 @@ from splitledger.config.node import Member, NodeConfig, role_of, split_address
 from splitledger.config.policy import Policy
 from splitledger.config.scans import Scans
 from splitledger.errors import BadInputError
+from splitledger.identity.authorities import Authorities
+from splitledger.identity.credentials import CORE_ROLES, Credentials
 from splitledger.learning.network.user_code import code_digest
-from splitledger.transport.authorities import Authorities
-from splitledger.transport.identity import CORE_ROLES, Credentials
 
 _CODE = "network"  # the folder in a kit for the code that `network.path` names
 

@@ -252,7 +252,7 @@ class Located(Tagged, frozen=True):
     moves: dict[str, Move]
 
 
-# From anyone to a trunk server. Its transport answers these: see `transport/revocations.py`.
+# From anyone to a trunk server. Its transport answers these: see `identity/revocations.py`.
 
 
 class AskRevoked(Tagged, frozen=True):

@@ -23,6 +23,7 @@ from splitledger.data.hospital import findings_of
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.boundary import Boundary, Parcel
 from splitledger.hospital.egress import EgressFile
+from splitledger.identity.credentials import Credentials
 from splitledger.learning.network.building import network_of
 from splitledger.learning.network.user_code import code_digest
 from splitledger.learning.terms import own_terms
@@ -34,7 +35,6 @@ from splitledger.protocol.ports import DeclinedError, LinkError
 from splitledger.protocol.state import Snapshot
 from splitledger.protocol.steps import digest, private_digest
 from splitledger.storage.files import part_path
-from splitledger.transport.identity import Credentials
 from splitledger.transport.network import TlsNetwork
 
 T = TypeVar("T")

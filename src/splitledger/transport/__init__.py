@@ -1,1 +1,16 @@
-"""Mutual TLS between nodes: identities, framing and connections."""
+"""How bytes move between nodes: `protocol.ports.Network`, over mutual TLS.
+
+A message goes down through these, and comes up through them at the other end:
+
+    network.py  dials a server or answers as one, and keeps connections for reuse
+    channel.py  one connection: frames, and noticing that the peer is gone
+    tls.py      TLS on a non-blocking socket
+    pump.py     the same for a large payload, on a thread, with its loops in pump.c
+
+And these decide who may be at the other end, and how it is reached:
+
+    routes.py   TCP to a host, directly or through a proxy
+    crowd.py    limits on the connections that one caller may hold
+    trust.py    whether a peer's certificate still counts, and why ours is rejected
+    upkeep.py   the background task that keeps that knowledge fresh
+"""

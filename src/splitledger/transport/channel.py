@@ -15,11 +15,11 @@ import msgspec
 import numpy
 
 from splitledger.concurrency import now_s
+from splitledger.identity.certificates import Certificate
 from splitledger.protocol.entries import encode
 from splitledger.protocol.messages import Failure, Message
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.ports import DEAF_S, TICK_S, DeclinedError, LinkError, M
-from splitledger.transport.certificates import Certificate
 from splitledger.transport.tls import TlsSocket
 
 MAX_MESSAGE_BYTES = 1 << 20

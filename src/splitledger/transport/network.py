@@ -11,6 +11,7 @@ from collections.abc import AsyncIterator, Mapping
 from splitledger.concurrency import now_s
 from splitledger.config.node import split_address
 from splitledger.errors import BadInputError
+from splitledger.identity.credentials import Credentials
 from splitledger.protocol.messages import AskRevoked, Failure, OtherRelease, Revoked
 from splitledger.protocol.ports import (
     SERVER_SILENCE_S,
@@ -22,7 +23,6 @@ from splitledger.protocol.ports import (
 from splitledger.protocol.release import RELEASE
 from splitledger.transport.channel import TlsChannel
 from splitledger.transport.crowd import Crowd
-from splitledger.transport.identity import Credentials
 from splitledger.transport.routes import Routes, prompt
 from splitledger.transport.tls import Tls
 from splitledger.transport.trust import Trust, handshake_failure

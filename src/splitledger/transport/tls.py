@@ -20,11 +20,11 @@ from OpenSSL._util import ffi, lib  # its own `recv_into` and `bio_read` each co
 
 from splitledger.concurrency import to_the_end
 from splitledger.errors import BadInputError
+from splitledger.identity.certificates import Certificate
+from splitledger.identity.credentials import Credentials
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.release import RELEASE
 from splitledger.transport import pump
-from splitledger.transport.certificates import Certificate
-from splitledger.transport.identity import Credentials
 from splitledger.transport.pump import Direction
 
 CHUNK_BYTES = 1 << 18

@@ -10,11 +10,11 @@ import socket
 import weakref
 
 from splitledger.errors import BadInputError
+from splitledger.identity.certificates import Certificate
+from splitledger.identity.credentials import RENEW, Credentials
+from splitledger.identity.revocations import Revocations
 from splitledger.protocol.ports import DeclinedError, LinkError
-from splitledger.transport.certificates import Certificate
 from splitledger.transport.channel import TlsChannel
-from splitledger.transport.identity import RENEW, Credentials
-from splitledger.transport.revocations import Revocations
 
 _REVOKED = f"the operator has revoked this node's certificate. Ask why. {RENEW}"
 

@@ -13,9 +13,9 @@ import random
 from collections.abc import Awaitable, Callable
 
 from splitledger.concurrency import Waits, now_s, race
+from splitledger.identity.credentials import RENEW
 from splitledger.protocol.messages import AskRevoked, Revoked
 from splitledger.protocol.ports import SILENCE_S, LinkError
-from splitledger.transport.identity import RENEW
 from splitledger.transport.network import TlsNetwork
 
 log = logging.getLogger(__name__)

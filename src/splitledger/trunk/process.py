@@ -10,6 +10,7 @@ from splitledger.concurrency import Waits, race
 from splitledger.config.job import Job, load_job
 from splitledger.config.node import NodeConfig
 from splitledger.errors import BadInputError, DrainedError
+from splitledger.identity.credentials import Credentials
 from splitledger.learning.network.check import check_network
 from splitledger.learning.terms import own_terms
 from splitledger.learning.trunk import Trunk
@@ -19,7 +20,6 @@ from splitledger.protocol.steps import digest
 from splitledger.storage.blobs import BlobFiles
 from splitledger.storage.files import PartFiles
 from splitledger.storage.records import SqliteRecords
-from splitledger.transport.identity import Credentials
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.upkeep import keep_up
 from splitledger.trunk.server import ServerPorts, TrunkServer

@@ -29,6 +29,7 @@ from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.errands import Errands, PrunedError
 from splitledger.hospital.rebuilding import Rebuilder
 from splitledger.hospital.servers import Servers
+from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import Hospital
 from splitledger.learning.network.user_code import code_digest
 from splitledger.learning.terms import own_terms
@@ -48,7 +49,6 @@ from splitledger.protocol.ports import DamagedError, LinkError
 from splitledger.protocol.state import Account, Batches, Snapshot, State
 from splitledger.protocol.steps import first_link, private_digest
 from splitledger.storage.files import part_path
-from splitledger.transport.identity import Credentials
 from splitledger.transport.network import TlsNetwork
 
 _TELLERS = 2  # a feed is not signed, so it is heard from this many servers

@@ -21,6 +21,7 @@ from splitledger.concurrency import both
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig
 from splitledger.errors import FatalError
+from splitledger.identity.credentials import Credentials
 from splitledger.learning.terms import own_terms
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol import messages
@@ -29,7 +30,6 @@ from splitledger.protocol.messages import Content, Fetch, FetchLog, Inspect, Inv
 from splitledger.protocol.ports import LinkError, M
 from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.steps import Blob, digest, first_link, next_link
-from splitledger.transport.identity import Credentials
 from splitledger.transport.network import TlsNetwork
 from splitledger.trunk.archive import Logged
 

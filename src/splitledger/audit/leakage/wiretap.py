@@ -21,6 +21,7 @@ from splitledger.config.folder import RunFolder
 from splitledger.config.job import BATCH_STUDIES, Job
 from splitledger.data.hospital import open_studies, open_unchanged
 from splitledger.errors import BadInputError, FatalError
+from splitledger.identity.credentials import Credentials
 from splitledger.learning import draws
 from splitledger.learning.hospital import Hospital
 from splitledger.learning.studies import Studies
@@ -29,7 +30,6 @@ from splitledger.learning.trunk import Trunk
 from splitledger.protocol.entries import Closed, Saved
 from splitledger.protocol.models import Buffer, HospitalPass
 from splitledger.protocol.steps import Blob, digest, private_digest
-from splitledger.transport.identity import Credentials
 
 
 class Overheard(NamedTuple):

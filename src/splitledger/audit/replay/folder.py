@@ -19,6 +19,7 @@ from splitledger.config.folder import RunFolder
 from splitledger.data.hospital import open_unchanged
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.books import Standing
+from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import Hospital
 from splitledger.learning.terms import own_terms
 from splitledger.learning.trunk import Trunk
@@ -30,7 +31,6 @@ from splitledger.protocol.steps import digest, private_digest
 from splitledger.storage.blobs import blob_path
 from splitledger.storage.files import part_path
 from splitledger.storage.records import records_path
-from splitledger.transport.identity import Credentials
 
 
 class Claim(NamedTuple):

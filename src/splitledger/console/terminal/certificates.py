@@ -3,8 +3,8 @@
 from collections.abc import Iterator
 
 from splitledger.config.folder import RunFolder
-from splitledger.transport.authorities import Authorities
-from splitledger.transport.certificates import Certificate
+from splitledger.identity.authorities import Authorities
+from splitledger.identity.certificates import Certificate
 
 
 def describe_holders(authorities: Authorities) -> Iterator[str]:

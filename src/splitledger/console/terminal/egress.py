@@ -8,9 +8,9 @@ from pathlib import Path
 
 from splitledger.config.node import NodeConfig
 from splitledger.hospital.egress import Line, read_record
+from splitledger.identity.credentials import Credentials
 from splitledger.protocol.entries import Save
 from splitledger.protocol.ports import DamagedError
-from splitledger.transport.identity import Credentials
 
 
 @dataclass

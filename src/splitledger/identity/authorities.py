@@ -24,9 +24,15 @@ from cryptography.x509.oid import ExtendedKeyUsageOID
 
 from splitledger.config.node import role_of
 from splitledger.errors import BadInputError
+from splitledger.identity.certificates import Certificate, common_name, subject, today
+from splitledger.identity.credentials import (
+    CORE_ROLES,
+    Credentials,
+    new_key,
+    read_key,
+    write_private,
+)
 from splitledger.protocol.messages import Revoked
-from splitledger.transport.certificates import Certificate, common_name, subject, today
-from splitledger.transport.identity import CORE_ROLES, Credentials, new_key, read_key, write_private
 
 VALID_DAYS = 825
 _AUTHORITY_DAYS = 7300

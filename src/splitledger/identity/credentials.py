@@ -19,8 +19,8 @@ from cryptography.hazmat.primitives.asymmetric import ec
 
 from splitledger.config.node import role_of
 from splitledger.errors import BadInputError
+from splitledger.identity.certificates import PEM, Certificate, subject
 from splitledger.storage.files import make_folder, sync_folder, write_durably
-from splitledger.transport.certificates import PEM, Certificate, subject
 
 CORE_ROLES = ("trunk", "ledger")
 RENEW = "Renew it: `splitledger certificate request`, then have it signed, and install it"

@@ -19,10 +19,10 @@ from cryptography import x509
 
 from splitledger.config.node import role_of
 from splitledger.errors import BadInputError
+from splitledger.identity.certificates import Certificate
+from splitledger.identity.credentials import Credentials, write_private
 from splitledger.protocol.messages import AskRevoked, Revoked
 from splitledger.protocol.ports import Channel, DeclinedError
-from splitledger.transport.certificates import Certificate
-from splitledger.transport.identity import Credentials, write_private
 
 log = logging.getLogger(__name__)
 

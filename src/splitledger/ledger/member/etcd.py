@@ -2,28 +2,25 @@
 
 import asyncio
 import contextlib
-import ctypes
 import logging
-import os
 import re
 import shutil
-import signal
 import socket
 import subprocess
-from collections.abc import AsyncIterator, Callable, Mapping
+from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
 from splitledger.config.node import NodeConfig, split_address
 from splitledger.errors import BadInputError
-from splitledger.transport.identity import Credentials
+from splitledger.identity.credentials import Credentials
+from splitledger.process import dying_with_us
 
 log = logging.getLogger(__name__)
 
 # What etcd says, whatever its log level, of each hedged write and each peer in another cluster.
 _ROUTINE = re.compile(r"\[core\] grpc:|cluster ID mismatch")
 _MEND = "Install Debian's etcd-server, or put a current etcd 3.5 or 3.6 first on PATH."
-_PR_SET_PDEATHSIG = 1
 
 _TUNING = {
     "heartbeat-interval": 100,
@@ -148,15 +145,3 @@ async def _pass_on(complaints: asyncio.StreamReader) -> None:
             line = (await complaints.readline()).decode(errors="replace").strip()
             if line and not _ROUTINE.search(line):
                 log.warning("etcd: %s", line)
-
-
-def dying_with_us() -> Callable[[], None]:
-    """A `preexec_fn` by which the kernel kills a child when we end, even if it is paused."""
-    parent, prctl = os.getpid(), ctypes.CDLL(None).prctl
-
-    def die_with_parent() -> None:
-        prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-        if os.getppid() != parent:
-            os._exit(1)
-
-    return die_with_parent

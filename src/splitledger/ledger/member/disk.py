@@ -11,9 +11,9 @@ import shutil
 from pathlib import Path
 
 from splitledger.ledger import layout
-from splitledger.ledger.formats import Fields, RaftEntry, read_buckets, read_wal_tail
 from splitledger.ledger.layout import CARRIED_KEY, FOUNDING_KEY, LOG_KEY
-from splitledger.ledger.rules import Copy
+from splitledger.ledger.member.formats import Fields, RaftEntry, read_buckets, read_wal_tail
+from splitledger.ledger.member.rules import Copy
 from splitledger.protocol.ports import DamagedError
 from splitledger.storage.files import make_folder, sync_folder
 

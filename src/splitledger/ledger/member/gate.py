@@ -24,13 +24,13 @@ import aiohttp
 from splitledger.concurrency import race
 from splitledger.config.node import NodeConfig
 from splitledger.errors import FatalError
-from splitledger.ledger import rules
-from splitledger.ledger.desk import Desk, Desks, Invitation
-from splitledger.ledger.etcd import peer_url
 from splitledger.ledger.gateway import Gateway, MemberError, Peer
 from splitledger.ledger.layout import FOUNDING_REVISION, Founding
-from splitledger.ledger.rules import Copy, Found, Stop, Wait
-from splitledger.ledger.whereabouts import Whereabouts
+from splitledger.ledger.member import rules
+from splitledger.ledger.member.desk import Desk, Desks, Invitation
+from splitledger.ledger.member.etcd import peer_url
+from splitledger.ledger.member.rules import Copy, Found, Stop, Wait
+from splitledger.ledger.member.whereabouts import Whereabouts
 from splitledger.protocol.messages import Testify, Testimony
 from splitledger.protocol.ports import LinkError, Network
 

@@ -20,10 +20,10 @@ from aiohttp import web
 from splitledger.concurrency import now_s
 from splitledger.config.node import role_of, split_address
 from splitledger.errors import BadInputError
+from splitledger.identity.credentials import peer_certificate
 from splitledger.ledger.layout import Founding
-from splitledger.ledger.rules import Copy
-from splitledger.ledger.whereabouts import Whereabouts
-from splitledger.transport.identity import peer_certificate
+from splitledger.ledger.member.rules import Copy
+from splitledger.ledger.member.whereabouts import Whereabouts
 
 Reply = TypeVar("Reply")
 

@@ -17,15 +17,16 @@ import aiohttp
 
 from splitledger.concurrency import Waits, race, stop
 from splitledger.config.node import NodeConfig
-from splitledger.ledger import etcd, layout
-from splitledger.ledger.desk import Desk, Invitation
-from splitledger.ledger.disk import Disk
-from splitledger.ledger.gate import RETRY_S, Admission, Gate
+from splitledger.identity.credentials import Credentials
+from splitledger.ledger import layout
 from splitledger.ledger.gateway import Gateway, MemberError, open_session
-from splitledger.ledger.whereabouts import Whereabouts
+from splitledger.ledger.member import etcd
+from splitledger.ledger.member.desk import Desk, Invitation
+from splitledger.ledger.member.disk import Disk
+from splitledger.ledger.member.gate import RETRY_S, Admission, Gate
+from splitledger.ledger.member.whereabouts import Whereabouts
 from splitledger.process import say_waiting, waiting_path
 from splitledger.storage.files import exclusive
-from splitledger.transport.identity import Credentials
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.upkeep import keep_up
 

@@ -1,0 +1,9 @@
+"""Who each node is: its key, the certificate that names it, and who has signed or revoked that.
+
+    certificates.py  what a certificate says
+    credentials.py   a node's own folder of keys, and how it gets a certificate
+    authorities.py   the operator's side: signing and revoking
+    revocations.py   a node's copy of the lists of revoked certificates
+
+Nothing here opens a connection. `transport/` uses these to decide whom to talk to.
+"""
