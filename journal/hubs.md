@@ -39,7 +39,7 @@ unknown, so load would have counted for nothing, and most steps would have begun
 Now a hospital has eight favourites, and an unknown one counts as just quicker than the quickest.
 
 The share of all cores' time that goes into steps, in the simulation (`use_of_cores` in
-`tests/test_capacity.py`, one seed each). Equal shares of the steps would give 0.40 in the first two columns.
+`tests/simulation/test_capacity.py`, one seed each). Equal shares of the steps would give 0.40 in the first two columns.
 
 | | six servers of 1 core and six of 4, `threads` to match | the same, `threads` alike | 16 of 1 core |
 |---|---|---|---|

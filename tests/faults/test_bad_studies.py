@@ -14,6 +14,7 @@ from splitledger.errors import FatalError
 from splitledger.learning import numerics
 from tests.clusters import Run, event, write_job
 
+THIS_MODULE = "tests.faults.test_bad_studies"
 BAD_BATCH = 3
 SIZE = "studies = [640, 640]\ntrunk_servers = 2"
 
@@ -22,7 +23,7 @@ def spoiling(how: str, folder: RunFolder) -> Command:
     def command(name: str, node_file: Path) -> list[str]:
         is_restart = folder.history(name).exists()
         if name == "hospital-0" and (is_restart or how != "changed"):
-            return [sys.executable, "-m", "tests.test_bad_studies", how, "hospital", str(node_file)]
+            return [sys.executable, "-m", THIS_MODULE, how, "hospital", str(node_file)]
         return node_command(name, node_file)
 
     return command

@@ -60,7 +60,7 @@ def test_every_seed_keeps_the_promises_and_every_recovery_runs() -> None:
 def trace(seeds: str, hash_seed: int) -> list[str]:
     command = [sys.executable, "-m", "tests.simulation", "--trace", "--seeds", seeds]
     environment = os.environ | {"PYTHONHASHSEED": str(hash_seed)}
-    root = Path(__file__).parent.parent
+    root = Path(__file__).parents[2]
     return subprocess.check_output(command, env=environment, cwd=root, text=True).splitlines()
 
 

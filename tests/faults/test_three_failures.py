@@ -16,7 +16,7 @@ import pytest
 from splitledger.cluster.launcher import Cluster, launch
 from splitledger.config.folder import RunFolder
 from tests.clusters import Run, write_job
-from tests.strikes import POINTS, Strikes
+from tests.faults.strikes import POINTS, Strikes
 
 FULL_SIZE = f"studies = {[6400] * 40}\ntrunk_servers = 16"
 STEP_POINTS = [p for p in POINTS if p.startswith("hospital.") and p != "hospital.part-written"]
