@@ -18,7 +18,7 @@ from pathlib import Path
 
 # The outermost coroutine of a task that is in one of these modules decides its stage.
 STAGES = {
-    "rounds": ("trunk/closer", "trunk/tally", "trunk/versions", "trunk/snapshots"),
+    "rounds": ("trunk/closer", "trunk/sums", "trunk/versions", "trunk/snapshots"),
     "replication": ("trunk/copies", "trunk/repair", "storage/blobs", "hospital/books"),
     "ledger": (
         "splitledger/ledger/",

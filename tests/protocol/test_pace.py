@@ -1,7 +1,7 @@
 import pytest
 
+from splitledger.protocol.accounts import Batches
 from splitledger.protocol.pace import LONGEST_WAIT_S, MOVING_S, Pace
-from splitledger.protocol.state import Batches
 
 
 @pytest.fixture

@@ -23,7 +23,7 @@ from splitledger.protocol.entries import (
     encode,
 )
 from splitledger.protocol.lease import Lease
-from splitledger.protocol.messages import may_propose
+from splitledger.protocol.rights import may_propose
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import Step, StepId
 

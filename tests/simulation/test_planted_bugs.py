@@ -23,12 +23,12 @@ from splitledger.protocol.lease import Lease
 from splitledger.protocol.room import Room
 from splitledger.protocol.rounds import by_summer
 from splitledger.protocol.state import State
-from splitledger.trunk import copies, tally
+from splitledger.trunk import copies, sums
 from splitledger.trunk.copies import Copies
 from splitledger.trunk.peers import Peers
 from splitledger.trunk.repair import Repair
 from splitledger.trunk.scribe import Scribe
-from splitledger.trunk.tally import Tally
+from splitledger.trunk.sums import Sums
 from tests.simulation.disk import Shelf
 from tests.simulation.run import simulate
 
@@ -190,14 +190,14 @@ def outcomes_reported_again_after_a_restart(patch: Patch) -> None:
 
 @breaks("replay")
 def late_steps_summed_at_full_weight(patch: Patch) -> None:
-    @around(patch, Tally, "total")
+    @around(patch, Sums, "total")
     async def _(true, self, steps):
         return await true([msgspec.structs.replace(saved, weight=1.0) for saved in steps])
 
 
 @breaks("replay")
 def subtotals_added_in_another_order(patch: Patch) -> None:
-    patch.setattr(tally, "by_summer", lambda steps: by_summer(steps)[::-1])
+    patch.setattr(sums, "by_summer", lambda steps: by_summer(steps)[::-1])
 
 
 @breaks("replay", "crash")

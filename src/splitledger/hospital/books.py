@@ -8,10 +8,10 @@ it has, follow the feed from there, and compute again any gradient that is not f
 import msgspec
 
 from splitledger.config.job import Job
+from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import encode
 from splitledger.protocol.models import HospitalModel
 from splitledger.protocol.ports import Records
-from splitledger.protocol.state import Batches
 from splitledger.protocol.steps import StepId, first_link, private_digest
 
 CHECKPOINT_FACTS = 32

@@ -35,11 +35,11 @@ from splitledger.protocol.messages import (
     Revoked,
     Snapshots,
     Vote,
-    may_propose,
 )
 from splitledger.protocol.models import Buffer, Cut, HospitalModel, HospitalPass
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import Channel, DeclinedError, Departure, Egress, LinkError, Network
+from splitledger.protocol.rights import may_propose
 from splitledger.protocol.steps import StepId, digest
 
 Outgoing = (

@@ -23,7 +23,7 @@ from splitledger.protocol.messages import (
     Surroundings,
 )
 from splitledger.protocol.ports import DeclinedError, LinkError
-from splitledger.protocol.state import Snapshot
+from splitledger.protocol.snapshots import Snapshot
 from splitledger.transport.network import TlsNetwork
 
 _RETRY_S = 0.1

@@ -37,7 +37,7 @@ from splitledger.protocol.entries import (
     Tagged,
 )
 from splitledger.protocol.roster import Roster
-from splitledger.protocol.state import Snapshot
+from splitledger.protocol.snapshots import Snapshot
 from splitledger.protocol.steps import Blob, Digest, Number, Reason, Step
 
 
@@ -394,27 +394,3 @@ Message = (
     | LookAround
     | Surroundings
 )
-
-# Which conversations each role may open, beside those that anyone may.
-OPENINGS: dict[str, tuple[type[Message], ...]] = {
-    "hospital": (Ask, Borrow, Follow, Propose, AskSnapshots),
-    "trunk": (Heartbeat, Witness, HandIn, Store, Fetch, AddUp, FetchVersion, FetchLog),
-    "ledger": (
-        Testify,
-        Locate,
-    ),
-    "operator": (Inspect, Inventory, Examine, LookAround, Propose, FetchLog, Fetch),
-}
-
-
-def may_propose(name: str, entry: Join | Refuse | Part | Score | Order) -> bool:
-    """A hospital speaks only for itself, and only operators operate."""
-    match entry:
-        case Join() | Score():
-            return name == entry.hospital
-        case Refuse():
-            return name == entry.step.id.hospital
-        case Part():
-            return name == entry.party
-        case _:
-            return name.startswith("operator")

@@ -8,7 +8,7 @@ of it. One that is stalled, or on a thin link, therefore holds up nobody.
 
 import math
 
-from splitledger.protocol.state import Batches
+from splitledger.protocol.accounts import Batches
 
 REAR_SHARE = 1 / 3  # of the job: the hospitals that have come the least far
 BEHIND_SHARE = 1 / 10  # of the job: the last of the rear that are within reach. They never wait.

@@ -11,6 +11,9 @@ Each hospital has a *cursor*: its incarnation, and the sequence number of its ol
 - `Join` and `Retire` move the cursor out of reach of every step of the old incarnation.
 
 Apart from that, a batch that has been saved cannot be saved again under another ID.
+
+Those are `_save`, `_refuse` and `_join`. The rest of the file treats every other entry in the same
+way: it names what it expects to find, so one that lands twice or late counts for nothing.
 """
 
 import bisect
@@ -20,6 +23,7 @@ from typing import assert_never
 import msgspec
 
 from splitledger.config.job import BATCH_STUDIES, Job
+from splitledger.protocol.accounts import Account, Batches
 from splitledger.protocol.entries import (
     TRUNK,
     Add,
@@ -64,71 +68,14 @@ from splitledger.protocol.rounds import (
     step_weight,
     usual_size,
 )
-from splitledger.protocol.steps import Blob, Step, StepId, first_link, next_link
-
-
-class Batches(msgspec.Struct):
-    """Which of a hospital's batches are saved. It stays small, as they are tried lowest first."""
-
-    total: int
-    below: int = 0
-    above: list[int] = []
-
-    @property
-    def saved(self) -> int:
-        return self.below + len(self.above)
-
-    @property
-    def left(self) -> int:
-        return self.total - self.saved
-
-    def needs(self, batch: int) -> bool:
-        return self.below <= batch < self.total and batch not in self.above
-
-    def add(self, batch: int) -> None:
-        self.above.append(batch)
-        while self.below in self.above:
-            self.above.remove(self.below)
-            self.below += 1
-
-
-class Account(msgspec.Struct):
-    """What the log says of one hospital."""
-
-    batches: Batches
-    studies: int
-    incarnation: int = 0  # 0 until it first joins
-    sequence: int = 0
-    heard: int = 0
-    usual_size: float | None = None  # of its trunk gradients
-    score: Score | None = None
-
-
-class Snapshot(msgspec.Struct):
-    steps: int
-    final: bool
-    version: int | None  # of the trunk; known once a round has closed at the marker
-    awaited: list[str]  # the parties whose parts are not in yet
-    parts: dict[str, bytes] = {}
-    oldest_read: int = 0  # no step saved since the marker has read an older version
-
-    @property
-    def complete(self) -> bool:
-        return not self.awaited
-
-    @property
-    def trunk_blob(self) -> Blob | None:
-        part = self.parts.get(TRUNK)
-        return Blob("state", str(self.version), part) if part else None
-
-    def as_told_to(self, hospital: str) -> "Snapshot":
-        parts = {party: part for party, part in self.parts.items() if party in (TRUNK, hospital)}
-        awaited = [] if self.complete else ["someone"]
-        return Snapshot(self.steps, self.final, self.version, awaited, parts)
+from splitledger.protocol.snapshots import Snapshot
+from splitledger.protocol.steps import Step, StepId, first_link, next_link
 
 
 class State(msgspec.Struct):
-    position: int
+    """All that follows from the log so far. Its fields are stored in checkpoints, by name."""
+
+    position: int  # how many entries have been read
     link: bytes  # of the hash chain, at `position`
     in_flight: int
     staleness_steps: int
@@ -139,31 +86,15 @@ class State(msgspec.Struct):
     terms: Begin | None = None
     saved: int = 0
     refused: int = 0
-    newest: Round | None = None
+    newest: Round | None = None  # the last to close, which made the current version
     unapplied: list[Saved] = []  # saved steps that are in no round yet
     usual_sizes: list[float] = []  # those of the accounts, in order, so that a step sorts nothing
     snapshots: list[Snapshot] = []
     retired: list[str] = []  # hospitals and servers, the drained among them
     moves: dict[str, Move] = {}  # the latest of each ledger member that has been replaced
-    pauses: int = 0
+    pauses: int = 0  # that are over
     paused: bool = False
     pruned: int = 0  # versions before this one are no longer served
-
-    @classmethod
-    def initial(cls, job: Job, run: str) -> "State":
-        job = job.grown(())
-        accounts = {
-            name: Account(Batches(job.steps_of(name)), job.studies_of(name))
-            for name in job.hospitals
-        }
-        roster = Roster({name: Place() for name in job.servers}, len(job.servers))
-        limits = job.in_flight, job.staleness_steps
-        return cls(0, first_link(run), *limits, accounts, job.total_steps, job.epochs, roster)
-
-    def grown(self, job: Job) -> Job:
-        """The job with the hospitals and servers that have come since it began."""
-        later = list(self.accounts.values())[len(job.studies) :]
-        return job.grown((of.studies for of in later), len(self.roster.places) - job.trunk_servers)
 
     def read(self, data: bytes) -> list[Fact]:
         """Takes the log's next entry, and returns what it decided."""
@@ -173,7 +104,7 @@ class State(msgspec.Struct):
         if entry is None:
             return []
         facts = self._decide(entry)
-        if facts and not self.steps_left and not self.closing:
+        if facts and not self.steps_left and not self.is_trained:
             facts += self._mark(final=True)
         return facts
 
@@ -188,16 +119,16 @@ class State(msgspec.Struct):
             case Refuse():
                 return self._refuse(entry)
             case Round():
-                return self._close(entry)
+                return self._close_round(entry)
             case Join():
                 return self._join(entry)
             case Mark():
-                is_next = entry.snapshot == len(self.snapshots) and not self.closing
+                is_next = entry.snapshot == len(self.snapshots) and not self.is_trained
                 return self._mark(final=False) if is_next else []
             case Part():
-                return self._file(entry)
+                return self._file_part(entry)
             case Score():
-                return self._note(entry)
+                return self._record_score(entry)
             case Retire():
                 return self._retire(entry.node)
             case Admit():
@@ -215,6 +146,8 @@ class State(msgspec.Struct):
             case _:
                 assert_never(entry)
 
+    # Deciding a step.
+
     def _save(self, save: Save) -> list[Fact]:
         if not self.at_cursor(save.step.id):
             return []
@@ -222,15 +155,12 @@ class State(msgspec.Struct):
             return self._refuse(Refuse(save.step, "forbidden"))
         if save.version < self.pruned:
             return self._refuse(Refuse(save.step, "pruned"))
-        weight = step_weight(self.saved - save.version_steps, self.staleness_steps)
-        bound = size_bound(self.usual_sizes)
-        weight *= size_weight(save.size, bound)
-        saved = Saved(save, self.saved, weight, self.saved / (self.saved + self.steps_left))
         account = self.accounts[save.step.id.hospital]
-        account.sequence += 1
+        account.sequence += 1  # which decides it: nothing can count for this ID again
         account.batches.add(save.step.batch)
-        self._note_size(account, min(save.size, bound))
         account.heard = max(account.heard, save.heard)
+        progress = self.saved / (self.saved + self.steps_left)
+        saved = Saved(save, self.saved, self._weigh(save, account), progress)
         self.saved += 1
         self.steps_left -= 1
         self.unapplied.append(saved)
@@ -238,11 +168,22 @@ class State(msgspec.Struct):
             snapshot.oldest_read = min(snapshot.oldest_read, save.version)
         return [saved]
 
-    def _note_size(self, account: Account, size: float) -> None:
-        if account.usual_size is not None:
-            del self.usual_sizes[bisect.bisect_left(self.usual_sizes, account.usual_size)]
-        account.usual_size = usual_size(account.usual_size, size)
-        bisect.insort(self.usual_sizes, account.usual_size)
+    def _refuse(self, refuse: Refuse) -> list[Fact]:
+        if not self.at_cursor(refuse.step.id):
+            return []
+        self.accounts[refuse.step.id.hospital].sequence += 1
+        self.refused += 1
+        return [Refused(refuse.step, refuse.reason)]
+
+    def _join(self, join: Join) -> list[Fact]:
+        """A hospital has restarted: no step of its earlier self can be at the cursor again."""
+        account = self._active(join.hospital)
+        if account is None or join.incarnation != account.incarnation + 1:
+            return []
+        own = (step for step in join.left_open if step.id.hospital == join.hospital)
+        refused = [fact for step in own for fact in self._refuse(Refuse(step, "fenced"))]
+        account.incarnation, account.sequence = join.incarnation, 0
+        return [*refused, Joined(join.hospital, join.incarnation, join.nonce)]
 
     def _can_apply(self, save: Save) -> bool:
         """The batch is still to be trained, and the step read weights that replay can name."""
@@ -254,34 +195,73 @@ class State(msgspec.Struct):
             and save.server not in self.retired
         )
 
-    def _refuse(self, refuse: Refuse) -> list[Fact]:
-        if not self.at_cursor(refuse.step.id):
-            return []
-        self.accounts[refuse.step.id.hospital].sequence += 1
-        self.refused += 1
-        return [Refused(refuse.step, refuse.reason)]
+    def _weigh(self, save: Save, account: Account) -> float:
+        """The step's weight in the trunk, by `rounds.py`. It also moves its site's usual size."""
+        bound = size_bound(self.usual_sizes)
+        if account.usual_size is not None:
+            del self.usual_sizes[bisect.bisect_left(self.usual_sizes, account.usual_size)]
+        account.usual_size = usual_size(account.usual_size, min(save.size, bound))
+        bisect.insort(self.usual_sizes, account.usual_size)
+        staleness = self.saved - save.version_steps
+        return step_weight(staleness, self.staleness_steps) * size_weight(save.size, bound)
 
-    def _join(self, join: Join) -> list[Fact]:
-        account = self._active(join.hospital)
-        if account is None or join.incarnation != account.incarnation + 1:
-            return []
-        own = (step for step in join.left_open if step.id.hospital == join.hospital)
-        refused = [fact for step in own for fact in self._refuse(Refuse(step, "fenced"))]
-        account.incarnation, account.sequence = join.incarnation, 0
-        return [*refused, Joined(join.hospital, join.incarnation, join.nonce)]
+    def at_cursor(self, step: StepId) -> bool:
+        return self.steps_before(step) == 0
 
-    def _close(self, closing: Round) -> list[Fact]:
-        if closing.version != self.version + 1:
+    def steps_before(self, step: StepId) -> int | None:
+        """How many steps must be decided before this one; None if it is decided or fenced."""
+        account = self._active(step.hospital)
+        if account is None or not 0 < step.incarnation == account.incarnation:
+            return None
+        return step.sequence - account.sequence if step.sequence >= account.sequence else None
+
+    def is_over(self, step: StepId) -> bool:
+        """Decided or fenced. Not so, if its hospital or its incarnation is yet to be read of."""
+        account = self.accounts.get(step.hospital)
+        return account is not None and (
+            step.hospital in self.retired
+            or (step.incarnation, step.sequence) < (account.incarnation, account.sequence)
+        )
+
+    def may_grant(self, step: Step) -> bool:
+        """Whether the step could still be saved, and is among those its hospital may have open."""
+        before = self.steps_before(step.id)
+        return (
+            before is not None
+            and before < self.in_flight
+            and self.accounts[step.id.hospital].batches.needs(step.batch)
+        )
+
+    # Rounds.
+
+    def _close_round(self, entry: Round) -> list[Fact]:
+        if entry.version != self.version + 1:
             return []
-        if not self.applied < closing.steps <= min(self.saved, self.marker_after(self.applied)):
+        if not self.applied < entry.steps <= min(self.saved, self.marker_after(self.applied)):
             return []
-        count = closing.steps - self.applied
+        count = entry.steps - self.applied
         steps, self.unapplied = self.unapplied[:count], self.unapplied[count:]
-        self.newest = closing
+        self.newest = entry
         for snapshot in self.snapshots:
-            if snapshot.steps == closing.steps:
-                snapshot.version = closing.version
-        return [Closed(closing, round_facts(closing.version, steps, self.staleness_steps))]
+            if snapshot.steps == entry.steps:
+                snapshot.version = entry.version
+        return [Closed(entry, round_facts(entry.version, steps, self.staleness_steps))]
+
+    @property
+    def version(self) -> int:
+        return self.newest.version if self.newest else 0
+
+    @property
+    def applied(self) -> int:
+        """How many saved steps the current version of the trunk contains."""
+        return self.newest.steps if self.newest else 0
+
+    def marker_after(self, steps: int) -> int:
+        """No round may reach past this many saved steps, or a snapshot would have no version."""
+        markers = (snapshot.steps for snapshot in self.snapshots if snapshot.steps > steps)
+        return next(markers, self.saved + self.steps_left + 1)
+
+    # Snapshots.
 
     def _mark(self, final: bool) -> list[Fact]:
         parties = [TRUNK, *(name for name in self.accounts if name not in self.retired)]
@@ -289,7 +269,7 @@ class State(msgspec.Struct):
         self.snapshots.append(Snapshot(self.saved, final, version, parties, {}, self.version))
         return [Marked(len(self.snapshots) - 1, self.saved, final)]
 
-    def _file(self, part: Part) -> list[Fact]:
+    def _file_part(self, part: Part) -> list[Fact]:
         if part.snapshot >= len(self.snapshots):
             return []
         snapshot = self.snapshots[part.snapshot]
@@ -303,7 +283,48 @@ class State(msgspec.Struct):
         snapshot.parts[part.party] = part.digest
         return [Filed(part, snapshot.version)]
 
-    def _note(self, score: Score) -> list[Fact]:
+    def _prune(self, prune: Prune) -> list[Fact]:
+        """A party that has yet to file its part of a snapshot may need old versions to make it."""
+        through = self.snapshots[: prune.snapshot + 1]
+        if len(through) <= prune.snapshot or not all(each.complete for each in through):
+            return []
+        if through[-1].oldest_read <= self.pruned:
+            return []
+        self.pruned = through[-1].oldest_read
+        return [Rearranged(prune)]
+
+    @property
+    def is_trained(self) -> bool:
+        """Nothing is left to train, and the final snapshot has been marked."""
+        return bool(self.snapshots) and self.snapshots[-1].final
+
+    @property
+    def finished(self) -> bool:
+        return self.is_trained and self.snapshots[-1].complete
+
+    # The run, and who is in it.
+
+    @classmethod
+    def initial(cls, job: Job, run: str) -> "State":
+        job = job.grown(())
+        accounts = {
+            name: Account(Batches(job.steps_of(name)), job.studies_of(name))
+            for name in job.hospitals
+        }
+        roster = Roster({name: Place() for name in job.servers}, len(job.servers))
+        limits = job.in_flight, job.staleness_steps
+        return cls(0, first_link(run), *limits, accounts, job.total_steps, job.epochs, roster)
+
+    def grown(self, job: Job) -> Job:
+        """The job with the hospitals and servers that have come since it began."""
+        later = list(self.accounts.values())[len(job.studies) :]
+        return job.grown((of.studies for of in later), len(self.roster.places) - job.trunk_servers)
+
+    def _begin(self, terms: Begin) -> list[Fact]:
+        self.terms = terms
+        return [Begun(terms)]
+
+    def _record_score(self, score: Score) -> list[Fact]:
         """It decides nothing, so nobody need be told."""
         account = self._active(score.hospital)
         if account and (account.score is None or account.score.epochs <= score.epochs):
@@ -326,7 +347,7 @@ class State(msgspec.Struct):
 
     def _admit(self, admit: Admit) -> list[Fact]:
         assert self.terms is not None
-        if admit.hospital != f"hospital-{len(self.accounts)}" or self.closing:
+        if admit.hospital != f"hospital-{len(self.accounts)}" or self.is_trained:
             return []
         steps = self.epochs * math.ceil(admit.studies / BATCH_STUDIES)
         self.accounts[admit.hospital] = Account(Batches(steps), admit.studies)
@@ -357,48 +378,8 @@ class State(msgspec.Struct):
             return []
         return [Paused(self.paused)]
 
-    def _prune(self, prune: Prune) -> list[Fact]:
-        """A party that has yet to file its part of a snapshot may need old versions to make it."""
-        through = self.snapshots[: prune.snapshot + 1]
-        if len(through) <= prune.snapshot or not all(each.complete for each in through):
-            return []
-        if through[-1].oldest_read <= self.pruned:
-            return []
-        self.pruned = through[-1].oldest_read
-        return [Rearranged(prune)]
-
-    def _begin(self, terms: Begin) -> list[Fact]:
-        self.terms = terms
-        return [Begun(terms)]
-
     def _active(self, hospital: str) -> Account | None:
         return None if hospital in self.retired else self.accounts.get(hospital)
-
-    def steps_before(self, step: StepId) -> int | None:
-        """How many steps must be decided before this one; None if it is decided or fenced."""
-        account = self._active(step.hospital)
-        if account is None or not 0 < step.incarnation == account.incarnation:
-            return None
-        return step.sequence - account.sequence if step.sequence >= account.sequence else None
-
-    def at_cursor(self, step: StepId) -> bool:
-        return self.steps_before(step) == 0
-
-    def may_grant(self, step: Step) -> bool:
-        before = self.steps_before(step.id)
-        return (
-            before is not None
-            and before < self.in_flight
-            and self.accounts[step.id.hospital].batches.needs(step.batch)
-        )
-
-    def is_over(self, step: StepId) -> bool:
-        """Decided or fenced. Not so, if its hospital or its incarnation is yet to be read of."""
-        account = self.accounts.get(step.hospital)
-        return account is not None and (
-            step.hospital in self.retired
-            or (step.incarnation, step.sequence) < (account.incarnation, account.sequence)
-        )
 
     def batches_by_hospital(self) -> dict[str, Batches]:
         """Of those that are not retired."""
@@ -407,26 +388,4 @@ class State(msgspec.Struct):
     def awaited_hospitals(self) -> list[str]:
         """Those that the run cannot finish without: they have steps to train or a part to file."""
         owing = {party for snapshot in self.snapshots for party in snapshot.awaited}
-        return [name for name in self.batches_by_hospital() if name in owing or not self.closing]
-
-    def marker_after(self, steps: int) -> int:
-        """No round may reach past this many saved steps, or a snapshot would have no version."""
-        markers = (snapshot.steps for snapshot in self.snapshots if snapshot.steps > steps)
-        return next(markers, self.saved + self.steps_left + 1)
-
-    @property
-    def version(self) -> int:
-        return self.newest.version if self.newest else 0
-
-    @property
-    def applied(self) -> int:
-        return self.newest.steps if self.newest else 0
-
-    @property
-    def closing(self) -> bool:
-        """Nothing is left to train, and the final snapshot has been marked."""
-        return bool(self.snapshots) and self.snapshots[-1].final
-
-    @property
-    def finished(self) -> bool:
-        return self.closing and self.snapshots[-1].complete
+        return [name for name in self.batches_by_hospital() if name in owing or not self.is_trained]

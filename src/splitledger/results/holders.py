@@ -32,7 +32,7 @@ from splitledger.protocol.entries import TRUNK, Begin
 from splitledger.protocol.messages import Borrow
 from splitledger.protocol.models import NonFiniteError
 from splitledger.protocol.ports import DeclinedError, LinkError
-from splitledger.protocol.state import Snapshot
+from splitledger.protocol.snapshots import Snapshot
 from splitledger.protocol.steps import digest, private_digest
 from splitledger.storage.files import part_path
 from splitledger.transport.network import TlsNetwork

@@ -21,7 +21,7 @@ from splitledger.protocol.steps import Blob, digest
 from splitledger.trunk.archive import Archive
 from splitledger.trunk.copies import Copies
 from splitledger.trunk.follower import Follower
-from splitledger.trunk.tally import Tally
+from splitledger.trunk.sums import Sums
 from splitledger.trunk.turns import Turns
 from splitledger.trunk.versions import Versions
 
@@ -44,7 +44,7 @@ class Closer:
         turns: Turns,
         copies: Copies,
         versions: Versions,
-        tally: Tally,
+        sums: Sums,
         workers: Workers,
     ) -> None:
         self._name = name
@@ -56,7 +56,7 @@ class Closer:
         self._turns = turns
         self._copies = copies
         self._versions = versions
-        self._tally = tally
+        self._sums = sums
         self._workers = workers
         self._is_computing = False
         self._built_on: Round | None = None
@@ -81,17 +81,17 @@ class Closer:
 
     async def _lead(self) -> bool:
         """Closes one round after another, for as long as the log takes them from this server."""
-        base, sums = self._built_on, collections.deque[_Summing]()
+        base, summing = self._built_on, collections.deque[_Summing]()
         self._is_computing = False
         try:
             return await race(
-                self._sum_from(base.steps if base else 0, sums),
-                self._close_from(base.version + 1 if base else 1, sums),
+                self._sum_from(base.steps if base else 0, summing),
+                self._close_from(base.version + 1 if base else 1, summing),
             )
         finally:
-            await stop(*(summing.total for summing in sums))
+            await stop(*(each.total for each in summing))
 
-    async def _sum_from(self, start: int, sums: collections.deque[_Summing]) -> bool:
+    async def _sum_from(self, start: int, summing: collections.deque[_Summing]) -> bool:
         """Begins to add up each round as soon as it is due."""
         state, (fewest, most) = self._state, round_span(self._job.round_steps)
 
@@ -99,24 +99,24 @@ class Closer:
             return min(start + steps, state.marker_after(start))
 
         def is_due() -> bool:
-            is_busy = self._is_computing or any(summing.total.done() for summing in sums)
+            is_busy = self._is_computing or any(each.total.done() for each in summing)
             is_full = state.saved >= end_at(most if is_busy else fewest)
-            return is_full and state.applied <= start and len(sums) < SUMS_AT_ONCE
+            return is_full and state.applied <= start and len(summing) < SUMS_AT_ONCE
 
         while True:
             await self._archive.changed.until(is_due)
             steps = state.unapplied[start - state.applied : end_at(most) - state.applied]
-            sums.append(_Summing(steps, asyncio.create_task(self._tally.total(steps))))
+            summing.append(_Summing(steps, asyncio.create_task(self._sums.total(steps))))
             self._archive.changed.notify()
             start += len(steps)
 
-    async def _close_from(self, first: int, sums: collections.deque[_Summing]) -> bool:
+    async def _close_from(self, first: int, summing: collections.deque[_Summing]) -> bool:
         trunk = await self._versions.state_at(first - 1)
         for version in itertools.count(first):
-            await self._archive.changed.until(lambda: sums)
-            total = await sums[0].total
+            await self._archive.changed.until(lambda: summing)
+            total = await summing[0].total
             self._is_computing = True
-            trunk = await self._close(version, sums.popleft().steps, total, trunk)
+            trunk = await self._close(version, summing.popleft().steps, total, trunk)
             if self._state.newest != self._proposed:
                 break
             self._built_on = self._proposed

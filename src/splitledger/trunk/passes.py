@@ -36,8 +36,8 @@ from splitledger.protocol.ports import (
 from splitledger.protocol.steps import Blob, Step, StepId, digest
 from splitledger.trunk.archive import Archive
 from splitledger.trunk.copies import Copies
-from splitledger.trunk.doorway import Doorway
 from splitledger.trunk.follower import Follower
+from splitledger.trunk.grants import Grants
 from splitledger.trunk.peers import Peers
 from splitledger.trunk.scribe import Scribe
 from splitledger.trunk.shares import Shares
@@ -54,7 +54,7 @@ class Passes:
         scribe: Scribe,
         copies: Copies,
         versions: Versions,
-        doorway: Doorway,
+        grants: Grants,
         shares: Shares,
         workers: Workers,
         spawn: Callable[[Coroutine[Any, Any, None]], object],
@@ -67,7 +67,7 @@ class Passes:
         self._scribe = scribe
         self._copies = copies
         self._versions = versions
-        self._doorway = doorway
+        self._grants = grants
         self._shares = shares
         self._workers = workers
         self._spawn = spawn
@@ -103,7 +103,7 @@ class Passes:
         await self._require(lambda: self._state.version >= borrow.version)
         async with self._shares.remaking[channel.peer]:
             served = await self._versions.served_at(borrow.version)
-        async with self._doorway.room_for(channel, self._model.held_bytes(borrow.studies)):
+        async with self._grants.room_for(channel, self._model.held_bytes(borrow.studies)):
             await self._lend(channel, borrow, served)
 
     async def _decide(self, lease: Lease, result: Save | Refuse) -> None:
@@ -116,12 +116,12 @@ class Passes:
                 await self._follower.propose(proposal, reached="trunk.proposed")
         reach("trunk.decided")
         self._open.remove(step)
-        self._doorway.decided(step, was_voted_for=isinstance(result, Save))
+        self._grants.decided(step, was_voted_for=isinstance(result, Save))
 
     async def _compute(self, channel: Channel, step: Step) -> tuple[Lease, Save]:
         studies = batch_size(self._state.accounts[channel.peer].studies, step.batch)
-        await self._doorway.until_due(channel.peer)
-        async with self._doorway.room_for(channel, self._model.held_bytes(studies)) as expires_s:
+        await self._grants.until_due(channel.peer)
+        async with self._grants.room_for(channel, self._model.held_bytes(studies)) as expires_s:
             served, blob, size, shard = await self._pass(channel, step, studies)
         reach("trunk.recorded")
         try:
@@ -152,7 +152,7 @@ class Passes:
         self, channel: Channel, step: Step, studies: int
     ) -> tuple[Served, Blob, float, tuple[str, ...]]:
         served, trunk_pass = await self._forward(
-            channel, studies, lambda: self._doorway.newest_for(step.id)
+            channel, studies, lambda: self._grants.newest_for(step.id)
         )
         activation_gradient, gradient = await self._backward(channel, studies, trunk_pass)
         blob = Blob.gradient(step.id, digest(gradient))
@@ -169,7 +169,7 @@ class Passes:
             await channel.send(ActivationGradient(digest(own)), activation_gradient)
         else:
             activations = await self._receive(channel, borrow.studies)
-            with self._doorway.computing(), declined_if_non_finite():
+            with self._grants.computing(), declined_if_non_finite():
                 features = await self._workers.run(self._model.infer, served.weights, activations)
             await channel.send(Features(), features)
 
@@ -186,7 +186,7 @@ class Passes:
     ) -> tuple[Served, TrunkPass]:
         activations = await self._receive(channel, studies)
         served = read()  # chosen as late as can be, to be the least stale
-        with self._doorway.computing(), declined_if_non_finite():
+        with self._grants.computing(), declined_if_non_finite():
             trunk_pass = await self._workers.run(self._model.forward, served.weights, activations)
         await channel.send(Features(), trunk_pass.features)
         reach("trunk.forwarded")
@@ -197,7 +197,7 @@ class Passes:
     ) -> tuple[memoryview, bytes]:
         await channel.receive(FeatureGradient)
         feature_gradient = await channel.receive_payload(studies * self._model.cut.feature_bytes)
-        with self._doorway.computing(), declined_if_non_finite():
+        with self._grants.computing(), declined_if_non_finite():
             gradients = await self._workers.run(trunk_pass.backward, feature_gradient)
         reach("trunk.backwarded")
         return gradients

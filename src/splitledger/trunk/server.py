@@ -21,23 +21,23 @@ from splitledger.protocol.ports import (
     Records,
     Workers,
 )
+from splitledger.protocol.rights import may_open, may_propose
 from splitledger.protocol.room import Room, bytes_for_passes
-from splitledger.protocol.steps import Blob
 from splitledger.trunk.archive import Archive
 from splitledger.trunk.attendance import Attendance
 from splitledger.trunk.closer import Closer
 from splitledger.trunk.copies import Copies
-from splitledger.trunk.doorway import Doorway
 from splitledger.trunk.follower import Follower
+from splitledger.trunk.grants import Grants
+from splitledger.trunk.lifecycle import Lifecycle
 from splitledger.trunk.passes import Passes
 from splitledger.trunk.peers import LIVE_S, Peers
 from splitledger.trunk.probes import Probes
 from splitledger.trunk.repair import Repair
 from splitledger.trunk.scribe import Scribe
-from splitledger.trunk.service import Service
 from splitledger.trunk.shares import Shares
 from splitledger.trunk.snapshots import Snapshots
-from splitledger.trunk.tally import Tally
+from splitledger.trunk.sums import Sums
 from splitledger.trunk.turns import Turns
 from splitledger.trunk.versions import Versions
 
@@ -86,12 +86,10 @@ class TrunkServer:
         room_bytes = bytes_for_passes(job.trunk_memory_mib << 20, pass_bytes, weights_bytes)
         easy_s, site_share = max(0.2, job.lease_s / 50), 0.5 if job.hospitals[1:] else 1.0
         self.room = Room(room_bytes, slots, easy_s, site_share)
-        self._tally = Tally(
-            model, weights_bytes, peers, copies, ports.blobs, network, rounds, waits
-        )
-        self._doorway = doorway = Doorway(job, self.room, archive, peers, follower, versions)
+        self._sums = Sums(model, weights_bytes, peers, copies, ports.blobs, network, rounds, waits)
+        self._grants = grants = Grants(job, self.room, archive, peers, follower, versions)
         self._closer = Closer(
-            name, job, model, archive, follower, turns, copies, versions, self._tally, rounds
+            name, job, model, archive, follower, turns, copies, versions, self._sums, rounds
         )
         self._probes = Probes(terms)
         self._shares = shares = Shares(job.in_flight)
@@ -104,12 +102,12 @@ class TrunkServer:
             scribe,
             copies,
             versions,
-            doorway,
+            grants,
             shares,
             workers,
             spawn,
         )
-        self._service = Service(
+        self._lifecycle = Lifecycle(
             archive, peers, follower, copies, ports.blobs, self._passes.has_open, waits
         )
 
@@ -123,22 +121,18 @@ class TrunkServer:
                 self._scribe.run(),
                 self._peers.run(),
                 self._versions.run(),
-                self._doorway.run(),
+                self._grants.run(),
                 self._closer.run(),
                 self._snapshots.run(),
                 self._repair.run(),
-                self._service.run(),
+                self._lifecycle.run(),
                 self._retire_the_absent(),
             )
 
     async def _answer(self, channel: Channel, opening: Message) -> None:
-        if isinstance(opening, messages.Probe):
-            await self._probes.answer(channel, opening)
-            return
-        role = role_of(channel.peer)
-        if not isinstance(opening, messages.OPENINGS.get(role, ())):
+        if not may_open(channel.peer, opening):
             raise DeclinedError("forbidden")
-        if role == "hospital":
+        if role_of(channel.peer) == "hospital" and not isinstance(opening, messages.Probe):
             await self._shares.conversations.take(channel.peer)
             await self._require_admitted(channel.peer)
         match opening:
@@ -156,12 +150,10 @@ class TrunkServer:
                 await self._peers.answer(channel, opening)
             case messages.HandIn():
                 self._scribe.take(channel.peer, opening)
-            case messages.Fetch(blob=Blob(kind="gradient")) if role == "operator":
-                raise DeclinedError("forbidden")
             case messages.Store() | messages.Fetch() | messages.Inventory():
                 await self._copies.answer(channel, opening)
             case messages.AddUp():
-                await self._tally.answer(channel, opening)
+                await self._sums.answer(channel, opening)
             case messages.FetchVersion():
                 await self._versions.send_newest(channel, opening)
             case messages.FetchLog():
@@ -170,6 +162,8 @@ class TrunkServer:
                 await channel.send(self._follower.testify(opening))
             case messages.Locate():
                 await channel.send(await self._follower.locate())
+            case messages.Probe():
+                await self._probes.answer(channel, opening)
             case messages.Inspect():
                 await channel.send(await self._status(opening))
             case messages.Examine():
@@ -226,7 +220,7 @@ class TrunkServer:
 
     async def _propose_for(self, channel: Channel, request: Propose) -> None:
         entry, state = request.entry, self.archive.state
-        if not messages.may_propose(channel.peer, entry):
+        if not may_propose(channel.peer, entry):
             raise DeclinedError("forbidden")
         if isinstance(entry, Retire):
             if entry.node not in state.accounts and entry.node not in state.roster.places:

@@ -5,7 +5,7 @@ from splitledger.errors import FatalError
 from splitledger.protocol.entries import TRUNK, Part
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import Parts
-from splitledger.protocol.state import Snapshot
+from splitledger.protocol.snapshots import Snapshot
 from splitledger.protocol.steps import Blob, digest
 from splitledger.trunk.archive import Archive
 from splitledger.trunk.copies import Copies

@@ -34,6 +34,7 @@ from splitledger.learning.hospital import Hospital
 from splitledger.learning.network.user_code import code_digest
 from splitledger.learning.terms import own_terms
 from splitledger.process import ThreadWorkers
+from splitledger.protocol.accounts import Account, Batches
 from splitledger.protocol.entries import (
     Admitted,
     Begun,
@@ -46,7 +47,8 @@ from splitledger.protocol.entries import (
 )
 from splitledger.protocol.messages import Follow, Item, Memo
 from splitledger.protocol.ports import DamagedError, LinkError
-from splitledger.protocol.state import Account, Batches, Snapshot, State
+from splitledger.protocol.snapshots import Snapshot
+from splitledger.protocol.state import State
 from splitledger.protocol.steps import first_link, private_digest
 from splitledger.storage.files import part_path
 from splitledger.transport.network import TlsNetwork
@@ -221,7 +223,7 @@ class Site(contextlib.ExitStack):
         saved = [each.save.step.batch for each in log.facts(Saved)]
         if len(set(saved)) < len(saved):
             yield "a batch is saved more than once"
-        is_due = log.state.closing and not log.state.retired
+        is_due = log.state.is_trained and not log.state.retired
         if is_due and (missing := set(range(self._job.steps_of(self._name))) - set(saved)):
             yield f"the run ended, but batch {min(missing)} was never saved"
 

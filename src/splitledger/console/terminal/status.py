@@ -8,7 +8,7 @@ from splitledger.console.terminal.certificates import certificate_warnings
 from splitledger.console.terminal.progress import tally, waits
 from splitledger.protocol.messages import Office, Status
 from splitledger.protocol.rounds import checkpoint_of
-from splitledger.protocol.state import Snapshot
+from splitledger.protocol.snapshots import Snapshot
 
 
 def describe(

@@ -147,7 +147,7 @@ def survey(job: Job, run: str, chronicle: Chronicle, sight: Sight) -> Overview:
         refusals=chronicle.refusals,
         samples=chronicle.samples,
     )
-    if state.closing:
+    if state.is_trained:
         overview.phase = "finished" if state.finished else "closing"
     elif state.paused:
         overview.phase = "paused"

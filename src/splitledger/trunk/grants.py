@@ -20,7 +20,7 @@ from splitledger.trunk.versions import Served, Versions
 _SHORTEST_WAIT_S = 5.0  # for room, however short the lease
 
 
-class Doorway:
+class Grants:
     def __init__(
         self,
         job: Job,

@@ -18,7 +18,7 @@ from splitledger.trunk.peers import Peers
 _LOOK_S = 0.1
 
 
-class Service:
+class Lifecycle:
     def __init__(
         self,
         archive: Archive,

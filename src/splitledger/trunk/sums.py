@@ -28,7 +28,7 @@ _BATCH_BYTES = 24 << 20
 _GRADIENTS_AT_ONCE = 4  # at least
 
 
-class Tally:
+class Sums:
     def __init__(
         self,
         model: TrunkModel,

@@ -1,0 +1,43 @@
+"""What the log says of one hospital: where its cursor is, and which of its batches are saved.
+
+Only the rules in `state.py` change an account.
+"""
+
+import msgspec
+
+from splitledger.protocol.entries import Score
+
+
+class Batches(msgspec.Struct):
+    """Which of a hospital's batches are saved. It stays small, as they are tried lowest first."""
+
+    total: int
+    below: int = 0  # every batch below this one is saved
+    above: list[int] = []  # and so are these
+
+    @property
+    def saved(self) -> int:
+        return self.below + len(self.above)
+
+    @property
+    def left(self) -> int:
+        return self.total - self.saved
+
+    def needs(self, batch: int) -> bool:
+        return self.below <= batch < self.total and batch not in self.above
+
+    def add(self, batch: int) -> None:
+        self.above.append(batch)
+        while self.below in self.above:
+            self.above.remove(self.below)
+            self.below += 1
+
+
+class Account(msgspec.Struct):
+    batches: Batches
+    studies: int
+    incarnation: int = 0  # with `sequence`, its cursor; 0 until it first joins
+    sequence: int = 0  # of its oldest undecided step
+    heard: int = 0  # how many of its facts it had reported, by the latest `Save` to say
+    usual_size: float | None = None  # a running mean of the norms of its trunk gradients
+    score: Score | None = None

@@ -1,0 +1,55 @@
+"""Who may ask what of a trunk server. A caller's name, and so its role, is in its certificate."""
+
+from splitledger.config.node import role_of
+from splitledger.protocol.entries import Join, Order, Part, Refuse, Score
+from splitledger.protocol.messages import (
+    AddUp,
+    Ask,
+    AskSnapshots,
+    Borrow,
+    Examine,
+    Fetch,
+    FetchLog,
+    FetchVersion,
+    Follow,
+    HandIn,
+    Heartbeat,
+    Inspect,
+    Inventory,
+    Locate,
+    LookAround,
+    Message,
+    Probe,
+    Propose,
+    Store,
+    Testify,
+    Witness,
+)
+
+_OPENINGS: dict[str, tuple[type[Message], ...]] = {
+    "hospital": (Ask, Borrow, Follow, Propose, AskSnapshots),
+    "trunk": (Heartbeat, Witness, HandIn, Store, Fetch, AddUp, FetchVersion, FetchLog),
+    "ledger": (Testify, Locate),
+    "operator": (Inspect, Inventory, Examine, LookAround, Propose, FetchLog, Fetch),
+}
+
+
+def may_open(name: str, opening: Message) -> bool:
+    """Whether a caller may begin a conversation with this message."""
+    role = role_of(name)
+    if isinstance(opening, Fetch) and opening.blob.kind == "gradient":
+        return role == "trunk"  # an operator replays from sums, and never sees a single step
+    return isinstance(opening, (Probe, *_OPENINGS.get(role, ())))
+
+
+def may_propose(name: str, entry: Join | Refuse | Part | Score | Order) -> bool:
+    """A hospital speaks only for itself, and only an operator gives orders."""
+    match entry:
+        case Join() | Score():
+            return name == entry.hospital
+        case Refuse():
+            return name == entry.step.id.hospital
+        case Part():
+            return name == entry.party
+        case _:
+            return name.startswith("operator")

@@ -1,0 +1,33 @@
+"""What the log says of one snapshot: where its marker is, and whose parts are in.
+
+Only the rules in `state.py` change it.
+"""
+
+import msgspec
+
+from splitledger.protocol.entries import TRUNK
+from splitledger.protocol.steps import Blob
+
+
+class Snapshot(msgspec.Struct):
+    steps: int  # how many were saved before its marker
+    final: bool
+    version: int | None  # of the trunk; known once a round has closed at the marker
+    awaited: list[str]  # the parties whose parts are not in yet
+    parts: dict[str, bytes] = {}  # the digest that each party has filed
+    oldest_read: int = 0  # no step saved since the marker has read an older version
+
+    @property
+    def complete(self) -> bool:
+        return not self.awaited
+
+    @property
+    def trunk_blob(self) -> Blob | None:
+        part = self.parts.get(TRUNK)
+        return Blob("state", str(self.version), part) if part else None
+
+    def as_told_to(self, hospital: str) -> "Snapshot":
+        """Without the names of the other hospitals."""
+        parts = {party: part for party, part in self.parts.items() if party in (TRUNK, hospital)}
+        awaited = [] if self.complete else ["someone"]
+        return Snapshot(self.steps, self.final, self.version, awaited, parts)
