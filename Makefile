@@ -1,5 +1,6 @@
 PYTHON ?= python3
 BIN := .venv/bin
+CLEAN := build/clean
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 # A test on a real cluster is about ten processes, so a worker wants a few cores to itself.
 WORKERS ?= $(shell n=$$(nproc); echo $$(( n < 4 ? 2 : n > 24 ? 8 : (n + 2) / 3 )))
@@ -7,10 +8,14 @@ WORKERS ?= $(shell n=$$(nproc); echo $$(( n < 4 ? 2 : n > 24 ? 8 : (n + 2) / 3 )
 MISSING = $(strip $(if $(shell command -v etcd),,etcd-server) \
 	$(if $(shell command -v spin),,spin) \
 	$(if $(shell command -v tinyproxy),,tinyproxy-bin) \
-	$(if $(shell command -v gcc),,gcc libc6-dev) \
-	$(shell $(PYTHON) -c 'import ensurepip' 2>/dev/null || echo python3-venv))
+	$(if $(shell command -v gcc),,gcc libc6-dev))
 
-.PHONY: demo test drills bench lint install system-packages browser
+apt_install = $(if $(shell command -v apt-get), \
+	$(SUDO) apt-get update -qq && $(SUDO) env DEBIAN_FRONTEND=noninteractive \
+		apt-get install -qq --yes --no-install-recommends $(1), \
+	@echo "There is no apt-get here. Install what Debian calls: $(1)" >&2; exit 1)
+
+.PHONY: demo test drills bench wheel lint install system-packages browser
 
 demo: install  ## trains a small alliance, kills nodes on the way, and checks the promises
 	$(BIN)/python examples/demo.py
@@ -24,6 +29,14 @@ drills: install  ## the full-size and timed checks, one at a time so that their 
 bench: install  ## splitledger and its references side by side; BENCH holds options
 	$(BIN)/python -m benchmarks $(BENCH)
 
+wheel: install  ## builds dist/, and runs the demo from the wheel in a clean environment
+	rm -rf dist $(CLEAN)
+	$(BIN)/python -m build --quiet
+	$(BIN)/python -m venv $(CLEAN)
+	$(CLEAN)/bin/pip install --quiet torch==2.13.0
+	$(CLEAN)/bin/pip install --quiet dist/*.whl
+	cd $(CLEAN) && env -u PYTHONPATH bin/python "$(CURDIR)/examples/demo.py"
+
 lint: install
 	$(BIN)/ruff check
 	$(BIN)/ruff format --check
@@ -32,18 +45,22 @@ lint: install
 
 install: .venv/installed
 
-.venv/installed: pyproject.toml src/splitledger/transport/pump.c | system-packages
-	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
+# The pump is optional, so an old one that was left would hide a new one's failure to compile.
+.venv/installed: pyproject.toml src/splitledger/transport/pump.c | $(BIN)/pip system-packages
+	rm -f src/splitledger/transport/_pump*.so
 	$(BIN)/pip install --quiet torch==2.13.0
 	$(BIN)/pip install --quiet --editable '.[dev]'
 	touch $@
 
+$(BIN)/pip:
+	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11))' || { \
+		echo "$(PYTHON) is not Python 3.11 or later. Name one: make PYTHON=python3.11" >&2; exit 1; }
+	$(if $(shell $(PYTHON) -m ensurepip --version 2>/dev/null),,$(call apt_install,python3-venv))
+	$(PYTHON) -m venv .venv
+
 system-packages:
-	$(if $(MISSING),$(SUDO) apt-get update -qq)
-	$(if $(MISSING),$(SUDO) env DEBIAN_FRONTEND=noninteractive \
-		apt-get install -qq --yes --no-install-recommends $(MISSING))
+	$(if $(MISSING),$(call apt_install,$(MISSING)))
 
 browser: | system-packages  # the console is tested in a real one
-	command -v chromium || command -v chromium-browser || { $(SUDO) apt-get update -qq && \
-		$(SUDO) env DEBIAN_FRONTEND=noninteractive \
-		apt-get install -qq --yes --no-install-recommends chromium fonts-dejavu-core; }
+	$(if $(shell command -v chromium || command -v chromium-browser),, \
+		$(call apt_install,chromium fonts-dejavu-core))

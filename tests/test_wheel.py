@@ -1,0 +1,52 @@
+"""The wheel has all that a node needs. `make wheel` also fetches its dependencies afresh."""
+
+import shutil
+import subprocess
+import sys
+import zipfile
+from pathlib import Path
+
+import pytest
+
+from tests.clusters import train
+
+ROOT = Path(__file__).parent.parent
+SOURCES = ("pyproject.toml", "MANIFEST.in", "README.md", "CHANGELOG.md", "LICENSE")
+LEFT_BY_INSTALLING = shutil.ignore_patterns("__pycache__", "*.egg-info", "*.so")
+PUMP = "splitledger/transport/_pump.abi3.so"
+
+
+def unpacked_wheel(home: Path) -> Path:
+    """It is built from the source distribution, and that from a copy of the sources."""
+    shutil.copytree(ROOT / "src", home / "src", ignore=LEFT_BY_INSTALLING)
+    for name in SOURCES:
+        shutil.copy(ROOT / name, home)
+    subprocess.run([sys.executable, "-m", "build", "--no-isolation"], cwd=home, check=True)
+    [wheel] = home.glob("dist/*.whl")
+    with zipfile.ZipFile(wheel) as archive:
+        archive.extractall(home / "unpacked")
+    return home / "unpacked"
+
+
+def package_in(folder: Path) -> set[str]:
+    files = (path for path in (folder / "splitledger").rglob("*") if path.is_file())
+    return {str(path.relative_to(folder)) for path in files}
+
+
+def test_it_has_the_whole_package_and_the_compiled_pump(tmp_path: Path) -> None:
+    wheel = unpacked_wheel(tmp_path)
+    assert package_in(wheel) == package_in(tmp_path / "src") | {PUMP}
+    assert {path.name.partition("-")[0] for path in wheel.iterdir()} == {"splitledger"}
+
+
+def test_one_built_without_a_compiler_runs_a_job(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("CC", "no-such-compiler")
+    wheel = unpacked_wheel(tmp_path)
+    assert package_in(wheel) == package_in(tmp_path / "src")
+
+    monkeypatch.setenv("PYTHONPATH", str(wheel))
+    asking = [sys.executable, "-c", "import splitledger; print(splitledger.__file__)"]
+    assert subprocess.check_output(asking, text=True).startswith(str(wheel))
+    train(tmp_path, "studies = [128]\ntrunk_servers = 1").assert_promises_kept()
