@@ -12,6 +12,7 @@ To start nodes another way, or to strike at them while they train, use the launc
     Run(cluster.folder).assert_promises_kept()
 """
 
+import contextlib
 import itertools
 import json
 import math
@@ -22,6 +23,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
+
+import psutil
 
 from splitledger.config.folder import RunFolder
 from splitledger.console.report.figures import write_report
@@ -61,6 +64,14 @@ def wait_until(condition: Callable[[], object], within_s: float = 300) -> None:
     while not condition():
         assert time.monotonic() < deadline_s, "it never happened"
         time.sleep(0.05)
+
+
+def is_alive(process: psutil.Process) -> bool:
+    """A process shows as a zombie once its first thread ends, while others still hold its files."""
+    with contextlib.suppress(psutil.NoSuchProcess):
+        is_zombie = process.status() == psutil.STATUS_ZOMBIE
+        return process.is_running() and (not is_zombie or process.num_threads() > 1)
+    return False
 
 
 @dataclass(frozen=True)

@@ -7,13 +7,15 @@ from pathlib import Path
 
 import pytest
 
+from tests.repository import ROOT
+
 
 @pytest.mark.parametrize("name", ["splitledger", "bare"])
 def test_a_contestant_is_timed_and_its_cost_explained(name: str, tmp_path: Path) -> None:
     out = tmp_path / "figures.json"
     size = ["--hospitals=1", "--servers=2", "--steps=60", "--seconds=4", "--repeats=1"]
     command = [sys.executable, "-m", "benchmarks", name, *size, f"--out={out}"]
-    subprocess.run(command, cwd=Path(__file__).parent.parent, check=True)
+    subprocess.run(command, cwd=ROOT, check=True)
 
     (run,) = json.loads(out.read_text())["results"][name]
     assert run["steady_steps_per_s"] > 0

@@ -6,7 +6,9 @@ from pathlib import Path
 
 import pytest
 
-SPEC = Path(__file__).parent.parent / "spec"
+from tests.repository import ROOT
+
+SPEC = ROOT / "spec"
 MODELS = sorted(path.stem for path in SPEC.glob("*.pml"))
 BUGS = [
     (model, bug)

@@ -9,8 +9,8 @@ from pathlib import Path
 import pytest
 
 from tests.clusters import train
+from tests.repository import ROOT
 
-ROOT = Path(__file__).parent.parent
 SOURCES = ("pyproject.toml", "MANIFEST.in", "README.md", "CHANGELOG.md", "LICENSE")
 LEFT_BY_INSTALLING = shutil.ignore_patterns("__pycache__", "*.egg-info", "*.so")
 PUMP = "splitledger/transport/_pump.abi3.so"

@@ -9,7 +9,8 @@ from splitledger.identity.authorities import Authorities
 from tests.alliance.kits import Kits
 from tests.alliance.links import blocked_port, thin_link
 from tests.clusters import splitledger, wait_until
-from tests.scans.sites import EXAMPLES, make_scans
+from tests.repository import EXAMPLES
+from tests.scans.sites import make_scans
 
 SITE, SERVER = "hospital-0", "trunk-0"
 

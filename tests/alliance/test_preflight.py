@@ -22,9 +22,9 @@ from splitledger.transport import routes
 from tests.alliance.kits import Kits
 from tests.alliance.links import blocked_port, thin_link
 from tests.clusters import splitledger, wait_until
+from tests.repository import EXAMPLES
 
 SITE = "hospital-0"
-EXAMPLES = Path(__file__).parents[2] / "examples"
 
 
 def preflight(kits: Kits, name: str = SITE) -> dict[str, str]:

@@ -2,7 +2,6 @@
 
 import json
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -23,8 +22,9 @@ from splitledger.learning.tensors import decode, from_wire
 from splitledger.learning.trunk import Trunk
 from tests.alliance.kits import Kits
 from tests.clusters import event, splitledger, train
+from tests.repository import EXAMPLES
 
-SMALL_NETWORK = load_job(Path(__file__).parents[2] / "examples" / "small-network.toml").network
+SMALL_NETWORK = load_job(EXAMPLES / "small-network.toml").network
 
 
 def leakage(*arguments):

@@ -1,12 +1,12 @@
 import os
-from pathlib import Path
 
 import pytest
 
 from splitledger.cluster.machine import cores_for
 from splitledger.config.job import Job, load_job
+from tests.repository import EXAMPLES
 
-MAIN_JOB = load_job(Path(__file__).parents[2] / "examples/alliance.toml")
+MAIN_JOB = load_job(EXAMPLES / "alliance.toml")
 
 
 @pytest.mark.parametrize("count", [2, 8, 32, 48])

@@ -13,8 +13,9 @@ from splitledger.config.folder import RunFolder
 from splitledger.config.job import Action, Job, load_job
 from splitledger.console.report.scores import read_notes
 from tests.clusters import Run, event, splitledger, train, wait_until, write_job
+from tests.repository import EXAMPLES
 
-EXAMPLES = Path(__file__).parents[2] / "examples" / "drills"
+DRILLS = EXAMPLES / "drills"
 
 
 def test_kills_pauses_and_snapshots(tmp_path: Path) -> None:
@@ -137,7 +138,7 @@ def survive(job_file: Path, root: Path) -> Run:
 
 
 @pytest.mark.drill
-@pytest.mark.parametrize("job_file", sorted(EXAMPLES.glob("*.toml")), ids=lambda path: path.stem)
+@pytest.mark.parametrize("job_file", sorted(DRILLS.glob("*.toml")), ids=lambda path: path.stem)
 def test_the_example_drills(job_file: Path, tmp_path: Path) -> None:
     survive(job_file, tmp_path / "run")
 

@@ -20,7 +20,7 @@ from splitledger.cluster.processes import node_command
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import split_address
 from splitledger.errors import FatalError
-from tests.clusters import SPLITLEDGER, Run, event, splitledger, wait_until, write_job
+from tests.clusters import SPLITLEDGER, Run, event, is_alive, splitledger, wait_until, write_job
 
 
 @contextlib.contextmanager
@@ -31,14 +31,6 @@ def launcher(job_file: Path, root: Path) -> Iterator[subprocess.Popen[str]]:
             yield process
         finally:
             process.kill()
-
-
-def is_alive(process: psutil.Process) -> bool:
-    """A process shows as a zombie once its first thread ends, while others still hold its files."""
-    with contextlib.suppress(psutil.NoSuchProcess):
-        is_zombie = process.status() == psutil.STATUS_ZOMBIE
-        return process.is_running() and (not is_zombie or process.num_threads() > 1)
-    return False
 
 
 def family_of(process: subprocess.Popen[str]) -> list[psutil.Process]:

@@ -20,9 +20,9 @@ from tensorboard.backend.event_processing.event_accumulator import EventAccumula
 from splitledger.config.folder import RunFolder
 from tests.alliance.kits import Kits
 from tests.clusters import SPLITLEDGER, Run, event, splitledger, wait_until, write_job
+from tests.repository import EXAMPLES, ROOT
 
-ROOT = Path(__file__).parents[2]
-LIGHT = f'[network]\nbuild = "small:build"\npath = "{ROOT}/examples/networks"'
+LIGHT = f'[network]\nbuild = "small:build"\npath = "{EXAMPLES}/networks"'
 
 
 @contextlib.contextmanager

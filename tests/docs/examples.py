@@ -3,9 +3,6 @@
 from msgspec.structs import replace
 
 from splitledger.config.job import Job
-from tests.docs.pages import ROOT
-
-EXAMPLES = ROOT / "examples"
 
 
 def shrunk(job: Job, studies: int = 160) -> Job:

@@ -17,7 +17,8 @@ import sys
 from pathlib import Path
 
 from tests.clusters import wait_until
-from tests.docs.pages import ROOT, Block, blocks
+from tests.docs.pages import Block, blocks
+from tests.repository import EXAMPLES, ROOT
 
 # Words in the pages that stand for something which an earlier command has printed.
 _PLACEHOLDERS = {"DIGEST": r"is code (\w+), which is not in", "SEAL": r"last seal (\w+)"}
@@ -47,7 +48,7 @@ class Reader(contextlib.ExitStack):
         self._subnet = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(250)}"
         self._shells: dict[str, subprocess.Popen[str]] = {}
         self._taken: set[Block] = set()
-        shutil.copytree(ROOT / "examples", self.desk / "examples")
+        shutil.copytree(EXAMPLES, self.desk / "examples")
 
     def follow(self, page: str, *headings: str, n: int = 0) -> str:
         """Does all that stands under these headings, or on the page. Returns what was printed."""

@@ -16,7 +16,8 @@ from splitledger.audit.baseline import baseline
 from splitledger.cluster.preparation import prepared
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import load_job
-from tests.docs.examples import EXAMPLES, shrunk
+from tests.docs.examples import shrunk
+from tests.repository import EXAMPLES
 
 JOBS = sorted(str(path.relative_to(EXAMPLES)) for path in EXAMPLES.rglob("*.toml"))
 

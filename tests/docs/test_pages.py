@@ -18,7 +18,8 @@ from splitledger.config.alliance import Alliance
 from splitledger.config.job import Action, Job
 from splitledger.config.network import STAND_IN
 from splitledger.config.node import NodeConfig
-from tests.docs.pages import GUIDES, ROOT, blocks, headings, prose
+from tests.docs.pages import GUIDES, blocks, headings, prose
+from tests.repository import ROOT
 
 REFERENCE = ROOT / "docs/reference.md"
 PAGES = [*GUIDES, *ROOT.glob("journal/*.md"), *ROOT.glob("tests/**/*.md")]

@@ -10,8 +10,9 @@ from splitledger.config.job import load_job
 from tests.alliance.kits import Kits
 from tests.clusters import wait_until
 from tests.docs.examples import shrunk
-from tests.docs.pages import GUIDES, ROOT, blocks
+from tests.docs.pages import GUIDES, blocks
 from tests.docs.reader import Reader
+from tests.repository import ROOT
 
 TUTORIAL = "docs/tutorial.md"
 AFTERWARDS = ("docs/predicting.md", "docs/privacy.md", "docs/threat-model.md")

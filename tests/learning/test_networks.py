@@ -34,8 +34,9 @@ from splitledger.learning.wire import WIRES
 from splitledger.protocol.models import RoundFacts
 from tests.clusters import event, splitledger, train, write_job
 from tests.learning.plain import weights_in
+from tests.repository import EXAMPLES, ROOT
 
-EXAMPLES = Path(__file__).parents[2] / "examples" / "networks"
+NETWORKS = EXAMPLES / "networks"
 UNSTALE = Training(round_steps=1, staleness_steps=0, schedule="constant")
 
 
@@ -45,7 +46,7 @@ def job_of(**options):
 
 
 def example(name, *lines):
-    return "\n".join(["[network]", f'build = "{name}:build"', f'path = "{EXAMPLES}"', *lines])
+    return "\n".join(["[network]", f'build = "{name}:build"', f'path = "{NETWORKS}"', *lines])
 
 
 def test_batch_norm_and_torch_optimisers_train_as_in_plain_pytorch(monkeypatch):
@@ -212,7 +213,7 @@ def test_the_check_warns_of_a_loss_that_a_missing_label_would_spoil(spoilt, capl
 
 
 def test_run_does_not_resume_with_changed_code(tmp_path):
-    code = shutil.copy(EXAMPLES / "small.py", tmp_path / "mine.py")
+    code = shutil.copy(NETWORKS / "small.py", tmp_path / "mine.py")
     job = write_job(tmp_path, 'studies = [64]\n[network]\nbuild = "mine:build"\npath = "."')
     with prepared(job, RunFolder(tmp_path / "run")):
         code.write_text(code.read_text() + "\nMENDED = True\n")
@@ -264,7 +265,7 @@ def test_a_packed_cut_has_its_declared_size_and_small_errors(cut, error, shape):
 
 
 def test_held_bytes_bound_what_a_pass_really_takes():
-    job = Job(studies=(32,), network=NetworkChoice(build="small:build", path=str(EXAMPLES)))
+    job = Job(studies=(32,), network=NetworkChoice(build="small:build", path=str(NETWORKS)))
     hospital, trunk = open_hospital(job, "hospital-0", b"secret"), Trunk(job)
     activations = bytes(hospital.begin(hospital.initial_state(), 0).activations)
     served = trunk.served(trunk.initial_state())
@@ -290,7 +291,7 @@ def test_a_cluster_replays_dropout_and_a_compressed_cut_through_a_lost_disk(tmp_
 
 
 def test_the_guides_example_passes_the_check(tmp_path):
-    guide = (EXAMPLES.parents[1] / "docs" / "networks.md").read_text()
+    guide = (ROOT / "docs" / "networks.md").read_text()
     for name, text in re.findall(r"```\w+\n# (\S+)\n(.*?)```", guide, re.DOTALL):
         (tmp_path / name).write_text(text)
     job = load_job(tmp_path / "job.toml")
@@ -304,7 +305,7 @@ def test_a_cluster_trains_and_replays_densenet(tmp_path):
 
 
 def test_threads_change_no_bit_of_a_large_round():
-    network = NetworkChoice(build="densenet:build", path=str(EXAMPLES), options={"side": 32})
+    network = NetworkChoice(build="densenet:build", path=str(NETWORKS), options={"side": 32})
     job = Job(studies=(64,), network=network)
     state = Trunk(job).initial_state()
     facts = RoundFacts(1, 2, 2.0, 1.0, 0.0)

@@ -1,7 +1,5 @@
 """The studies: synthetic, from a MedMNIST file, and with protected labels."""
 
-from pathlib import Path
-
 import numpy as np
 import pytest
 from blake3 import blake3
@@ -10,8 +8,7 @@ from splitledger.config.job import Data, Job, Privacy, load_job
 from splitledger.data import chest
 from splitledger.data.hospital import check_data, open_hospital, open_studies
 from splitledger.errors import BadInputError
-
-EXAMPLES = Path(__file__).parents[2] / "examples"
+from tests.repository import EXAMPLES
 
 
 def test_the_main_job_is_the_one_promised():

@@ -35,6 +35,7 @@ _RUN_MEMBER = """
 import asyncio, logging, sys, msgspec
 from splitledger.config.node import NodeConfig
 from splitledger.ledger.member.process import run_member
+from tests.clusters import is_alive
 logging.basicConfig(level="INFO", format="%(asctime)s %(message)s")
 asyncio.run(run_member(msgspec.json.decode(sys.argv[1], type=NodeConfig)))
 """
@@ -247,13 +248,6 @@ class Rig:
             shared = min(len(server.log), len(reader.log))
             assert server.log[:shared] == reader.log[:shared]
         assert [entry for entry in dict.fromkeys(reader.log) if entry in expected] == [*expected]
-
-
-def is_alive(process: psutil.Process) -> bool:
-    try:
-        return process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
-    except psutil.NoSuchProcess:
-        return False
 
 
 @contextlib.asynccontextmanager

@@ -16,7 +16,8 @@ from splitledger.config.node import split_address
 from splitledger.ledger import layout
 from splitledger.ledger.gateway import Gateway, MemberError
 from splitledger.ledger.member import etcd
-from tests.ledger.rig import MEMBERS, A, B, C, Rig, idle_rig, is_alive, running_rig, until, waited
+from tests.clusters import is_alive
+from tests.ledger.rig import MEMBERS, A, B, C, Rig, idle_rig, running_rig, until, waited
 
 LOSSES = [Rig.wipe, Rig.roll_back, Rig.damage]
 

@@ -10,8 +10,8 @@ from PIL import Image
 
 from splitledger.config.job import Data, Job
 from splitledger.config.scans import Scans
+from tests.repository import EXAMPLES
 
-EXAMPLES = Path(__file__).parents[2] / "examples"
 FINDINGS = ("effusion", "mass")
 
 

@@ -17,7 +17,8 @@ from tests import clusters
 from tests.alliance import kits as machines
 from tests.alliance.kits import Kits
 from tests.clusters import Run, event, splitledger, wait_until
-from tests.scans.sites import EXAMPLES, make_scans
+from tests.repository import EXAMPLES, ROOT
+from tests.scans.sites import make_scans
 
 
 def table_of(text: str) -> dict[str, dict[str, float]]:
@@ -30,7 +31,7 @@ def table_of(text: str) -> dict[str, dict[str, float]]:
 
 def assert_model_gives(scores: dict[str, float], model: Path, scan: Path) -> None:
     """Runs the example in the docs, where neither the package nor the network can be imported."""
-    guide = (EXAMPLES.parent / "docs/predicting.md").read_text()
+    guide = (ROOT / "docs/predicting.md").read_text()
     code = [
         "import sys; sys.modules.update(splitledger=None, small=None)",
         re.findall(r"```python\n(.*?)```", guide, re.DOTALL)[0],

@@ -4,10 +4,10 @@ import collections
 import os
 import subprocess
 import sys
-from pathlib import Path
 
 import pytest
 
+from tests.repository import ROOT
 from tests.simulation.nemesis import POINTS
 from tests.simulation.run import simulate
 
@@ -60,8 +60,7 @@ def test_every_seed_keeps_the_promises_and_every_recovery_runs() -> None:
 def trace(seeds: str, hash_seed: int) -> list[str]:
     command = [sys.executable, "-m", "tests.simulation", "--trace", "--seeds", seeds]
     environment = os.environ | {"PYTHONHASHSEED": str(hash_seed)}
-    root = Path(__file__).parents[2]
-    return subprocess.check_output(command, env=environment, cwd=root, text=True).splitlines()
+    return subprocess.check_output(command, env=environment, cwd=ROOT, text=True).splitlines()
 
 
 @pytest.mark.parametrize("hash_seed", [1, 2])
