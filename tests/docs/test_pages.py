@@ -156,7 +156,7 @@ def test_the_architecture_names_the_code_as_it_is() -> None:
         name for row in rows_under("The code", page) for name in re.findall(r"`(\w+)", row[0])
     ]
     linter = tomllib.loads((ROOT / "pyproject.toml").read_text())["tool"]["importlinter"]
-    [layers] = [contract["layers"] for contract in linter["contracts"] if "layers" in contract]
+    [layers] = [c["layers"] for c in linter["contracts"] if c.get("containers") == ["splitledger"]]
     ranks = {name: n for n, layer in enumerate(layers[::-1]) for name in layer.split(" | ")}
     assert set(listed[1:]) == set(ranks) and listed[1:] == sorted(listed[1:], key=ranks.get)
     for path, function in re.findall(r"`(\w+/\w+\.py)`(?:, `(\w+)`)?", page.read_text()):

@@ -28,6 +28,7 @@ from splitledger.protocol.messages import Locate, Located, Message, Testify, Tes
 from splitledger.protocol.ports import Channel, LedgerUnavailableError
 from splitledger.protocol.steps import first_link, next_link
 from splitledger.transport.network import TlsNetwork
+from tests.clusters import is_alive
 
 MEMBERS = A, B, C = ["ledger-0", "ledger-1", "ledger-2"]
 
@@ -35,7 +36,6 @@ _RUN_MEMBER = """
 import asyncio, logging, sys, msgspec
 from splitledger.config.node import NodeConfig
 from splitledger.ledger.member.process import run_member
-from tests.clusters import is_alive
 logging.basicConfig(level="INFO", format="%(asctime)s %(message)s")
 asyncio.run(run_member(msgspec.json.decode(sys.argv[1], type=NodeConfig)))
 """
