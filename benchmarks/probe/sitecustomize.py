@@ -18,8 +18,14 @@ from pathlib import Path
 
 # The outermost coroutine of a task that is in one of these modules decides its stage.
 STAGES = {
-    "rounds": ("trunk/closer", "trunk/sums", "trunk/versions", "trunk/snapshots"),
-    "replication": ("trunk/copies", "trunk/repair", "storage/blobs", "hospital/books"),
+    "rounds": ("trunk/closer", "trunk/sums", "trunk/tally", "trunk/versions", "trunk/snapshots"),
+    "replication": (
+        "trunk/copies",
+        "trunk/repair",
+        "storage/blobs",
+        "hospital/books",
+        "hospital/store",
+    ),
     "ledger": (
         "splitledger/ledger/",
         "aiohttp/",
@@ -28,6 +34,7 @@ STAGES = {
         "trunk/peers",
         "trunk/scribe",
         "hospital/errands",
+        "hospital/home",
     ),
     "moving": ("splitledger/transport/channel", "splitledger/transport/tls"),
 }

@@ -15,7 +15,7 @@ from splitledger.audit.replay import tasks
 from splitledger.concurrency import Waits, race
 from splitledger.config.folder import RunFolder
 from splitledger.data.hospital import open_hospital
-from splitledger.hospital.books import Standing
+from splitledger.hospital.standing import Standing
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.entries import Bundle, Entry, Part, Save, Saved, decode_entry, encode
 from splitledger.protocol.steps import private_digest

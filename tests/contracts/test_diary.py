@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from splitledger.hospital.diary import DiaryFiles
-from splitledger.hospital.reports import Reports
+from splitledger.hospital.history import History
 from splitledger.protocol.steps import Step, StepId
 
 
@@ -28,7 +28,7 @@ def test_servers_are_told_of_no_line_that_is_not_on_the_disk(
     history, durable = tmp_path / "history.jsonl", []
     monkeypatch.setattr(os, "fdatasync", lambda _: durable.append(history.read_text()))
     with closing(DiaryFiles(tmp_path, history)) as diary:
-        reports = Reports("run", diary)
+        reports = History("run", diary)
         reports.decided(0, Step(StepId("hospital-0", 1, 7), 7), "saved")
         assert asyncio.run(reports.synced_memo()).heard == 1
     assert "hospital-0/1/7" in durable[-1]

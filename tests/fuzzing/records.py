@@ -14,7 +14,7 @@ from msgspec import inspect
 from splitledger.concurrency import Waits
 from splitledger.hospital.diary import DiaryFiles
 from splitledger.hospital.egress import EgressFile, anchor_path, read_record
-from splitledger.hospital.reports import Reports
+from splitledger.hospital.history import History
 from splitledger.protocol.entries import Entry, Fact, Mark, Part, Retire, concerned, encode
 from splitledger.protocol.ports import DamagedError, Departure
 from splitledger.protocol.state import State
@@ -73,13 +73,13 @@ async def blobs(folder: Path, chance: random.Random, count: int) -> None:
 
 async def memos(folder: Path, chance: random.Random, count: int) -> None:
     with contextlib.closing(DiaryFiles(folder, folder / "history")) as diary:
-        reports = Reports(RUN, diary)
+        reports = History(RUN, diary)
         for sequence in range(40):
             reports.submitted(Step(StepId("hospital-0", 1, sequence), sequence))
         mutator, whole = Mutator(chance), (folder / "memo").read_bytes().rstrip(b"\0")
         for _ in range(count):
             (folder / "memo").write_bytes(mutator.raw(whole))
-            assert Reports(RUN, diary).memo.open in ((), reports.memo.open)
+            assert History(RUN, diary).memo.open in ((), reports.memo.open)
 
 
 async def egress_records(folder: Path, chance: random.Random, count: int) -> None:

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from splitledger.concurrency import Waits, first_cause, now_s
 from splitledger.config.policy import Policy
 from splitledger.errors import FatalError
-from splitledger.hospital.errands import PrunedError
+from splitledger.hospital.home import PrunedError
 from splitledger.hospital.node import Hospital, HospitalPorts
 from splitledger.protocol.entries import Begin
 from splitledger.protocol.models import Scores

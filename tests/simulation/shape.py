@@ -32,7 +32,7 @@ _CONSTANTS: dict[tuple[str, ...], list[float]] = {
     ("trunk.peers.WITNESS_GROUP",): [2, 8],
     ("trunk.repair.SCRUB_S",): [5.0, 3600.0],
     ("trunk.server._NEWS_ITEMS",): [2, 64],
-    ("hospital.books.CHECKPOINT_FACTS",): [1, 5, 32],
+    ("hospital.store.CHECKPOINT_FACTS",): [1, 5, 32],
 }
 
 

@@ -14,10 +14,12 @@ import msgspec
 import pytest
 
 from splitledger.concurrency import now_s
-from splitledger.hospital.books import Books, Standing
-from splitledger.hospital.errands import Errands
+from splitledger.hospital.history import History
+from splitledger.hospital.home import HomeServer
 from splitledger.hospital.node import Hospital
-from splitledger.hospital.reports import Reports
+from splitledger.hospital.snapshots import OwnParts
+from splitledger.hospital.standing import Standing
+from splitledger.hospital.store import Store
 from splitledger.protocol.entries import Refuse
 from splitledger.protocol.lease import Lease
 from splitledger.protocol.room import Room
@@ -78,7 +80,7 @@ def copy_acknowledged_before_it_is_written(patch: Patch) -> None:
 
 @breaks("durable")
 def vote_before_record(patch: Patch) -> None:
-    without_waiting(patch, Books, "record")
+    without_waiting(patch, Store, "record")
 
 
 @breaks("durable")
@@ -179,7 +181,7 @@ def apply_before_decision(patch: Patch) -> None:
 
 @breaks("history")
 def outcomes_reported_again_after_a_restart(patch: Patch) -> None:
-    @around(patch, Reports, "decided")
+    @around(patch, History, "decided")
     def _(true, self, fact_number, step, outcome):
         self.memo = msgspec.structs.replace(self.memo, heard=0)
         true(fact_number, step, outcome)
@@ -215,11 +217,12 @@ def round_across_a_marker(patch: Patch) -> None:
 
 @breaks("snapshots")
 def part_written_from_older_weights(patch: Patch) -> None:
-    @around(patch, Hospital, "_write_part")
+    @around(patch, OwnParts, "write")
     async def _(true, self, marked):
-        states, self.standing.states = self.standing.states, self.standing.states[:1]
+        standing = self.store.standing
+        states, standing.states = standing.states, standing.states[:1]
         await true(marked)
-        self.standing.states = states
+        standing.states = states
 
 
 # The boundary, memory and progress.
@@ -227,7 +230,7 @@ def part_written_from_older_weights(patch: Patch) -> None:
 
 @breaks("boundary")
 def private_gradient_in_the_vote(patch: Patch) -> None:
-    patch.setattr(Books, "digest", lambda self, data: data[:16])
+    patch.setattr(Store, "digest", lambda self, data: data[:16])
 
 
 @breaks("memory")
@@ -242,7 +245,7 @@ def silent_hospital_keeps_its_room(patch: Patch) -> None:
 
 @breaks("progress")
 def hospital_never_asks_for_a_refusal(patch: Patch) -> None:
-    @around(patch, Errands, "propose")
+    @around(patch, HomeServer, "propose")
     async def _(true, self, entry, is_settled):
         if not isinstance(entry, Refuse):
             await true(entry, is_settled)

@@ -8,7 +8,7 @@ import msgspec
 import safetensors
 
 from splitledger.config.folder import RunFolder
-from splitledger.hospital.books import Standing
+from splitledger.hospital.standing import Standing
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.steps import Blob, digest

@@ -1,1 +1,9 @@
-"""The hospital. `node.py` is its side of a step, and `boundary.py` is all that leaves it."""
+"""The hospital. Start with `node.py`, which submits steps and applies those that the log saves.
+
+* One step: `attempt.py` takes it through a trunk server, which `servers.py` chooses.
+* All that leaves: `boundary.py` checks it, and `egress.py` records it.
+* What it knows: `standing.py`, which `store.py` keeps on disk and `rebuilding.py` computes again.
+* Beside steps: `home.py` fetches news and proposes entries; `snapshots.py`; `scoring.py`.
+* For its own people: `history.py` and `diary.py` say what happened, `gauges.py` how it is doing.
+* `process.py` gives it real sockets, disks and PyTorch.
+"""

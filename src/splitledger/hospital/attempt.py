@@ -10,10 +10,10 @@ from dataclasses import dataclass, field
 
 from splitledger.concurrency import Signal, Waits, now_s
 from splitledger.config.job import Job
-from splitledger.hospital.books import Books
 from splitledger.hospital.boundary import Boundary, Exchange, Parcel, begin_pass
-from splitledger.hospital.errands import Errands
+from splitledger.hospital.home import HomeServer
 from splitledger.hospital.servers import Servers
+from splitledger.hospital.store import Store
 from splitledger.protocol.entries import Refuse
 from splitledger.protocol.messages import Ask, Vote
 from splitledger.protocol.models import HospitalModel, HospitalPass
@@ -27,13 +27,16 @@ from splitledger.protocol.ports import (
 )
 from splitledger.protocol.steps import Reason, Step
 
+# A step that is declined for one of these is better tried at another server.
+_SERVERS_FAULT: tuple[Reason, ...] = ("not-ready", "not-durable", "no-room", "lease-expired")
+
 
 @dataclass
 class Attempt:
     step: Step
-    state: bytes
-    private_version: int
-    reported: int  # `Memo.heard` when it was submitted
+    state: bytes  # the hospital's weights when it was submitted
+    private_version: int  # how many saved steps those hold
+    reported: int  # how many facts the history then covered
     loss: float = 0.0
     is_decided: bool = False
     # Steps go up one at a time and in order. Then none holds a lease while an earlier one waits
@@ -41,45 +44,38 @@ class Attempt:
     uplink_free: asyncio.Event = field(default_factory=asyncio.Event)
 
 
+@dataclass
 class Attempts:
-    def __init__(
-        self,
-        job: Job,
-        model: HospitalModel,
-        books: Books,
-        boundary: Boundary,
-        servers: Servers,
-        errands: Errands,
-        workers: Workers,
-        changed: Signal,
-        waits: Waits,
-    ) -> None:
-        self._job = job
-        self._model = model
-        self._books = books
-        self._boundary = boundary
-        self._servers = servers
-        self._errands = errands
-        self._run = workers.run
-        self._changed = changed
-        self._waits = waits
+    _job: Job
+    _model: HospitalModel
+    _workers: Workers
+    _store: Store
+    _boundary: Boundary
+    _servers: Servers
+    _home: HomeServer
+    _changed: Signal
+    _waits: Waits
 
-    async def make(self, attempt: Attempt, uplink_free: asyncio.Event) -> None:
+    async def make(self, attempt: Attempt, its_turn: asyncio.Event) -> None:
+        """`its_turn` is the `uplink_free` of the attempt before."""
         try:
             with declined_if_non_finite():
-                begun = await self._run(begin_pass, self._model, attempt.state, attempt.step.batch)
-            await uplink_free.wait()
-            return await self._through_trunk(attempt, *begun, await self._server())
+                begun = await self._workers.run(
+                    begin_pass, self._model, attempt.state, attempt.step.batch
+                )
+            await its_turn.wait()
+            return await self._through_trunk(attempt, *begun, await self._choose_server())
         except LinkError as error:
             reason: Reason = error.reason if isinstance(error, DeclinedError) else "server-lost"
             traceback.clear_frames(error.__traceback__)  # which hold the step's buffers
-        await uplink_free.wait()
+        await its_turn.wait()
         attempt.uplink_free.set()
-        standing = self._books.standing
+        standing = self._store.standing
+        # A `Refuse` counts only at the cursor, so the earlier steps must be decided first.
         await self._changed.until(lambda: standing.sequence >= attempt.step.id.sequence)
-        return await self._errands.propose(Refuse(attempt.step, reason), lambda: attempt.is_decided)
+        return await self._home.propose(Refuse(attempt.step, reason), lambda: attempt.is_decided)
 
-    async def _server(self) -> str:
+    async def _choose_server(self) -> str:
         with self._waits.on("a trunk server that is ready for steps"):
             while (server := self._servers.choose()) is None:
                 await asyncio.sleep(0.05)
@@ -93,7 +89,7 @@ class Attempts:
         try:
             async with self._boundary.exchange(server, studies) as exchange:
                 with self._waits.on("room on a trunk server"):
-                    await exchange.ask(Ask(step, self._books.standing.position))
+                    await exchange.ask(Ask(step, self._store.standing.position))
                 began_s = now_s()  # the wait for room says more of the pace than of this server
                 try:
                     async with asyncio.timeout(self._job.lease_s + SILENCE_S):
@@ -123,13 +119,12 @@ class Attempts:
         features = await exchange.features()
         attempt.uplink_free.set()
         with declined_if_non_finite():
-            feature_gradient = await self._run(own.turn, features)
-            gradient = await self._run(own.finish, await exchange.turn_back(feature_gradient))
+            feature_gradient = await self._workers.run(own.turn, features)
+            gradient = await self._workers.run(
+                own.finish, await exchange.turn_back(feature_gradient)
+            )
         attempt.loss = own.loss
-        await self._books.record(attempt.step.id, gradient)
+        await self._store.record(attempt.step.id, gradient)
         reach("hospital.recorded")
-        digest = self._books.digest(gradient)
+        digest = self._store.digest(gradient)
         await exchange.vote(Vote(attempt.step, attempt.private_version, digest, attempt.reported))
-
-
-_SERVERS_FAULT: tuple[Reason, ...] = ("not-ready", "not-durable", "no-room", "lease-expired")

@@ -72,6 +72,7 @@ class Parcel:
 
 
 def begin_pass(model: HospitalModel, state: bytes, batch: int) -> tuple[HospitalPass, Parcel]:
+    """Runs the bottom forward. It blocks, so it is for a worker's thread."""
     own = model.begin(state, batch)
     return own, Parcel.of(own.activations)
 
@@ -102,7 +103,7 @@ class Outlet:
         await self._channel.send(message, parcel.data if parcel else b"")
 
     def _declared(self, message: Outgoing) -> Outgoing:
-        """The message as a server would read it. Making one checks nothing, but reading does."""
+        """Encodes it and decodes it again, because only decoding checks its types and bounds."""
         try:
             read: Outgoing = _decode(encode(message))
         except (msgspec.MsgspecError, TypeError, OverflowError):
@@ -156,6 +157,7 @@ class Exchange:
         return await self._channel.receive_payload(self._feature_bytes)
 
     async def turn_back(self, feature_gradient: bytes) -> memoryview:
+        """Has the trunk run backward, and returns the activations' gradient."""
         await self._outlet.send(FeatureGradient(), Parcel.of(feature_gradient))
         reach("hospital.turned")
         self.trunk_digest = (await self._channel.receive(ActivationGradient)).trunk_digest
@@ -202,6 +204,14 @@ class Boundary:
                     with contextlib.suppress(LinkError):
                         await outlet.send(Failure(declined.reason))
                 raise
+
+    async def infer(self, server: str, version: int, activations: Parcel) -> bytes:
+        """The features that this version of the trunk gives, for studies that are not trained."""
+        studies = len(activations.data) // self._cut.activation_bytes
+        async with self.exchange(server, studies) as exchange:
+            await exchange.ask(Borrow(version, studies, backward=False))
+            await exchange.upload(activations)
+            return bytes(await exchange.features())
 
     async def follow(self, server: str, follow: Follow) -> News:
         async with self._dial(server, {}) as (outlet, channel):

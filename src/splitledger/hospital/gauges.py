@@ -8,8 +8,8 @@ from pathlib import Path
 
 from splitledger.concurrency import Waits
 from splitledger.config.node import NodeConfig
-from splitledger.hospital.books import Standing
 from splitledger.hospital.diary import DiaryFiles
+from splitledger.hospital.standing import Standing
 from splitledger.monitoring.metrics import Metrics
 from splitledger.storage.files import write_durably
 from splitledger.transport.trust import Trust
@@ -19,14 +19,14 @@ log = logging.getLogger(__name__)
 _WRITE_EVERY_S = 10.0
 
 
-@dataclass(frozen=True)
+@dataclass
 class Gauges:
-    path: Path
-    config: NodeConfig
-    standing: Standing
-    diary: DiaryFiles
-    trust: Trust
-    waits: Waits
+    _path: Path
+    _config: NodeConfig
+    _standing: Standing
+    _diary: DiaryFiles
+    _trust: Trust
+    _waits: Waits
 
     async def keep_writing(self) -> None:
         """And once more at the end, so that a hospital that is done does not look dead."""
@@ -39,19 +39,19 @@ class Gauges:
 
     def _write(self, exposition: bytes) -> None:
         try:
-            write_durably(self.path, exposition)
+            write_durably(self._path, exposition)
         except OSError as error:
-            log.warning("could not write the metrics to %s: %s", self.path, error.strerror)
+            log.warning("could not write the metrics to %s: %s", self._path, error.strerror)
 
     def _exposition(self) -> bytes:
-        metrics = Metrics("splitledger_site", run=self.config.run, hospital=self.config.name)
-        standing, diary, expires = self.standing, self.diary, self.trust.own.expires.timestamp()
+        metrics = Metrics("splitledger_site", run=self._config.run, hospital=self._config.name)
+        standing, diary, expires = self._standing, self._diary, self._trust.own.expires.timestamp()
         metrics.gauge("written_timestamp_seconds", "When this file was written", time.time())
         metrics.gauge("job_steps", "Its steps in the job", standing.batches.total)
         metrics.gauge("saved_steps", "Saved steps that its weights hold", standing.batches.saved)
         metrics.gauge("paused", "1 if the operator has paused the run", standing.paused)
         metrics.gauge("done", "1 if it has nothing left to do", standing.scored)
-        metrics.gauge("waiting", "1 if it is held up", bool(self.waits.describe()))
+        metrics.gauge("waiting", "1 if it is held up", bool(self._waits.describe()))
         metrics.gauge("certificate_expiry_timestamp_seconds", "When that expires", expires)
         for event in ("submitted", "saved", "refused"):
             metrics.counter("steps", "Since it started", diary.told[event], event=event)

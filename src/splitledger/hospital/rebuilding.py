@@ -7,36 +7,69 @@ being recomputed, those after it whose weights are there already can be on their
 import asyncio
 import contextlib
 from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import NamedTuple
 
 from splitledger.concurrency import stop
-from splitledger.hospital.books import Standing
-from splitledger.hospital.errands import Errands, Recomputed
+from splitledger.config.job import Job
+from splitledger.hospital.boundary import Boundary, begin_pass
+from splitledger.hospital.home import HomeServer
+from splitledger.hospital.standing import Standing
 from splitledger.protocol.entries import Save
+from splitledger.protocol.messages import Borrow
+from splitledger.protocol.models import HospitalModel, NonFiniteError
+from splitledger.protocol.ports import Workers
 
 
+class Recomputed(NamedTuple):
+    gradient: bytes
+    trunk_digest: bytes
+
+
+@dataclass
 class Rebuilder(contextlib.AbstractAsyncContextManager["Rebuilder"]):
-    def __init__(self, errands: Errands, standing: Standing, in_flight: int) -> None:
-        self._errands = errands
-        self._standing = standing
-        self._in_flight = in_flight
+    _job: Job
+    _model: HospitalModel
+    _workers: Workers
+    _standing: Standing
+    _boundary: Boundary
+    _home: HomeServer
+
+    def __post_init__(self) -> None:
         self._begun: dict[Save, asyncio.Task[Recomputed]] = {}
 
     async def recompute(self, save: Save, later: Iterable[Save]) -> Recomputed:
         """`save` is the next to be applied, and `later` are those to be asked for after it."""
-        standing = self._standing
         self._begin(save)
         for each in later:
-            is_readable = 0 <= standing.applied - each.private_version < len(standing.states)
-            is_due = is_readable and standing.batches.needs(each.step.batch)
-            if len(self._begun) >= self._in_flight or not is_due:
+            if len(self._begun) >= self._job.in_flight or not self._standing.can_compute(each):
                 break
             self._begin(each)
         return await self._begun.pop(save)
 
+    async def __aexit__(self, *_: object) -> None:
+        await stop(*self._begun.values())
+
     def _begin(self, save: Save) -> None:
         if save not in self._begun:
             state = self._standing.state_after(save.private_version)
-            self._begun[save] = asyncio.create_task(self._errands.recompute(save, state))
+            self._begun[save] = asyncio.create_task(self._compute(save, state))
 
-    async def __aexit__(self, *_: object) -> None:
-        await stop(*self._begun.values())
+    async def _compute(self, save: Save, state: bytes) -> Recomputed:
+        """On the hospital's state and the trunk's version that the step read at the time."""
+        run, step = self._workers.run, save.step
+        studies = self._job.batch_studies(step.id.hospital, step.batch)
+
+        async def through(server: str) -> Recomputed:
+            own, activations = await run(begin_pass, self._model, state, step.batch)
+            async with self._boundary.exchange(server, studies) as exchange:
+                await exchange.ask(Borrow(save.version, studies, backward=True))
+                await exchange.upload(activations)
+                feature_gradient = await run(own.turn, await exchange.features())
+                activation_gradient = await exchange.turn_back(feature_gradient)
+            return Recomputed(await run(own.finish, activation_gradient), exchange.trunk_digest)
+
+        try:
+            return await self._home.insist("the trunk, to rebuild its weights", through)
+        except NonFiniteError:
+            return Recomputed(b"", b"")  # it was finite at the time, so this matches no digest

@@ -29,7 +29,6 @@ from splitledger.learning.network.user_code import code_digest
 from splitledger.learning.terms import own_terms
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.entries import TRUNK, Begin
-from splitledger.protocol.messages import Borrow
 from splitledger.protocol.models import NonFiniteError
 from splitledger.protocol.ports import DeclinedError, LinkError
 from splitledger.protocol.snapshots import Snapshot
@@ -127,27 +126,19 @@ class OverTheWire(Holder):
 
     async def features(self, activations: memoryview) -> bytes:
         parcel, version = Parcel.of(activations), self.snapshot.version
-        studies = len(activations) // self.network.cut.activation_bytes
-
-        async def once(server: str) -> bytes:
-            assert version is not None
-            async with self._boundary.exchange(server, studies) as exchange:
-                await exchange.ask(Borrow(version, studies, backward=False))
-                await exchange.upload(parcel)
-                return bytes(await exchange.features())
-
-        return await self._insist(once)
+        assert version is not None
+        return await self._insist(lambda server: self._boundary.infer(server, version, parcel))
 
     async def _read_log(self) -> tuple[Begin | None, list[Snapshot]]:
         told = await self._insist(self._boundary.snapshots)
         return told.terms, told.snapshots
 
-    async def _insist(self, errand: Callable[[str], Awaitable[T]]) -> T:
+    async def _insist(self, request: Callable[[str], Awaitable[T]]) -> T:
         """Unlike a node it gives up, as someone is waiting. It stays with a server that answers."""
         deadline_s, tries = now_s() + _PATIENCE_S, 0
         while (tries := tries + 1) <= len(self._servers) or now_s() < deadline_s:
             try:
-                return await errand(self._servers[0])
+                return await request(self._servers[0])
             except LinkError as error:
                 match error:
                     case DeclinedError(reason="non-finite"):

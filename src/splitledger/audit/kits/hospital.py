@@ -23,12 +23,12 @@ from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy
 from splitledger.data.hospital import open_unchanged
 from splitledger.errors import FatalError
-from splitledger.hospital.books import Standing
 from splitledger.hospital.boundary import Boundary
 from splitledger.hospital.egress import EgressFile
-from splitledger.hospital.errands import Errands, PrunedError
+from splitledger.hospital.home import HomeServer, PrunedError
 from splitledger.hospital.rebuilding import Rebuilder
 from splitledger.hospital.servers import Servers
+from splitledger.hospital.standing import Standing
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import Hospital
 from splitledger.learning.network.user_code import code_digest
@@ -72,9 +72,9 @@ class Site(contextlib.ExitStack):
         self.callback(egress.close)
         self.callback(network.close)
         self._boundary = Boundary(config.name, network, egress, model.cut, job.lease_s, policy)
-        self._workers = workers = ThreadWorkers(config.threads, "passes")
+        self._workers = ThreadWorkers(config.threads, "passes")
         servers = Servers(network, random.Random())
-        self._errands = Errands(job, model, self._boundary, servers, workers, Signal(), waits)
+        self._home = HomeServer(self._boundary, servers, Signal(), waits)
 
     async def verify(self, is_history_lost: bool) -> tuple[Log, Findings]:
         # Its disk before its feed, so that in a live run that knows of nothing that is not in it.
@@ -138,7 +138,9 @@ class Site(contextlib.ExitStack):
         saves = [item.fact.save for item in feed if isinstance(item.fact, Saved)]
         result, in_flight = Replayed(steps=0), self._job.in_flight
         weights = {standing.applied: self._digest(standing.states[-1])}
-        async with Rebuilder(self._errands, standing, in_flight) as rebuilder:
+        async with Rebuilder(
+            self._job, self._model, self._workers, standing, self._boundary, self._home
+        ) as rebuilder:
             for item in feed:
                 match item.fact:
                     case Saved(save=save, progress=progress):
@@ -155,8 +157,7 @@ class Site(contextlib.ExitStack):
                             result.differences.append(f"{what}: the trunk's gradient differs")
                         apply, before = self._model.apply, standing.states[-1]
                         after = await self._workers.run(apply, before, gradient, progress)
-                        standing.states = [*standing.states, after][-in_flight:]
-                        standing.batches.add(save.step.batch)
+                        standing.add_step(save.step.batch, after, in_flight)
                         weights[standing.applied] = self._digest(after)
                         on_step(result.steps, len(saves))
                     case Marked(snapshot=number):

@@ -18,7 +18,7 @@ from splitledger.audit.replay.workers import run_tasks
 from splitledger.config.folder import RunFolder
 from splitledger.data.hospital import open_unchanged
 from splitledger.errors import BadInputError, FatalError
-from splitledger.hospital.books import Standing
+from splitledger.hospital.standing import Standing
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import Hospital
 from splitledger.learning.terms import own_terms

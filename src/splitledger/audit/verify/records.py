@@ -10,7 +10,7 @@ from splitledger.audit import disks
 from splitledger.audit.log import Log, read_facts
 from splitledger.audit.verify.findings import Findings
 from splitledger.config.folder import RunFolder
-from splitledger.hospital.books import Standing
+from splitledger.hospital.standing import Standing
 from splitledger.protocol.entries import Closed, Marked, Saved, encode
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.rounds import checkpoint_of

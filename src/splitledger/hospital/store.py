@@ -1,4 +1,4 @@
-"""What a hospital keeps on its disk: its weights as of some fact, and the gradients since.
+"""What a hospital keeps on its disk: a checkpoint of its standing, and the gradients since.
 
 All of it follows from the hospital's studies, its secret and its feed of facts. The disk only saves
 time. So there is one way to recover, whether the disk is current, old, empty or damaged: take what
@@ -8,8 +8,9 @@ it has, follow the feed from there, and compute again any gradient that is not f
 import msgspec
 
 from splitledger.config.job import Job
+from splitledger.hospital.standing import Standing
 from splitledger.protocol.accounts import Batches
-from splitledger.protocol.entries import encode
+from splitledger.protocol.entries import Save, encode
 from splitledger.protocol.models import HospitalModel
 from splitledger.protocol.ports import Records
 from splitledger.protocol.steps import StepId, first_link, private_digest
@@ -17,33 +18,7 @@ from splitledger.protocol.steps import StepId, first_link, private_digest
 CHECKPOINT_FACTS = 32
 
 
-class Standing(msgspec.Struct):
-    """Where the hospital stands after the facts that it has heard."""
-
-    batches: Batches
-    states: list[bytes]  # the newest last. A step in flight may have read any of them.
-    link: bytes
-    position: int = 0
-    heard: int = 0
-    incarnation: int = 0
-    sequence: int = 0  # with `incarnation`, its cursor
-    parts: dict[int, bytes] = {}  # digests, by snapshot
-    unfiled: list[int] = []
-    final_snapshot: int | None = None
-    final_version: int | None = None  # of the trunk
-    scored: bool = False
-    paused: bool = False
-    addresses: dict[str, str] = {}  # of the servers that were added to the run
-
-    @property
-    def applied(self) -> int:
-        return self.batches.saved
-
-    def state_after(self, applied: int) -> bytes:
-        return self.states[applied - self.applied - 1]
-
-
-class Books:
+class Store:
     def __init__(
         self, name: str, run: str, job: Job, model: HospitalModel, secret: bytes, records: Records
     ) -> None:
@@ -57,14 +32,17 @@ class Books:
         self._checkpointed = self.standing.heard
 
     def digest(self, data: bytes) -> bytes:
+        """Keyed by the hospital's secret, so it may leave."""
         return private_digest(self._secret, data)
 
     async def record(self, step: StepId, gradient: bytes) -> None:
         await self._records.write([("gradients", _key(step.incarnation, step.sequence), gradient)])
 
-    def gradient(self, step: StepId, expected: bytes) -> bytes | None:
+    def gradient(self, save: Save) -> bytes | None:
+        """None unless the disk has the very gradient that was saved."""
+        step = save.step.id
         stored = self._records.read("gradients", _key(step.incarnation, step.sequence))
-        return stored if stored and self.digest(stored) == expected else None
+        return stored if stored and self.digest(stored) == save.private_digest else None
 
     @property
     def is_checkpoint_due(self) -> bool:

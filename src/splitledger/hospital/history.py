@@ -1,6 +1,6 @@
-"""Tells the hospital's own people what was submitted and what became of it.
+"""A hospital's history: which steps it submitted, and what became of each.
 
-A memo says how far the reports have come and which steps are open, so that a restart reports no
+A *memo* says how far the history has come and which steps are open, so that a restart reports no
 outcome twice and leaves none out. It is kept beside the history and, against the loss of the disk,
 in the trunk servers' memory. No decision rests on it: if both are lost, the last few outcomes may
 be repeated, and steps that were open are fenced without being named.
@@ -19,7 +19,7 @@ from splitledger.protocol.steps import Reason, Step
 log = logging.getLogger(__name__)
 
 
-class Reports:
+class History:
     def __init__(self, run: str, diary: Diary) -> None:
         self._run = run
         self._diary = diary
@@ -28,7 +28,7 @@ class Reports:
         self._synced = Memo()
 
     async def synced_memo(self) -> Memo:
-        """For the servers, who will hold the hospital to it after a loss of power."""
+        """For the servers, once the lines that it covers would survive a loss of power."""
         if (memo := self.memo) != self._synced:
             await self._diary.sync()
             self._synced = memo

@@ -1,0 +1,90 @@
+"""What a hospital asks of its home server, which is everything but steps.
+
+Each request is tried until it works. When the home fails, `servers.py` picks another.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from typing import TypeVar
+
+from splitledger.concurrency import Signal, Waits
+from splitledger.errors import FatalError
+from splitledger.hospital.boundary import Boundary, Parcel
+from splitledger.hospital.servers import Servers
+from splitledger.protocol.entries import Join, Part, Refuse, Score
+from splitledger.protocol.messages import Follow, News
+from splitledger.protocol.models import NonFiniteError
+from splitledger.protocol.ports import DeclinedError, LinkError
+
+T = TypeVar("T")
+
+
+class PrunedError(FatalError):
+    """The trunk no longer has a version that this hospital needs."""
+
+
+@dataclass
+class HomeServer:
+    _boundary: Boundary
+    _servers: Servers
+    _changed: Signal
+    _waits: Waits
+
+    async def news(self, follow: Follow) -> News:
+        what = "a trunk server that is in touch with the ledger"
+        return await self.insist(what, lambda server: self._boundary.follow(server, follow))
+
+    async def propose(self, entry: Join | Refuse | Part, is_settled: Callable[[], bool]) -> None:
+        """A timeout means unknown, so this asks again until the feed shows how it ended."""
+
+        async def unless_settled(server: str) -> None:
+            if not is_settled():
+                await self._boundary.propose(server, entry)
+
+        while not is_settled():
+            await self.insist("the ledger to take an entry", unless_settled)
+            await self._changed.until(is_settled, 1.0)
+
+    async def share(self, score: Score) -> None:
+        what = "the ledger to take its score"
+        await self.insist(what, lambda server: self._boundary.propose(server, score))
+
+    async def infer(self, version: int, activations: Parcel) -> bytes:
+        what = "the trunk, to score its held-out studies"
+        return await self.insist(
+            what, lambda server: self._boundary.infer(server, version, activations)
+        )
+
+    async def insist(self, what: str, request: Callable[[str], Awaitable[T]]) -> T:
+        """Calls `request` with the home's name. Meanwhile the hospital waits for `what`."""
+        with self._waits.on(what):
+            while True:
+                server = self._servers.home
+                try:
+                    return await request(server)
+                except LinkError as error:
+                    _stop_if_hopeless(server, error)
+                    self._servers.failed(server)
+                    await asyncio.sleep(0.05)
+
+
+def _stop_if_hopeless(server: str, error: LinkError) -> None:
+    match error:
+        case DeclinedError(reason="non-finite"):
+            raise NonFiniteError
+        case DeclinedError(reason="forbidden"):
+            raise FatalError(
+                f"{server} does not know this hospital. Check its credentials and job."
+            )
+        case DeclinedError(reason="pruned"):
+            raise PrunedError(
+                "This hospital cannot rebuild its weights, as the run's history has been pruned. "
+                "Restore a copy of its state folder made since the snapshot that was pruned to, "
+                "or have the operator retire it."
+            )
+        case DeclinedError(reason="forked"):
+            raise FatalError(
+                f"{server} has another log than this hospital was told of. More disks were lost "
+                "than the run can survive: start a new run from a snapshot."
+            )

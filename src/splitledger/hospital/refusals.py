@@ -1,0 +1,51 @@
+"""Watches why a hospital's steps are refused, so that it never tries for ever in silence."""
+
+import collections
+
+from splitledger.concurrency import Signal, Waits
+from splitledger.errors import FatalError
+from splitledger.protocol.entries import Refused
+from splitledger.protocol.steps import Reason
+
+NON_FINITE_TRIES = 3
+_WORTH_SAYING = 8  # refusals in a row
+
+
+class Refusals:
+    def __init__(self, changed: Signal, waits: Waits) -> None:
+        self._changed = changed
+        self._waits = waits
+        self._in_a_row: collections.deque[Reason] = collections.deque(maxlen=_WORTH_SAYING)
+        self._non_finite: collections.Counter[int] = collections.Counter()  # by batch
+
+    def note_saved(self) -> None:
+        self._in_a_row.clear()
+
+    def note_refused(self, refused: Refused) -> None:
+        """Stops the hospital if a batch cannot be trained."""
+        self._in_a_row.append(refused.reason)
+        if refused.reason == "non-finite":
+            batch = refused.step.batch
+            self._non_finite[batch] += 1
+            if self._non_finite[batch] == NON_FINITE_TRIES:
+                raise FatalError(
+                    f"Batch {batch} gave a non-finite loss or gradient {NON_FINITE_TRIES} "
+                    "times. Mend its studies, or start a run with lower rates, or with a loss "
+                    "that leaves out missing labels, which are NaN."
+                )
+
+    async def keep_explaining(self) -> None:
+        """While every step is refused, the hospital says so, with the commonest reason."""
+        while True:
+            await self._changed.until(self._is_stuck)
+            reason = collections.Counter(self._in_a_row).most_common(1)[0][0]
+            mend = (
+                ": raise `lease_s` in every job file, by as much as `preflight` says"
+                if reason == "lease-expired"
+                else ""
+            )
+            with self._waits.on(f"a step that is not refused ({reason}{mend})"):
+                await self._changed.until(lambda: not self._is_stuck())
+
+    def _is_stuck(self) -> bool:
+        return len(self._in_a_row) == _WORTH_SAYING

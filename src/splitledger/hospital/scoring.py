@@ -1,0 +1,72 @@
+"""Scores a hospital's held-out studies: after each epoch, and last of all on the final snapshot.
+
+Their activations go through the trunk as a step's do, but only forward, while training goes on.
+"""
+
+import collections
+import contextlib
+from dataclasses import dataclass
+
+from splitledger.concurrency import Signal
+from splitledger.config.job import Job
+from splitledger.config.policy import Policy
+from splitledger.hospital.boundary import Parcel
+from splitledger.hospital.home import HomeServer, PrunedError
+from splitledger.hospital.standing import Standing
+from splitledger.protocol.entries import Score
+from splitledger.protocol.models import HospitalModel, NonFiniteError
+from splitledger.protocol.ports import Diary, Workers
+
+_MOST_WAITING = 4  # if epochs end faster than they are scored, the oldest go without a score
+
+
+@dataclass
+class Scorer:
+    _hospital: str
+    _job: Job
+    _policy: Policy
+    _model: HospitalModel
+    _workers: Workers
+    _standing: Standing
+    _home: HomeServer
+    _diary: Diary
+    _changed: Signal
+
+    def __post_init__(self) -> None:
+        # At each epoch's end: the epochs done, the trunk's version and the hospital's state.
+        self._waiting = collections.deque[tuple[int, int, bytes]](maxlen=_MOST_WAITING)
+
+    def note_step(self, version: int) -> None:
+        """A step that read this version of the trunk was just applied, and may end an epoch."""
+        epochs, into_next = divmod(self._standing.applied, self._job.batches_of(self._hospital))
+        if not into_next and epochs < self._job.epochs:
+            self._waiting.append((epochs, version, self._standing.states[-1]))
+
+    async def run(self) -> None:
+        """Returns when the hospital's part of the final snapshot is filed and scored."""
+        standing = self._standing
+
+        def is_over() -> bool:
+            return standing.final_version is not None and not standing.unfiled
+
+        while self._waiting or not is_over():
+            await self._changed.until(lambda: self._waiting or is_over())
+            if self._waiting:
+                await self._score(*self._waiting.popleft(), final=False)
+        assert standing.final_version is not None
+        await self._score(self._job.epochs, standing.final_version, standing.states[-1], final=True)
+        standing.scored = True
+
+    async def _score(self, epochs: int, version: int, state: bytes, final: bool) -> None:
+        """A bad held-out study, or a version that was pruned meanwhile, costs only a score."""
+        with contextlib.suppress(NonFiniteError, PrunedError):
+            batches = range(self._model.held_out_batches)
+            features = [await self._features(version, state, batch) for batch in batches]
+            scores = await self._workers.run(self._model.score, state, features)
+            self._diary.note_scores(epochs, version, final, scores)
+            if self._policy.share_scores and scores.auroc is not None:
+                await self._home.share(Score(self._hospital, epochs, round(1000 * scores.auroc)))
+
+    async def _features(self, version: int, state: bytes, batch: int) -> bytes:
+        activations = await self._workers.run(self._model.held_out_activations, state, batch)
+        return await self._home.infer(version, await self._workers.run(Parcel.of, activations))

@@ -1,0 +1,70 @@
+"""Where a hospital stands after the facts that it has heard, and which fact can come next."""
+
+import msgspec
+
+from splitledger.protocol.accounts import Batches
+from splitledger.protocol.entries import TRUNK, Filed, Joined, Marked, Refused, Save, Saved
+from splitledger.protocol.messages import Item
+from splitledger.protocol.steps import StepId
+
+MOST_SNAPSHOTS = 10_000  # each takes room on the hospital's disk
+
+
+class Standing(msgspec.Struct):
+    """A checkpoint is one of these, so the names of its fields are a format on disk."""
+
+    batches: Batches
+    # Weights and optimiser, the newest last. A step in flight may have read any of them.
+    states: list[bytes]
+    link: bytes  # the log's hash chain, at `position`
+    position: int = 0  # in the log, of the last fact heard
+    heard: int = 0  # how many facts of its feed
+    incarnation: int = 0
+    sequence: int = 0  # with `incarnation`, its cursor
+    parts: dict[int, bytes] = {}  # the digests of its parts, by snapshot
+    unfiled: list[int] = []  # snapshots whose part is written, but not yet in the log
+    final_snapshot: int | None = None
+    final_version: int | None = None  # of the trunk
+    scored: bool = False  # on the final snapshot, which is the last thing that it does
+    paused: bool = False
+    addresses: dict[str, str] = {}  # of the servers that were added to the run
+
+    @property
+    def applied(self) -> int:
+        return self.batches.saved
+
+    def state_after(self, applied: int) -> bytes:
+        return self.states[applied - self.applied - 1]
+
+    def add_step(self, batch: int, state: bytes, in_flight: int) -> None:
+        self.states = [*self.states, state][-in_flight:]
+        self.batches.add(batch)
+
+    def can_compute(self, save: Save) -> bool:
+        """Whether its batch is still to be applied, and the weights that it read are here."""
+        is_held = 0 <= self.applied - save.private_version < len(self.states)
+        return is_held and self.batches.needs(save.step.batch)
+
+    def can_follow(self, item: Item, hospital: str) -> bool:
+        """Whether `item` could be the next of this hospital's feed.
+
+        Facts are not signed, so this cannot tell a plausible lie from the truth. It sees to it that
+        none takes the hospital where no log could: past its cursor, to weights that it never had,
+        or to numbers that the boundary would not let out again.
+        """
+        if item.position < self.position:
+            return False
+        cursor = StepId(hospital, self.incarnation, self.sequence)
+        match item.fact:
+            case Saved(save=save, progress=progress):
+                return save.step.id == cursor and self.can_compute(save) and 0 <= progress <= 1
+            case Refused(step=step):
+                return step.id == cursor
+            case Joined() as joined:
+                return (joined.hospital, joined.incarnation) == (hospital, self.incarnation + 1)
+            case Marked(snapshot=snapshot):
+                return snapshot not in self.parts and len(self.parts) < MOST_SNAPSHOTS
+            case Filed(part=part):
+                return part.party == TRUNK or part.snapshot in self.unfiled
+            case _:
+                return True
