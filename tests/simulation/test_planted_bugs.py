@@ -219,7 +219,7 @@ def round_across_a_marker(patch: Patch) -> None:
 def part_written_from_older_weights(patch: Patch) -> None:
     @around(patch, OwnParts, "write")
     async def _(true, self, marked):
-        standing = self.store.standing
+        standing = self._store.standing
         states, standing.states = standing.states, standing.states[:1]
         await true(marked)
         standing.states = states
