@@ -20,7 +20,7 @@ from splitledger.concurrency import Signal, now_s, race
 from splitledger.config.job import BATCH_STUDIES
 from splitledger.hospital import process as hospital_process
 from splitledger.hospital.node import HospitalPorts
-from splitledger.learning import hospital as learning
+from splitledger.learning.hospital import BottomAndHead
 from splitledger.protocol import messages
 from splitledger.protocol.ports import Channel, LinkError
 from splitledger.protocol.room import Claim, Room
@@ -41,7 +41,7 @@ class Hospital:
     boundary = SimpleNamespace(revoked=None)  # for `keep_up`, which is left out
 
     def __init__(self, *handed: object) -> None:
-        self._model, self._ports = _pick(handed, learning.Hospital), _pick(handed, HospitalPorts)
+        self._model, self._ports = _pick(handed, BottomAndHead), _pick(handed, HospitalPorts)
         self._took_s = dict.fromkeys(job.servers, 0.0)
         self._state = self._model.initial_state()
         self._batches = itertools.count()

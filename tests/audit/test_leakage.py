@@ -16,7 +16,7 @@ from splitledger.audit.leakage.wiretap import Victim, rehearse
 from splitledger.config.job import Data, Job, Privacy, load_job
 from splitledger.data.hospital import open_hospital, open_studies
 from splitledger.identity.credentials import Credentials
-from splitledger.learning.hospital import Hospital
+from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.studies import Batch, Studies
 from splitledger.learning.tensors import decode, from_wire
 from splitledger.learning.trunk import Trunk
@@ -134,7 +134,7 @@ def test_a_trunk_can_follow_a_head_that_starts_from_the_public_seed():
         studies = Studies(
             victim.studies.findings, lambda _, b=solved: b, victim.studies.held_out, 0
         )
-        attacker = Hospital(job, "hospital-0", b"a guess", studies)
+        attacker = BottomAndHead(job, "hospital-0", b"a guess", studies)
         own = attacker.begin(copy, batch)
         own.turn(features)
         copy = attacker.apply(copy, own.finish(bytes(len(own.activations))), progress)

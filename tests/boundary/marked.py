@@ -50,7 +50,7 @@ def tap(folder: Path, node: str) -> None:
 
 def mark(folder: Path, node: str, is_leaky: bool) -> None:
     from splitledger.data import hospital as data
-    from splitledger.learning.hospital import Hospital
+    from splitledger.learning.hospital import BottomAndHead
 
     chance, latest = np.random.default_rng(list(node.encode())), {}
     # As floats these are all between 0 and 1, so a leaky hospital can pass them off as activations.
@@ -58,7 +58,7 @@ def mark(folder: Path, node: str, is_leaky: bool) -> None:
     ids += np.arange(_MOST_STUDIES) - ids % _MOST_STUDIES
     pixels, doubts = chance.random(128, np.float32), chance.random((_MOST_STUDIES, 64), np.float32)
     permutation, open_studies = draws.permutation, data.open_studies
-    begin, apply = Hospital.begin, Hospital.apply
+    begin, apply = BottomAndHead.begin, BottomAndHead.apply
 
     def keep(kind: str, content: bytes) -> None:
         latest[kind] = content[-256:]
@@ -97,7 +97,11 @@ def mark(folder: Path, node: str, is_leaky: bool) -> None:
         return apply(self, state, gradient, progress)
 
     draws.permutation = lambda *arguments: ids[permutation(*arguments)]
-    data.open_studies, Hospital.begin, Hospital.apply = marked_studies, marked_begin, marked_apply
+    data.open_studies, BottomAndHead.begin, BottomAndHead.apply = (
+        marked_studies,
+        marked_begin,
+        marked_apply,
+    )
 
 
 def spill(state: Path) -> None:

@@ -66,12 +66,12 @@ def test_a_rebuild_from_changed_studies_names_the_step(tmp_path: Path) -> None:
 
 def spoil(how: str) -> None:
     numerics.pin()
-    from splitledger.learning.hospital import Hospital
+    from splitledger.learning.hospital import BottomAndHead
     from splitledger.learning.studies import Batch
 
-    read, times_spoilt = Hospital.read, 0
+    read, times_spoilt = BottomAndHead.read, 0
 
-    def spoilt(self: Hospital, batch: int) -> Batch:
+    def spoilt(self: BottomAndHead, batch: int) -> Batch:
         nonlocal times_spoilt
         scans, labels = read(self, batch)
         if batch != BAD_BATCH or (how.endswith("-once") and times_spoilt):
@@ -82,7 +82,7 @@ def spoil(how: str) -> None:
         # A label that is NaN is only missing.
         return Batch(scans, 1 - labels if how == "changed" else labels + float("inf"))
 
-    Hospital.read = spoilt
+    BottomAndHead.read = spoilt
 
 
 if __name__ == "__main__":

@@ -7,7 +7,7 @@ import torch
 from torch import nn
 
 from splitledger.config.job import Job
-from splitledger.learning.hospital import Hospital
+from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.trunk import Trunk
 
 RATES = {"bottom": 0.002, "trunk": 0.001, "head": 0.003}
@@ -38,7 +38,7 @@ def weights_in(*states):
     return {name: t for name, t in tensors.items() if not name.startswith("optimiser.")}
 
 
-def train_unsplit(job: Job, hospital: Hospital):
+def train_unsplit(job: Job, hospital: BottomAndHead):
     """Takes only the initial weights and the batches from our code. Returns the final weights."""
     model = _network()
     model.load_state_dict(weights_in(hospital.initial_state(), Trunk(job).initial_state()))

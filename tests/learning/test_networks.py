@@ -302,13 +302,3 @@ def test_the_guides_example_passes_the_check(tmp_path):
 def test_a_cluster_trains_and_replays_densenet(tmp_path):
     job = "studies = [36]\nlease_s = 120\ntrunk_servers = 1"
     train(tmp_path, job, example("densenet", "options.side = 32")).assert_promises_kept()
-
-
-def test_threads_change_no_bit_of_a_large_round():
-    network = NetworkChoice(build="densenet:build", path=str(NETWORKS), options={"side": 32})
-    job = Job(studies=(64,), network=network)
-    state = Trunk(job).initial_state()
-    facts = RoundFacts(1, 2, 2.0, 1.0, 0.0)
-    assert Trunk(job, threads=3).advance(state, state, facts) == Trunk(job).advance(
-        state, state, facts
-    )

@@ -7,8 +7,8 @@ import pytest
 
 from splitledger.config.job import Job, Privacy
 from splitledger.data.hospital import open_studies
-from splitledger.learning.hospital import Hospital
-from splitledger.learning.privacy import randomised, veiled
+from splitledger.learning.hospital import BottomAndHead
+from splitledger.learning.privacy import noisy_labels, noisy_scans
 from splitledger.learning.studies import Batch, Studies
 
 FINDINGS = tuple("abcdefghijklmn")
@@ -17,7 +17,7 @@ SCANS = np.arange(5000, dtype=np.float32).reshape(-1, 1, 1)
 
 def answers(truth, epsilon):
     labels = np.full((len(SCANS), len(FINDINGS)), truth, np.float32)
-    return randomised(Batch(SCANS, labels), FINDINGS, epsilon, b"secret")
+    return noisy_labels(Batch(SCANS, labels), FINDINGS, epsilon, b"secret")
 
 
 def worst_log_odds(seen):
@@ -60,7 +60,7 @@ def test_noise_follows_the_study_to_another_seed_and_another_number():
 
     def sent(seed, studies, secret):
         job = Job(studies=(32,), seed=seed, privacy=privacy)
-        batch = Hospital(job, "hospital-0", secret, studies).read(0)
+        batch = BottomAndHead(job, "hospital-0", secret, studies).read(0)
         return {(scan.tobytes(), labels.tobytes()) for scan, labels in zip(*batch, strict=True)}
 
     assert sent(0, studies, b"one") == sent(1, backwards, b"one")
@@ -69,15 +69,15 @@ def test_noise_follows_the_study_to_another_seed_and_another_number():
 
 def test_scan_noise_has_its_spread_and_is_another_at_another_spread():
     blank = np.zeros((1, 128, 128), np.float32)
-    weak, strong = (veiled(blank, Privacy(scan_noise=s), b"secret").ravel() for s in (0.5, 1))
+    weak, strong = (noisy_scans(blank, Privacy(scan_noise=s), b"secret").ravel() for s in (0.5, 1))
     assert (weak.std(), strong.std()) == pytest.approx((0.5, 1), rel=0.02)
     assert abs(np.corrcoef(weak, strong)[0, 1]) < 0.05
 
 
-def test_held_out_scans_are_veiled_too():
+def test_held_out_scans_get_noise_too():
     def sent(privacy):
         job = Job(studies=(32,), privacy=privacy)
-        hospital = Hospital(job, "hospital-0", b"secret", open_studies(job, "hospital-0"))
+        hospital = BottomAndHead(job, "hospital-0", b"secret", open_studies(job, "hospital-0"))
         return hospital.held_out_activations(hospital.initial_state(), 0)
 
     assert sent(Privacy(scan_noise=0.5)) != sent(Privacy())

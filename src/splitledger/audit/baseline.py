@@ -16,7 +16,7 @@ from splitledger.config.job import BATCH_STUDIES, Job
 from splitledger.config.training import Training
 from splitledger.data.hospital import open_studies
 from splitledger.errors import BadInputError
-from splitledger.learning.hospital import Hospital
+from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.hyperparameters import hospital_rules
 from splitledger.learning.studies import Batch, Indices, Studies
 from splitledger.learning.tensors import decode, encode
@@ -38,8 +38,8 @@ def baseline(job: Job, alone: str | None = None) -> dict[str, Any]:
     central = central_job(job, sum(sizes))
     trunk = Trunk(central)
 
-    def model_of(studies: Studies) -> Hospital:
-        return Hospital(central, "hospital-0", secret_of(job, "baseline"), studies)
+    def model_of(studies: Studies) -> BottomAndHead:
+        return BottomAndHead(central, "hospital-0", secret_of(job, "baseline"), studies)
 
     with ThreadPoolExecutor(THREADS) as threads:
         state, served = train(central, model_of(_pool([*sites.values()], sizes)), trunk, threads)
@@ -99,7 +99,7 @@ def _pool(sites: list[Studies], sizes: list[int]) -> Studies:
     return Studies(sites[0].findings, read, sites[0].held_out, held_out_count=0)
 
 
-def train(job: Job, model: Hospital, trunk: Trunk, threads: Executor) -> tuple[bytes, bytes]:
+def train(job: Job, model: BottomAndHead, trunk: Trunk, threads: Executor) -> tuple[bytes, bytes]:
     """Returns the final state of bottom and head, and the final trunk."""
     private, shared = model.initial_state(), trunk.initial_state()
     starts = range(0, job.total_steps, job.round_steps)

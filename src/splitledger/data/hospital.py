@@ -10,7 +10,7 @@ from splitledger.learning.studies import Studies
 
 if TYPE_CHECKING:
     from splitledger.data.own import OwnStudies
-    from splitledger.learning.hospital import Hospital
+    from splitledger.learning.hospital import BottomAndHead
 
 
 def check_data(job: Job) -> None:
@@ -48,10 +48,12 @@ def open_unchanged(
     return studies
 
 
-def open_hospital(job: Job, name: str, secret: bytes, start: bytes | None = None) -> "Hospital":
-    from splitledger.learning.hospital import Hospital
+def open_hospital(
+    job: Job, name: str, secret: bytes, start: bytes | None = None
+) -> "BottomAndHead":
+    from splitledger.learning.hospital import BottomAndHead
 
-    return Hospital(job, name, secret, open_studies(job, name), start)
+    return BottomAndHead(job, name, secret, open_studies(job, name), start)
 
 
 def _open_own(job: Job, name: str) -> "OwnStudies":

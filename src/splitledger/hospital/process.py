@@ -13,7 +13,7 @@ from splitledger.hospital.diary import DiaryFiles
 from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.node import Hospital, HospitalPorts
 from splitledger.identity.credentials import Credentials
-from splitledger.learning.hospital import Hospital as Model
+from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.check import check_network
 from splitledger.learning.network.user_code import code_digest
 from splitledger.learning.terms import own_terms
@@ -40,7 +40,7 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
     history = Path(config.history) if config.history else state / "history.jsonl"
     secret = credentials.secret()
     studies = open_unchanged(job, config.name, secret, credentials.studies, is_training=True)
-    model = Model(job, config.name, secret, studies, credentials.starting_weights())
+    model = BottomAndHead(job, config.name, secret, studies, credentials.starting_weights())
     check_network(job, len(model.findings))
     terms = own_terms(job)
     step_bytes = job.largest_batch * model.cut.activation_bytes

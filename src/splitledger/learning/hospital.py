@@ -16,7 +16,7 @@ from splitledger.learning.tensors import Tensors, decode, encode, from_wire, req
 from splitledger.protocol.models import Buffer, HospitalPass, Scores
 
 
-class Hospital:
+class BottomAndHead:
     """Implements `HospitalModel`. Any number of threads may share it."""
 
     def __init__(
@@ -69,7 +69,7 @@ class Hospital:
             part.blend_statistics(state, gradients, steps=1)
 
     def held_out_activations(self, state: bytes, batch: int) -> memoryview:
-        scans = privacy.veiled(self._held_out(batch).scans, self._job.privacy, self._secret)
+        scans = privacy.noisy_scans(self._held_out(batch).scans, self._job.privacy, self._secret)
         images = self._network.images(scans)
         return self._network.wire.pack(self._bottom.infer(decode(state), images))
 

@@ -11,8 +11,7 @@ same way; Muon gives them no more than the weak ones.
 """
 
 import math
-from collections.abc import Callable, Iterable, Mapping
-from functools import partial
+from collections.abc import Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -48,12 +47,8 @@ def update(
     parts: list[Part],
     rules: dict[str, Rule],
     factories: Mapping[PartName, OptimiserFactory],
-    each: Callable[..., Iterable[None]] = map,
 ) -> None:
-    """Takes one step in place. Each part follows its rule, unless it has a factory.
-
-    Under a rule no weight's step depends on another's, so `each` may take them side by side.
-    """
+    """Takes one step in place. Each part follows its rule, unless it has a factory."""
     number = updates_in(state) + 1
     state[_UPDATES] = torch.tensor([number])
     for part in parts:
@@ -61,7 +56,8 @@ def update(
         if own and part.name in factories:
             step_with(factories[part.name], state, own, rule.share)
         else:
-            list(each(partial(_step, state, rule=rule, number=number), own, own.values()))
+            for name, gradient in own.items():
+                _step(state, name, gradient, rule, number)
 
 
 def updates_in(state: Tensors) -> int:

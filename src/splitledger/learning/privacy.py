@@ -32,11 +32,11 @@ _GREY_LEVELS = 64  # in one unit of brightness
 
 def protect(batch: Batch, findings: tuple[str, ...], privacy: Privacy, secret: bytes) -> Batch:
     epsilon = privacy.label_epsilon
-    labels = batch.labels if epsilon is None else randomised(batch, findings, epsilon, secret)
-    return Batch(veiled(batch.scans, privacy, secret), labels)
+    labels = batch.labels if epsilon is None else noisy_labels(batch, findings, epsilon, secret)
+    return Batch(noisy_scans(batch.scans, privacy, secret), labels)
 
 
-def randomised(batch: Batch, findings: tuple[str, ...], epsilon: float, secret: bytes) -> Floats:
+def noisy_labels(batch: Batch, findings: tuple[str, ...], epsilon: float, secret: bytes) -> Floats:
     """A missing label (NaN) stays missing, and that it is missing is not hidden."""
     odds = Decimal(-epsilon).exp()  # correctly rounded, which the C library's need not be
     kept = float((1 - odds) / (1 + odds))
@@ -44,7 +44,7 @@ def randomised(batch: Batch, findings: tuple[str, ...], epsilon: float, secret: 
     # The label is in the key. Otherwise an answer that changed when it was corrected would be true.
     keys = [
         ("label noise", secret, study, finding, label)
-        for study, row in zip(map(_name_of, batch.scans), truth.tolist(), strict=True)
+        for study, row in zip(map(_digest_of, batch.scans), truth.tolist(), strict=True)
         for finding, label in zip(findings, row, strict=True)
     ]
     dice = draws.uniform_for_each((2, _THRESHOLDS), keys)
@@ -55,12 +55,12 @@ def randomised(batch: Batch, findings: tuple[str, ...], epsilon: float, secret: 
     return np.where(np.isnan(batch.labels), np.nan, stretched).astype(np.float32)
 
 
-def veiled(scans: Floats, privacy: Privacy, secret: bytes) -> Floats:
+def noisy_scans(scans: Floats, privacy: Privacy, secret: bytes) -> Floats:
     if (spread := privacy.scan_noise) is None:
         return scans
     # The spread is in the key: the same noise at two strengths could be solved for.
     noise = [
-        draws.bell(scan.shape, "scan noise", secret, _name_of(scan), float(spread))
+        draws.bell(scan.shape, "scan noise", secret, _digest_of(scan), float(spread))
         for scan in scans
     ]
     # Rounded, because the last bits of a sum tell something of its terms.
@@ -68,5 +68,5 @@ def veiled(scans: Floats, privacy: Privacy, secret: bytes) -> Floats:
     return rounded / _GREY_LEVELS
 
 
-def _name_of(scan: Floats) -> bytes:
+def _digest_of(scan: Floats) -> bytes:
     return blake3(scan.tobytes()).digest()

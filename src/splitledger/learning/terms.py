@@ -13,7 +13,7 @@ from blake3 import blake3
 from splitledger.config.job import Job
 from splitledger.config.network import NetworkChoice
 from splitledger.learning import draws
-from splitledger.learning.hospital import Hospital
+from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import network_of
 from splitledger.learning.network.user_code import code_digest
 from splitledger.learning.studies import SIDE_PIXELS, Batch, Indices, Studies
@@ -40,7 +40,7 @@ def _train_once(network: NetworkChoice) -> bytes:
     findings = tuple(map(str, range(network_of(job).findings)))
     noise = functools.partial(_noise, len(findings))
     studies = Studies(findings, noise, noise, held_out_count=0)
-    hospital, trunk = Hospital(job, "hospital-0", b"probe", studies), Trunk(job)
+    hospital, trunk = BottomAndHead(job, "hospital-0", b"probe", studies), Trunk(job)
     private, shared = hospital.initial_state(), trunk.initial_state()
 
     outer = hospital.begin(private, 0)

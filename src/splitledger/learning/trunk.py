@@ -5,11 +5,8 @@ weights as they are, but where they will be by then if they keep moving as in th
 difference is the *lead*, and is kept with the optimiser's state.
 """
 
-from concurrent.futures import ThreadPoolExecutor
-
 import numpy as np
 from blake3 import blake3
-from torch import Tensor
 
 from splitledger.config.job import Job
 from splitledger.learning import hyperparameters, optimisers
@@ -25,20 +22,16 @@ from splitledger.learning.tensors import (
 )
 from splitledger.protocol.models import Buffer, RoundFacts
 
-_LARGE_WEIGHTS = 1_000_000  # a smaller trunk's round is over before other threads have woken
-
 
 class Trunk:
     """Implements `TrunkModel`. Any number of threads may share it."""
 
-    def __init__(self, job: Job, start: bytes | None = None, threads: int = 1) -> None:
-        """`threads` may share the work of a round. How many there are changes no bit."""
+    def __init__(self, job: Job, start: bytes | None = None) -> None:
+        """`start` is a part of another run's snapshot, to take the first weights from."""
         self._start = start
         self._job = job
         self._network = network_of(job)
         self._last_read: tuple[bytes, Tensors] = (b"", {})
-        is_large = sum(map(Tensor.numel, self._network.trunk.initial.values())) > _LARGE_WEIGHTS
-        self._each = ThreadPoolExecutor(threads, "rounds").map if is_large and threads > 1 else map
         self.cut = self._network.cut
 
     def held_bytes(self, studies: int) -> int:
@@ -74,7 +67,7 @@ class Trunk:
         before = {name: tensors[name].clone() for name in trunk.trained}
         gradients = {name: sums[name].div_(self._job.round_steps) for name in trunk.trained}
         rules = {"trunk": hyperparameters.trunk_rule(self._job, facts)}
-        optimisers.update(tensors, gradients, [trunk], rules, self._network.optimisers, self._each)
+        optimisers.update(tensors, gradients, [trunk], rules, self._network.optimisers)
         if facts.weight:
             measured = {name: sums[name] / facts.weight for name in trunk.momenta}
             trunk.blend_statistics(tensors, measured, facts.weight)

@@ -60,8 +60,8 @@ async def predict(
 
 async def _score(holder: Holder, scans: Floats) -> list[list[float]]:
     network, weights = holder.network, decode(holder.part)
-    veiled = privacy.veiled(scans, holder.job.privacy, holder.secret)
-    activations = network.wire.pack(holder.bottom.infer(weights, network.images(veiled)))
+    noisy = privacy.noisy_scans(scans, holder.job.privacy, holder.secret)
+    activations = network.wire.pack(holder.bottom.infer(weights, network.images(noisy)))
     try:
         features = from_wire(await holder.features(activations), network.feature_shape)
     except NonFiniteError:

@@ -41,7 +41,7 @@ async def run_server(config: NodeConfig) -> None:
     check_network(job)
     check_budget(job, Path(config.job))
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
-    model = Trunk(job, credentials.starting_weights(), config.threads)
+    model = Trunk(job, credentials.starting_weights())
     terms = own_terms(job, digest(model.initial_state()))
     members = [member.client for member in config.members.values()]
     random.shuffle(members)  # so that the servers spread over them

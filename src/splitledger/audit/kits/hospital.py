@@ -30,7 +30,7 @@ from splitledger.hospital.rebuilding import Rebuilder
 from splitledger.hospital.servers import Servers
 from splitledger.hospital.standing import Standing
 from splitledger.identity.credentials import Credentials
-from splitledger.learning.hospital import Hospital
+from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.user_code import code_digest
 from splitledger.learning.terms import own_terms
 from splitledger.process import ThreadWorkers
@@ -66,7 +66,7 @@ class Site(contextlib.ExitStack):
         self._secret = secret = credentials.secret()
         studies = open_unchanged(job, config.name, secret, credentials.studies)
         start = credentials.starting_weights()
-        self._model = model = Hospital(job, config.name, secret, studies, start)
+        self._model = model = BottomAndHead(job, config.name, secret, studies, start)
         egress = EgressFile(config.checks_egress_path, secret, waits := Waits())
         self._network = network = TlsNetwork(credentials, config.servers, proxy=config.proxy)
         self.callback(egress.close)

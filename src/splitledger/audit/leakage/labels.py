@@ -29,7 +29,7 @@ from torch.nn import functional
 from splitledger.audit.leakage.wiretap import Overheard, Victim
 from splitledger.config.job import Privacy
 from splitledger.learning.draws import Key
-from splitledger.learning.hospital import Hospital
+from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.scores import auroc
 from splitledger.learning.studies import Batch, Indices
@@ -86,9 +86,9 @@ def _windows(victim: Victim) -> Iterator[tuple[Seen, Seen]]:
         scans, labels = studies.training(indices)
         return Batch(scans, np.roll(labels, 1, axis=0))  # the order of studies is random already
 
-    bare = Hospital(replace(job, privacy=Privacy()), victim.name, victim.secret, studies)
+    bare = BottomAndHead(replace(job, privacy=Privacy()), victim.name, victim.secret, studies)
     mixed = dataclasses.replace(studies, training=passed_on)
-    twin = Hospital(job, victim.name, victim.secret, mixed)
+    twin = BottomAndHead(job, victim.name, victim.secret, mixed)
     network = network_of(job, len(studies.findings))
 
     def see(step: Overheard) -> tuple[Seen, Seen]:

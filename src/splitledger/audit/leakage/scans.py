@@ -21,7 +21,7 @@ from torch.nn import functional
 
 from splitledger.audit.leakage.wiretap import Victim
 from splitledger.config.job import Privacy
-from splitledger.learning.hospital import Hospital
+from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import build_network, network_of
 from splitledger.learning.network.definition import Setting
 from splitledger.learning.tensors import decode
@@ -54,7 +54,7 @@ def attack_scans(victim: Victim) -> ScanLeak:
     steps = sorted(victim.steps()[-_STEPS:], key=lambda step: -len(step.features))
     sent = [victim.begin(step.state, step.batch).activations for step in steps]
     overheard = [network.wire.unpack(each) for each in sent]
-    bare = Hospital(replace(job, privacy=Privacy()), victim.name, victim.secret, studies)
+    bare = BottomAndHead(replace(job, privacy=Privacy()), victim.name, victim.secret, studies)
     truth = torch.cat([network.images(bare.read(step.batch).scans) for step in steps])
     held_out = studies.held_out(np.arange(min(_PUBLIC_SCANS, studies.held_out_count)))
     public = _Public(network.images(held_out.scans), job.privacy.scan_noise or 0)

@@ -23,7 +23,7 @@ from splitledger.data.hospital import open_studies, open_unchanged
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.credentials import Credentials
 from splitledger.learning import draws
-from splitledger.learning.hospital import Hospital
+from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.studies import Studies
 from splitledger.learning.terms import own_terms
 from splitledger.learning.trunk import Trunk
@@ -41,7 +41,7 @@ class Overheard(NamedTuple):
     feature_gradient: bytes
 
 
-class Victim(Hospital):
+class Victim(BottomAndHead):
     """A hospital whose steps are overheard."""
 
     def __init__(

@@ -20,7 +20,7 @@ from splitledger.data.hospital import open_unchanged
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.standing import Standing
 from splitledger.identity.credentials import Credentials
-from splitledger.learning.hospital import Hospital
+from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.terms import own_terms
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.entries import TRUNK, Closed, Filed, Saved, encode
@@ -126,7 +126,9 @@ def _open_hospitals(
             secrets[name] = disks.secret_of(folder, name)
             kept = Credentials(folder.credentials(name)).studies
             studies = open_unchanged(log.job, name, secrets[name], kept)
-            models[name] = Hospital(log.job, name, secrets[name], studies, _start_of(folder, name))
+            models[name] = BottomAndHead(
+                log.job, name, secrets[name], studies, _start_of(folder, name)
+            )
         except BadInputError:
             if name not in log.state.retired:
                 raise
