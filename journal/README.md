@@ -1,56 +1,75 @@
 # Journal
 
-One file for each key decision: the problem, the options with their numbers, and what we got wrong.
+One file for each key decision. Each opens with the problem and the decision, and goes on to the options
+that lost, their numbers, and what we got wrong. Begin with [the starting design](design.md);
+[the glossary](../docs/glossary.md) has the words.
+
+A journal is history: its figures and commands are of the commits that it names, and [the
+docs](../docs/README.md) have this version's. Most options that were built can be had with `git checkout`.
+Where one was only a trial, or only reasoned through, the file says so.
 
 The first commit that did the main job from start to finish is 61d4055, tagged `first-working`. Later
 versions are measured against it.
 
-| the protocol | |
-|---|---|
-| [reading](reading.md) | what the literature on U-shaped and label-private split learning means for us |
-| [deciding](deciding.md) | etcd only orders; a pure function decides |
-| [witnesses](witnesses.md) | when a hospital may be told |
-| [etcd as a log](etcd-as-a-log.md) | the client, and what it costs |
-| [bundles](bundles.md) | a write to the ledger for each step, or for many |
-| [hubs](hubs.md) | heartbeats, choosing a server, and other costs that grew with the square |
-| [the ledger's gate](ledger-gate.md) | no member votes on a disk that it found |
-| [rounds](rounds.md) | who closes one, and how large it is |
-| [summers](summers.md) | summing a round where its gradients lie, so that no one server limits |
-| [replication](replication.md) | each step's gradient or only the sums, and what a copy costs |
-| [nodes](nodes.md) | coroutines over ports, and one connection for each conversation |
-| [transport](transport.md) | moving 16 MiB through TLS cheaply, on many cores |
-| [long links](long-links.md) | filling 1 Gbit/s at 20 ms |
-| [memory](memory.md) | keeping RSS within the budget, without paying for every page again |
-| [holding](holding.md) | the autograd graph, or computing it again |
-| [egress](egress.md) | one way out of a hospital, its record, and the site's policy |
-| [hostile peers](hostile-peers.md) | shares, enormous gradients, and what fuzzing found |
+| safety | we chose | over |
+|---|---|---|
+| [The starting design](design.md) | compute, then decide, then apply; one trunk | a pipeline of servers; trunks that are averaged |
+| [Deciding](deciding.md) | etcd only orders, and a pure function decides | a transaction in etcd for each step |
+| [Witnesses](witnesses.md) | tell a hospital once two servers have the entry on disk | one server; a majority |
+| [The ledger's gate](ledger-gate.md) | no member votes on a disk that it found | three gates that let it, which a model refuted |
+| [Replication](replication.md) | three copies of each step's gradient | copies of each round's sum alone |
+| [Room](room.md) | memory is granted before a byte is sent | two simpler rules for how many passes run at once |
+| [Membership](membership.md) | each change to a live run is an entry in the log | editing the job and node files |
+| [Nodes](nodes.md) | coroutines, and a connection for each conversation | state machines; multiplexing |
 
-| learning | |
-|---|---|
-| [the update rule](update-rule.md) | the optimisers compared |
-| [staleness](staleness.md) | what it, its bound and pace cost |
-| [one machine](one-machine.md) | why cores idled, why the largest site finished last, and knobs that did nothing |
-| [pace](pace.md) | keeping the sites together |
-| [synthetic studies](synthetic-studies.md) | how hard they are, and why |
-| [numerics](numerics.md) | the same bits everywhere |
-| [label protection](label-protection.md) | three defences compared, and holes between runs |
-| [leakage](leakage.md) | playing a curious trunk, and a poor defence for scans |
-| [plain modules](plain-modules.md) | a user's network as pure functions: weights, dropout and BatchNorm |
-| [compression](compression.md) | what a smaller cut gains and costs |
+| speed | we chose | over |
+|---|---|---|
+| [Transport](transport.md) | OpenSSL on our own buffers, and two loops in C | Python's `ssl`; gRPC |
+| [Long links](long-links.md) | keep to the connection that is up to speed | overlapping uploads; larger buffers |
+| [Memory](memory.md) | keep freed memory, within an allowance | keeping all of it, or none |
+| [Holding](holding.md) | hold the autograd graph | computing it again |
+| [etcd as a log](etcd-as-a-log.md) | its JSON gateway | gRPC |
+| [Bundles](bundles.md) | one server writes many steps to the ledger at once | a write for each step |
+| [Rounds](rounds.md) | one server closes them, and they stretch | fixed rounds, closed in turn |
+| [Summers](summers.md) | gradients are added up where they lie | fetching them all to one server |
+| [Hubs](hubs.md) | two servers pass on everyone's health | heartbeats from all to all |
+| [One machine](one-machine.md) | keep each node to six cores | a dozen knobs that did nothing |
+| [Replay](replay.md) | small tasks, on a process for each core | threads |
+| [Compression](compression.md) | bfloat16 or 8 bits, on request | one scale for each study |
+| [Benchmarks](benchmarks.md) | each reference at its best | its usual, slower way |
 
-| running and checking | |
-|---|---|
-| [the launcher](launcher.md), [relays](relays.md) | one machine, with faults from outside |
-| [replay](replay.md) | on every core |
-| [benchmarks](benchmarks.md) | what we are compared with, and each reference at its best |
-| [checking apart](checking-apart.md) | replay from kits, and rebuilding several steps at once |
-| [membership](membership.md) | admitting, adding, draining, pausing and replacing in a live run |
-| [kits](kits.md) | provisioning, keys made on site, one port, and `preflight` |
-| [revocation](revocation.md) | a signed list, and what it takes to put a node out of etcd |
-| [scans](scans.md) | a hospital's own files: the cache, the fingerprint, and who says where they are |
-| [using the result](using-the-result.md) | how a hospital knows that a snapshot is complete, and what is exported |
-| [the console](console.md) | what an operator can know, what health means, and what watching costs |
-| [documentation](documentation.md) | pages that a test types into real shells |
-| [first use](first-use.md) | a newcomer on ten machines, and each stumble |
-| [simulation](simulation.md) | the nodes on virtual time |
-| [bugs](bugs.md) | every one that was found |
+| learning | we chose | over |
+|---|---|---|
+| [The update rule](update-rule.md) | Muon, with look-ahead | Adam |
+| [Staleness](staleness.md) | a loose bound, and a cap on steps in flight | a tight bound; larger rounds |
+| [Pace](pace.md) | a site that is ahead waits a little | priority in each server's queue |
+| [Synthetic studies](synthetic-studies.md) | moderately faint findings | two fainter kinds |
+| [Numerics](numerics.md) | only those savings that keep PyTorch's bits | quicker sums in another order |
+| [Plain modules](plain-modules.md) | a user's `nn.Module`s, made pure | copies of them; a lock round dropout |
+
+| privacy and security | we chose | over |
+|---|---|---|
+| [Reading](reading.md) | to treat activations as patient data | trusting the U shape to hide them |
+| [Egress](egress.md) | one way out, with a sealed record | syncing every line of it, or none |
+| [Label protection](label-protection.md) | randomised response | noise on the gradient; secret heads |
+| [Leakage](leakage.md) | attack what servers really received; noise on scans | noise on activations |
+| [Hostile peers](hostile-peers.md) | weigh a gradient by its size; a share for each site | clipping at a fixed size |
+| [Revocation](revocation.md) | a signed list | an entry in the log |
+
+| using it | we chose | over |
+|---|---|---|
+| [Kits](kits.md) | a folder for each node, and keys made on site | a script that made every key |
+| [Scans](scans.md) | decode first, in processes, and fingerprint the result | threads; a digest of each file |
+| [Using the result](using-the-result.md) | a `torch.export` program | a state dict; TorchScript |
+| [The console](console.md) | read the log; healthy means saving steps | polling the servers |
+| [First use](first-use.md) | a newcomer on ten machines, and each stumble | trusting the tutorial's test |
+
+| testing | we chose | over |
+|---|---|---|
+| [Simulation](simulation.md) | the real nodes, on virtual time | simulating a model of them |
+| [The launcher](launcher.md) | the kernel ends the nodes when it dies | signal handlers; a pipe |
+| [Relays](relays.md) | processes that slow and cut links | packet filters, which need root |
+| [Checking apart](checking-apart.md) | each party replays its own part | one joint replay |
+| [Documentation](documentation.md) | a test types the pages into shells | generated pages |
+
+[Bugs](bugs.md) has each bug that was found: its symptom, its cause and its mend.

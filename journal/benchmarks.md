@@ -1,8 +1,11 @@
 # Measuring against references
 
-**The problem.** A speed means little alone, and a ratio is only as good as its denominator. It is
-easy to write a slow reference without meaning to. [The method](../docs/benchmarks.md) is in the docs;
-this is how each reference came to be what it is.
+**The problem.** A speed means little alone, so we compare ours with other ways of doing the same step.
+But it is easy to write a slow reference without meaning to, and then the ratio flatters us.
+
+**The decision.** Each reference runs in the fastest way that we could find for it, even where that makes
+us miss a target (bb6f215, d51f0d4). [The method](../docs/benchmarks.md) says what each one is; this file
+says how it came to be so.
 
 Unless said otherwise, a figure is one run on a quiet virtual machine with 32 cores, with 40 hospitals
 and 16 servers: `python -m benchmarks NAME --repeats 1 --seconds 12` at 64c640e. Single runs chose

@@ -1,7 +1,11 @@
 # Bugs
 
-Every bug found in the product, with how it showed, its cause and its fix. A seed reproduces a
-failure only on the code of its day: any change to the nodes moves every later random draw.
+The bugs that were found in the running system, oldest first: how each showed, its cause, and the commit
+that mended it. Those found by [fuzzing](hostile-peers.md#fuzzing),
+[in the console](console.md#what-looking-at-it-found), [by a newcomer](first-use.md) and
+[in changing a live run](membership.md) are told there. A simulation's seed reproduces a failure only on
+the code of its day, since any change to the nodes moves every later random draw.
+[The glossary](../docs/glossary.md) has the words.
 
 ## A retired server died of a `ValueError`
 
@@ -9,7 +13,7 @@ failure only on the code of its day: any change to the nodes moves every later r
   the operator retires stops with `'trunk-0' is not in list`, and not with its message.
 - **Cause.** Reading the entry woke other tasks before the follower's `FatalError` had stopped them,
   and they looked for their own name in a ring that no longer had it.
-- **Fix.** `Peers.ring` always has the server's own name.
+- **Fix** (1707141). `Peers.ring` always has the server's own name.
 
 ## A one-way cut held a hospital for a whole lease
 
@@ -18,9 +22,9 @@ failure only on the code of its day: any change to the nodes moves every later r
   mirror image: a hospital that cannot hear keeps its room, and another waits 2.15 s.
 - **Cause.** A tick said only "I am alive". The deaf server ticked on while it waited for a vote that
   would never arrive, and the hospital took that for a step in good hands.
-- **Fix.** A tick now says "I am alive and I hear you": an end that has heard nothing for `DEAF_S`
-  stops ticking. Declining steps when the server is out of touch with the ledger would have mended
-  only the first case. `test_a_peer_that_cannot_hear_is_given_up` shows it on real sockets.
+- **Fix** (1707141). A tick now says "I am alive and I hear you": an end that has heard nothing for
+  `DEAF_S` stops ticking. Declining steps when the server is out of touch with the ledger would have
+  mended only the first case. `test_a_peer_that_cannot_hear_is_given_up` shows it on real sockets.
 
 ## A server that was cut off retired hospitals that were training
 
@@ -28,7 +32,7 @@ failure only on the code of its day: any change to the nodes moves every later r
   retire a hospital whose saved steps it has just read. Retiring cannot be undone.
 - **Cause.** With no peer in sight it was first in line, and it saw hospitals only through its own
   connections and its peers' heartbeats.
-- **Fix.** A saved step counts as a sighting, and time does not count while no peer answers. Two
+- **Fix** (1707141). A saved step counts as a sighting, and time does not count while no peer answers. Two
   servers that are cut off together for all of `retire_after_s` can still retire a hospital that has
   finished its steps and is only waiting.
 
@@ -37,7 +41,7 @@ failure only on the code of its day: any change to the nodes moves every later r
 - **Symptom.** None seen: found by reading, while mending the one-way cut.
 - **Cause.** `silent_s` reads up to the next frame. TLS then holds that whole record, so the task
   that waits for the socket to be readable sleeps on until the next tick.
-- **Fix.** `silent_s` wakes that task when it finds a frame.
+- **Fix** (1707141). `silent_s` wakes that task when it finds a frame.
 
 ## Steps waited a whole lease for room on a server that could not grant any
 
@@ -46,8 +50,8 @@ failure only on the code of its day: any change to the nodes moves every later r
   1 and 3 of 50 seeds showed gaps of over 8 s.
 - **Cause.** Readiness was checked once, at `Ask`. A server that then lost the log, or the newest
   version, found the trunk too stale to grant anything, and ticked on while the step waited.
-- **Fix.** The doorway puts out those who wait, as `not-ready`, when its server is stuck. The worst
-  of the same 50 seeds became 4.13 s and 4.68 s.
+- **Fix** (89e5a6f). A server that is stuck turns away those who wait, as `not-ready`. The worst of the
+  same 50 seeds became 4.13 s and 4.68 s.
 
 ## A server with a hung disk slowed every step and round of the others
 
@@ -58,9 +62,9 @@ failure only on the code of its day: any change to the nodes moves every later r
   that server to be slow. It chose its candidates once, so it went on waiting for a hung one after a
   sound one had come up. And a server never counted its own disk as slow, so a closer
   limped on, writing to it and reading from it, just fast enough not to be replaced (seed 1788).
-- **Fix.** A shunned server is waited for a tenth as long once there are two copies, candidates are
-  chosen afresh, and a server that has shunned itself writes to and reads from its peers first.
-  Shunning itself for writes alone made seed 1788 worse, 6.78 s; with reads it is 3.48 s.
+- **Fix** (89e5a6f, 97ad289). A shunned server is waited for a tenth as long once there are two copies,
+  candidates are chosen afresh, and a server that has shunned itself writes to and reads from its peers
+  first. Shunning itself for writes alone made seed 1788 worse, 6.78 s; with reads it is 3.48 s.
 
 ## Hospitals went back to a server whose processors had hung
 
@@ -68,8 +72,8 @@ failure only on the code of its day: any change to the nodes moves every later r
   on average.
 - **Cause.** A server's pace was measured only on steps that succeeded, so one that let every lease
   run out kept its good record.
-- **Fix.** A step that runs out of time counts towards the pace. The same ten jobs took 30.9 s. The
-  first step on such a server still costs its hospital a whole lease.
+- **Fix** (89e5a6f). A step that runs out of time counts towards the pace. The same ten jobs took 30.9 s.
+  The first step on such a server still costs its hospital a whole lease.
 
 ## A server went on sending `Save` after the lease had ended
 
@@ -77,7 +81,7 @@ failure only on the code of its day: any change to the nodes moves every later r
   first sent after their lease's end, and such steps were saved.
 - **Cause.** The lease was checked once for each proposal, but etcd's client tries one member after
   another for up to 5 s. The simulator's ledger does not, so no seed could show it.
-- **Fix.** An attempt to propose `Save` is cancelled when the lease ends, and `Refuse` follows.
+- **Fix** (61d4055). An attempt to propose `Save` is cancelled when the lease ends, and `Refuse` follows.
 
 ## A hospital on a 30 Mbit/s link saved almost nothing
 
@@ -85,8 +89,8 @@ failure only on the code of its day: any change to the nodes moves every later r
   of the 10 s lease.
 - **Cause.** The next upload began when the kernel had *accepted* the last byte. The 4 MB still in its
   buffer then shared the link, and arrived 2.2 s late.
-- **Fix.** After a slow upload, the next waits for the features. A lease that the link cannot meet at
-  all is now bad input.
+- **Fix** (61d4055). After a slow upload, the next waits for the features. A lease that the link cannot
+  meet at all is now bad input.
 
 ## Losing every disk at once ended in success
 
@@ -94,38 +98,38 @@ failure only on the code of its day: any change to the nodes moves every later r
   same ID and finished, with some 42 steps that had been reported saved gone.
 - **Cause.** That is beyond the fault model, and no node has anything left to notice it by. But the
   launcher had seen the old log.
-- **Fix.** It remembers the last witnessed link, shows it to each server, and stops if one has another.
-  The first fix waited for the new log to grow as long as the old, and the audit showed a run that
-  finished before that. A server now writes to learn where the log ends. A third
-  play showed rolled-back hospitals getting in before the launcher, which now holds them until it has looked.
+- **Fix** (61d4055, 4b7fb44, 84e624b). It remembers the last witnessed link, shows it to each server, and
+  stops if one has another. The first fix waited for the new log to grow as long as the old, and the audit
+  showed a run that finished before that. A server now writes to learn where the log ends. A third play
+  showed rolled-back hospitals getting in before the launcher, which now holds them until it has looked.
 
 ## A hospital that lost its disk left steps without an outcome
 
 - **Symptom.** The independent audit: after a wipe, up to four steps stayed "submitted" for ever, and
   one to five outcomes were reported twice. No weight was wrong.
 - **Cause.** The memo of what was open and what had been reported was lost with the disk.
-- **Fix.** The hospital sends its memo whenever it asks for news, and the servers pass it round.
+- **Fix** (61d4055). The hospital sends its memo whenever it asks for news, and the servers pass it round.
 
 ## The launcher went blind when every server was paused
 
 - **Symptom.** The independent audit: after `pause trunk-*`, later events fired only at the end of the
   job, so the drill tested less than it said.
-- **Fix.** Ending a pause wakes whoever waits for it.
+- **Fix** (61d4055). Ending a pause wakes whoever waits for it.
 
 ## A member and a server that both vanished in a blackout stopped the run for ever
 
 - **Symptom.** The independent audit: `vanish trunk-0`, `vanish ledger-0` and `kill *` together. The two
   members waited for trunk-0's testimony, and trunk-0 could not be retired without the ledger.
 - **Cause.** While the server may only be late, waiting is right: it could be the last witness.
-- **Fix.** An operator's request to retire a server is passed on in the others' testimony at once. It
-  then counts as the one trunk disk that may be lost.
+- **Fix** (e47da1e). An operator's request to retire a server is passed on in the others' testimony at
+  once. It then counts as the one trunk disk that may be lost.
 
 ## Hospitals that vanished together were retired one `retire_after_s` apart
 
 - **Symptom.** Simulation, seed 2193: three hospitals vanish, and the job stands still while each
   is retired a whole period after the last. By default that is a day each.
 - **Cause.** The watch began afresh after every retirement, and forgot how long it had watched.
-- **Fix.** One watch runs for the life of the server.
+- **Fix** (d79d53e). One watch runs for the life of the server.
 
 ## The death of the closer made every other server turn steps away
 
@@ -133,15 +137,16 @@ failure only on the code of its day: any change to the nodes moves every later r
   healthy hospital waits 5.17 s.
 - **Cause.** The fix for stuck servers above. All others asked the dead closer for its version and
   waited out its silence, which is just as long as counts for stuck. Hospitals then shunned them all.
-- **Fix.** Fetching a version ends when heartbeats show the source gone. The seed's gap is 2.36 s.
+- **Fix** (41d242c). Fetching a version ends when heartbeats show the source gone. The seed's gap is
+  2.36 s.
 
 ## A server with no peer in sight went on granting room
 
 - **Symptom.** Simulation, seed 7678: one of five servers loses its peers but not the ledger, and a
   healthy hospital waits 7.19 s.
 - **Cause.** It let in one waiting step after another, each to fail slowly for want of a second copy.
-- **Fix.** It counts as stuck, and does not keep a hospital waiting for a witness that cannot come.
-  The seed's gap is 1.13 s.
+- **Fix** (41d242c). It counts as stuck, and does not keep a hospital waiting for a witness that cannot
+  come. The seed's gap is 1.13 s.
 
 ## Overload stopped all progress
 
@@ -149,43 +154,45 @@ failure only on the code of its day: any change to the nodes moves every later r
   for an expired lease.
 - **Cause.** A pass that had run for a second stopped counting against a server's slots, on the theory
   that its link was slow. On a starved machine that let all 160 begin, and none could end in time.
-- **Fix.** A server times its own computing, and has fewer slots the slower that is. On 4 cores the same
-  nodes then saved all 400 steps of a job in 89 s, with 284 refusals.
+- **Fix** (41d242c). A server times its own computing, and has fewer slots the slower that is. On 4 cores
+  the same nodes then saved all 400 steps of a job in 89 s, with 284 refusals.
 
 ## One sick ledger member kept two healthy ones apart for ever
 
 - **Symptom.** Random drills 1002 and 1201 on virtual machines hung. One member's etcd could not start.
 - **Cause.** That member was back at the gate within half a second, and founded a cluster of two with
   whichever healthy member came next. The healthy two were never free together.
-- **Fix.** For a while after its etcd has failed, a member takes part only in a founding of three.
+- **Fix** (8f01931). For a while after its etcd has failed, a member takes part only in a founding of
+  three.
 
 ## The launcher chose ports that the kernel also gave out
 
 - **Symptom.** 4 of some 55 random drills on those machines: a restarted member found its port taken.
 - **Cause.** We had assumed that outgoing calls use ports from 32768. There they began at 16384.
-- **Fix.** The launcher reads the range.
+- **Fix** (8f01931). The launcher reads the range.
 
 ## `verify` faulted a run whose other server had been retired
 
 - **Symptom.** Two servers, one vanishes: "saved with its gradient on too few disks".
-- **Fix.** It counts the servers that were in the run at that position of the log.
+- **Fix** (8f01931). It counts the servers that were in the run at that position of the log.
 
 ## Two healthy members in different clusters waited for ever
 
 - **Symptom.** Random drill 3200 on virtual machines. Two members founded a cluster while the third was
   paused. It woke with its old etcd, and one of the two vanished before it had noticed.
 - **Cause.** A member gave up its etcd only if another was waiting at the gate, or was committing.
-- **Fix.** It also gives up if it cannot commit for a long while although another member's etcd answers.
+- **Fix** (a95aa7c). It also gives up if it cannot commit for a long while although another member's etcd
+  answers.
 
 ## `run` ignored SIGINT when it had been started in the background
 
 - **Symptom.** The test that interrupts a run hung when the suite was started with `&`.
-- **Fix.** `run` handles SIGINT itself, whatever it inherited.
+- **Fix** (1ca2844). `run` handles SIGINT itself, whatever it inherited.
 
 ## Adam's square root depended on the processor
 
 - **Symptom.** Replay on an emulated Intel processor refused the run: its fingerprint differed.
-- **Cause and fix.** See [numerics](numerics.md).
+- **Cause and fix** (11c2d0a). See [numerics](numerics.md).
 
 ## A server that was catching up dropped a new hospital's gradients
 
@@ -193,34 +200,36 @@ failure only on the code of its day: any change to the nodes moves every later r
   the trunk needs it".
 - **Cause.** A step counted as over if the log had no account for its hospital. That was right until
   hospitals could be admitted: a server that had lost its log had not read that far yet.
-- **Fix.** Only retirement ends all of a hospital's steps.
+- **Fix** (4c52e1e). Only retirement ends all of a hospital's steps.
 
 ## Two runs with different ε gave labels away for certain
 
 - **Symptom.** None. It was found by asking what `[start]` with another `label_epsilon` reveals.
-- **Cause and fix.** See [label protection](label-protection.md).
+- **Cause and fix** (025b7ba). See [label protection](label-protection.md).
 
 ## A scribe that had been paused saved a step after its lease
 
 - **Symptom.** `python -m tests.independent drill DIR sleeping-scribe`: 7 late writes in two runs, one of
   which beat the `Refuse`. No check had seen it, as each compared times within one process.
 - **Cause.** A `HandIn` says how much time is left, and the scribe counted from when it read that.
-- **Fix.** It counts from a time at which it was running, 0.2 to 0.3 s before. Asking the scribe for its
-  clock would cover the network too, but costs each step a round trip, and etcd has no such guard either.
+- **Fix** (2beb146). It counts from a time at which it was running, 0.2 to 0.3 s before. Asking the scribe
+  for its clock would cover the network too, but costs each step a round trip, and etcd has no such guard
+  either.
 
 ## A server that had lost its log knew only its node file
 
 - **Symptom.** The drills `stale-files` and `replacing` waited for good: the ledger for two drained
   servers, and a server for a ledger whose members had moved.
 - **Cause.** Both addresses are in the log, which that server could get only from the ledger.
-- **Fix.** Heartbeats tell it of added servers, which it names when it testifies, and of moved members.
+- **Fix** (baa910f). Heartbeats tell it of added servers, which it names when it testifies, and of moved
+  members.
 
 ## A server that was behind deleted a snapshot's trunk
 
 - **Symptom.** Simulation seed 21575, on 4b1bec5: the last server never settled.
 - **Cause.** After a blackout its log ended before the snapshot's marker, so it took the state of the
   newest version for garbage. Its part of the snapshot could be made again, but not that blob.
-- **Fix.** The newest version's state is never garbage, as an unread marker may name it.
+- **Fix** (ca3a423). The newest version's state is never garbage, as an unread marker may name it.
 
 ## A hospital that lost power lost the end of its history
 
@@ -228,7 +237,8 @@ failure only on the code of its day: any change to the nodes moves every later r
   hospitals that had lost power: a line began with zero bytes. One had lost 450 s of lines.
 - **Cause.** The history was never synced, which we had taken to cost a few lines at most. The servers'
   memo said that those outcomes had been reported, so they were not reported again.
-- **Fix.** The history is synced before the memo is sent, and a torn last line is cut off at the start.
+- **Fix** (c92bcd5, 112a018). The history is synced before the memo is sent, and a torn last line is cut
+  off at the start.
 
 ## A look from the console killed a server just after an admission
 
@@ -236,14 +246,14 @@ failure only on the code of its day: any change to the nodes moves every later r
   a second after `admit`.
 - **Cause.** The log counts as a witness that a hospital is there. So a new one was among those lately
   seen before any memo of it had come, and the answer to `LookAround` has a memo for each.
-- **Fix.** That answer leaves out a hospital without a memo.
+- **Fix** (c0cb37c). That answer leaves out a hospital without a memo.
 
 ## A starved scribe posted a Save just after its lease
 
 - **Symptom.** The independent audit's `random-10002`, at a load of 110 on 32 cores: a Save was posted again
   0.17 s after its lease had ended. The step was refused.
 - **Cause.** Only cancellation stopped the ledger client's retries, and one began before that reached it.
-- **Fix.** Each attempt reads the clock before it posts.
+- **Fix** (822c9f4). Each attempt reads the clock before it posts.
 
 ## The launcher took a dying server's word
 
@@ -251,4 +261,4 @@ failure only on the code of its day: any change to the nodes moves every later r
   repeated two outcomes before the run stopped with the right error.
 - **Cause.** The launcher holds such a hospital back until it has checked a running server's log. Servers
   that it had just killed took a second to die, and their last answers still counted.
-- **Fix.** They no longer do.
+- **Fix** (45504ee). They no longer do.

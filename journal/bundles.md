@@ -1,11 +1,13 @@
 # A write to the ledger for each step, or bundles
 
-## The problem
+**The problem.** At first each saved step was one write to the ledger, and each write woke every trunk
+server. With a model that weighs nothing, a step still cost 44 ms of processor time on 16 servers, where
+all the real arithmetic is about 55. On 64 servers the cluster could not reach 500 steps a second at all.
+No function stood out in the profile. What costs is *waking a process*: 0.2 to 0.4 ms each time, with cold
+caches.
 
-With a model that weighs nothing, a step still cost 44 CPU-ms on 16 servers, where all its arithmetic
-is about 55. On 64 servers the cluster could not reach 500 steps a second at all. The profile was
-flat: no function stood out. What costs is *waking a process*, 0.2 to 0.4 ms each time with cold
-caches, and one write to etcd woke every server and, through its gateway, etcd once for each.
+**The decision.** One server, the *scribe*, collects everyone's proposals to save a step for some
+milliseconds, and writes them as one *bundle* (19cc52d). A step costs less, and is decided a little later.
 
 ## Options
 
@@ -50,9 +52,9 @@ The price is a slower decision, and it is set by how long the scribe collects. O
 | CPU-ms a step | 30.4 | 24.7 | 26.0 | 21.2 |
 | decided, median and 99th percentile | 17, 33 ms | 27, 51 ms | 41, 87 ms | 64, 226 ms |
 
-So it is now 1 ms a server, which leaves 64 servers at 50 ms. A hospital's steps are still decided one
-after another, which allows it over 30 a second; the largest site's link carries 7.4. A scribe that is
-paused costs each step that meets it 0.4 s.
+So it is now 1 ms a server (2ad6808), which leaves 64 servers at 50 ms. A hospital's steps are still
+decided one after another, which allows it over 30 a second; the largest site's link carries 7.4. A scribe
+that is paused costs each step that meets it 0.4 s.
 
 ## Memory
 
@@ -64,7 +66,7 @@ What is known to grow is repair's record of each round, and etcd's Raft log up t
 
 ## Wrong guesses
 
-- That a faster event loop would help. With uvloop, in two runs side by side on a crowded machine
-  (20 hospitals, 8 servers, 60 steps a second), a step cost 27.8 CPU-ms against 28.2.
+- That a faster event loop would help. With uvloop (a trial, not committed), in two runs side by side on a
+  crowded machine (20 hospitals, 8 servers, 60 steps a second), a step cost 27.8 CPU-ms against 28.2.
 - That a few ms were within reach. A step is still some twenty messages and half a dozen fsyncs, each of which
   wakes a thread.

@@ -1,7 +1,10 @@
 # Replay where nobody holds everything
 
-**The problem.** `replay` and `verify` read every node's folder, so on separate machines they needed
-every hospital's secret and weights in one place.
+**The problem.** `replay` and `verify` read every node's folder. On separate machines that would mean
+bringing every hospital's secret and weights to one place, which is what the project exists to avoid.
+
+**The decision.** Each party checks its own part from its own machine, with the trunk servers' help
+(5a28858). A hospital computes its saved steps again, and the operator the trunk's versions.
 
 **Options.**
 
@@ -24,13 +27,14 @@ hospital keeps its whole standing at each marker, which is `in_flight` states.
 
 ## Rebuilding several steps at once
 
-A rebuild recomputed one step at a time, so the link and both processors waited for each other. Each
-step names the weights that it read, which are up to `in_flight` steps old, so exactly as many can be
-recomputed at once as were in flight the first time. Replay from a kit uses the same code.
+A hospital that has lost its disk *rebuilds* its weights by computing its saved steps again. It did that
+one step at a time (until 7f9ef1b), so the link and both processors waited for each other. Each step names
+the weights that it read, which are up to `in_flight` steps old, so exactly as many can be recomputed at
+once as were in flight the first time. Replay from a kit uses the same code.
 
-`python -m benchmarks.rebuild`, with 4 in flight, three rebuilds each. "One at a time" is the same code
-with `Rebuilder` given 1. The two ran side by side on 20 cores with a load average of 50 to 65 from other
-work, so the first row is starved of processors and says little about a quiet machine.
+`python -m benchmarks.rebuild`, at 3a17c49, with 4 in flight, three rebuilds each. "One at a time" is the
+same code with `Rebuilder` given 1. The two ran side by side on 20 cores with a load average of 50 to 65
+from other work, so the first row is starved of processors and says little about a quiet machine.
 
 | steps a second | one at a time | four at once |
 |---|---|---|

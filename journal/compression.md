@@ -1,10 +1,14 @@
 # Compressing the cut
 
-## The problem
+**The problem.** A step sends 16 MiB of activations across the *cut* between hospital and server, and
+takes as much back. At 20 Mbit/s that is 6.7 s each way, and nothing else about the step matters. Whatever
+shrinks them must replay exactly, and have a size that is known before the server grants memory. That
+rules out carrying the rounding error over to the next step, which is state, and entropy coding, whose
+size varies.
 
-At 20 Mbit/s a step's 16 MiB take 6.7 s each way, and nothing else about the step matters. Whatever
-shrinks them must replay, and have a size that is known before room is granted. That rules out carrying
-the rounding error over to the next step, which is state, and entropy coding, whose size varies.
+**The decision.** A job may choose bfloat16, or 8 bits with a scale for each row (3c75cf6). Both are off
+by default. The figures here are of 2c0958b; [the guide](../docs/networks.md#thin-links) has this
+version's.
 
 ## Formats
 
@@ -17,7 +21,7 @@ On the first batch of the stand-in network. The error is relative to the tensor'
 | **int8, a scale for each row of the maps** | 131,328 | 0.96% | 0.98% | 5.5 + 3.0 |
 
 We expected one scale for each study to round most of the gradient to zero. It lost 2.8% of the values
-that way, against 1.6%. Rows cost nothing more, and were kept.
+that way, against 1.6%. Rows cost nothing more, and only they were committed.
 
 ## Accuracy
 
@@ -43,7 +47,7 @@ of the whole, and rounding might matter more near there.
 |---|---|---|
 | float32 | 0.137, 0.138, 0.136 | 0.149 |
 | bfloat16 | 0.255, 0.266, 0.260 | 0.298 |
-| int8, at first | 0.309, 0.347, 0.366 | 0.595 |
+| int8, at first (1e030b8) | 0.309, 0.347, 0.366 | 0.595 |
 | **int8, since 9d939b0** | **0.537, 0.537, 0.538** | 0.595 |
 
 We first blamed the busy machine for int8's shortfall, and then too few steps in flight; eight gave 0.33.

@@ -1,7 +1,11 @@
 # The console
 
-Users of other frameworks tell of a site that was shown as healthy for weeks while its certificate was
-being rejected. So here health means saving steps, and the page begins with a verdict.
+**The problem.** An operator must be able to see at a glance whether a run needs them. Users of other
+frameworks tell of a site that was shown as healthy for weeks while its certificate was being rejected.
+And watching must not slow the run.
+
+**The decision.** The console reads the log, as a trunk server does, and calls a hospital healthy only
+while it saves steps (a74827b). The figures here are of 8ec595b.
 
 ## Where it gets its facts
 
@@ -61,6 +65,8 @@ Werkzeug. A scalar's record is some twenty lines to write out, and costs 5 µs a
 (`python -m timeit` on `Curves.add`). The tests read it back with TensorBoard.
 
 ## What looking at it found
+
+These were mended by 8ec595b.
 
 - The page stopped drawing as soon as a server answered. A message is encoded as an array, also in JSON.
   The browser tests now fail on any error in the script.

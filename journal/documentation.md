@@ -1,10 +1,11 @@
 # Keeping the documentation true
 
-## The problem
+**The problem.** Each feature came with a page of its own. The job file's keys were in tables on four
+pages, one of which had a row twice and none of which had them all. No page led from installing to a
+model, and almost no command on a page was ever run.
 
-Each feature came with a page of its own. The job file's keys were in tables on four pages, one of which
-had a row twice and none of which had them all. No page led from installing to a model, and almost no
-command on a page was ever run.
+**The decision.** The pages are written by hand, and tests type their commands into real shells and
+compare the reference with the code (9465a46, a2671db).
 
 ## Options
 
@@ -22,7 +23,7 @@ A block is typed unless the page says why not, and a test fails if one is left o
 in the hospital's guide within minutes. Seven changes made on purpose (a default, a new key, an option, a
 heading, a function's name, a key in an example, an option's arguments) each failed `test_pages.py`.
 
-| `time pytest tests/docs/…`, one run on a shared machine | processor seconds |
+| `time pytest tests/docs/…`, one run on a shared machine, at 41076ff | processor seconds |
 |---|---|
 | `test_typing.py -k tutorial` | 245 |
 | `test_typing.py -k guides` | 65 |

@@ -1,10 +1,13 @@
 # One way out, and a record of it
 
-## The problem
+**The problem.** A security officer must be able to check what leaves the hospital, and had nothing to
+look at. The hospital already spoke through one module, but sizes were checked by `assert`, and a message
+was checked by nobody: msgspec validates when it reads, not when an object is made. A step ID holds a
+string, and a `Failure` could be made with any text.
 
-The hospital already spoke through one module, but sizes were checked by `assert`, and a message was
-checked by nobody: msgspec validates when it reads, not when an object is made. A step ID holds a
-string, and a `Failure` could be made with any text. A security officer had nothing to look at.
+**The decision.** Every message passes one function, the *boundary*, which lets out only the declared
+types and sizes. It first writes a line in a sealed text file, the *egress record* (ff39859). The site's
+own file, its *policy*, says which jobs may run (4beec98).
 
 ## Checking a message
 
@@ -12,13 +15,14 @@ The boundary encodes each message, reads it back as a server would, and sends wh
 schema is the one declaration, and cannot drift from a second, hand-written check. Only names are left
 to check by hand: each must be the hospital's own.
 
-That turned up a path that we had missed. A hospital adopts the memo that a server keeps for it, and
-sends it out again. A server could have put any string there, and the new check would then have
-stopped the hospital. So memos and facts are now checked on the way in as well.
+That turned up a path that we had missed. A hospital adopts the memo (its list of open steps) that a
+server keeps for it, and sends it out again. A server could have put any string there, and the new check
+would then have stopped the hospital. So memos and facts are now checked on the way in as well.
 
 ## What to sync
 
-`python -m benchmarks.egress`, on a busy machine whose disk was shared; five messages a step:
+`python -m benchmarks.egress` plays all three ways. At c327933, on a busy machine whose disk was shared;
+five messages a step:
 
 | synced before it leaves | CPU-ms a step | waiting, ms a step | a loss of power may take |
 |---|---|---|---|

@@ -1,8 +1,11 @@
 # A newcomer's first use
 
-**The problem.** The tutorial is typed by a test, but by one that makes no mistakes, on one machine. So
-someone who knew PyTorch and not this project followed the docs, made mistakes on purpose, and opened the
-source only after a stumble.
+**The problem.** The tutorial is typed by a test, but by one that makes no mistakes, on one machine. That
+says little of how a new user fares.
+
+**The decision.** Someone who knew PyTorch and not this project followed the docs on ten machines, made
+mistakes on purpose, and opened the source only after a stumble. They met one crash (mended in c0cb37c)
+and some twenty stumbles, most of which are mended in 4894913, 13ec7b4, d8a9fd7 and a25a0b6.
 
 **What they brought.** A residual network with BatchNorm and dropout, and Adam, SGD and RMSprop for its
 three parts. 2,200 PneumoniaMNIST pictures, resized to 56 to 89 pixels a side, as PNG, colour JPEG, 12-bit
@@ -35,9 +38,10 @@ No file on the servers or the desk held a secret, or the patient's name, ID or f
 ## The crash
 
 Within a second of `admit`, trunk-0 died of a `KeyError`. The console had asked it which hospitals it had
-seen, and the log had shown it a hospital whose memo had not come yet. Nobody noticed until a machine was
-destroyed ten seconds later. That left one server, and so no step was saved for five minutes, until trunk-0
-was started again. Nothing was lost. Under systemd it would have restarted at once, and hidden the bug.
+seen, and the log had shown it a hospital whose first report of its open steps had not come yet. Nobody
+noticed until a machine was destroyed ten seconds later. That left one server, and so no step was saved
+for five minutes, until trunk-0 was started again. Nothing was lost. Under systemd it would have restarted
+at once, and hidden the bug.
 
 No test had caught a console's look in that second. `tests/console/test_attendance.py` now makes it, and
 fails without the mend. The admission itself was not repeated on the machines.

@@ -1,7 +1,12 @@
 # Hostile peers
 
-Until now a peer was slow, dead or right. [The threat model](../docs/threat-model.md) has the limits;
-this is how we came to them.
+**The problem.** At first the code took a peer to be slow, dead or right. But a hospital may be in hostile
+hands, and send enormous gradients, take a server's memory and send nothing, flood it, or send malformed
+messages.
+
+**The decision.** A step whose gradient is far larger than the median site's counts for next to nothing,
+and no site gets more than a share of anything (4beec98, 26c258d). Messages and records are fuzzed
+(8bc6404). [The threat model](../docs/threat-model.md#a-hostile-hospital) has the limits.
 
 ## Enormous gradients
 
@@ -14,8 +19,9 @@ So `Save` names the norm, and the log's reader weighs the step by it, as it does
 gradient is changed, and replay needs nothing new. The bound follows the median *site*, not the median
 step, or the fastest site would set it.
 
-`python -m benchmarks.poison JOB --scale S --rule R`, with examples/pneumonia.toml at 4 epochs. The
-largest of 8 sites, a quarter of all steps, sends noise. Mean AUROC of the other seven, one run each:
+`python -m benchmarks.poison JOB --scale S --rule R` plays each rule. At 8e1fe2c, with
+examples/pneumonia.toml at 4 epochs. The largest of 8 sites, a quarter of all steps, sends noise. Mean
+AUROC of the other seven, one run each:
 
 | noise, as a multiple of the true gradient | no rule | fixed bound of 100 | **8 × the median site** |
 |---|---|---|---|
@@ -33,11 +39,12 @@ moved the AUROC by 0.00001. Beside an attacker it weighed down none of 444 hones
 
 ## Taking room and sending nothing
 
-We first gave each site at most half of a server's memory, and thought that enough. On a real cluster
-with a flooding site the others did finish, on a machine too busy to tell what it cost them. The
-simulator could tell. A site borrows 16 passes at each server, ticks, and hangs up after a while.
-Seconds for the other three to save 300 steps, 7.7 without it (`pytest -s
-tests/boundary/test_squatting.py`, at 26c258d and with its rules taken out):
+A server rations both its memory and its *slots*, the passes that it works on at once: see
+[room](room.md). We first gave each site at most half of a server's memory, and thought that enough. On a
+real cluster with a flooding site the others did finish, on a machine too busy to tell what it cost them.
+The simulator could tell. A site borrows 16 passes at each server, ticks, and hangs up after a while.
+Seconds for the other three to save 300 steps, 7.7 without it
+(`pytest -s tests/boundary/test_squatting.py`, at 26c258d and with its rules taken out):
 
 | it holds each pass for | no share | half of the bytes (4beec98) | **and half of the slots** |
 |---|---|---|---|
@@ -67,8 +74,8 @@ connection, and a frame costs some 10 ms for that; this is why only a tenth of t
 
 | found | mend |
 |---|---|
-| One frame of 3 KB from any hospital **stopped any server**: msgspec skips an unknown field by recursion, and `RecursionError` was not caught. In a log entry, it would have depended on each reader's stack. | Unknown fields are errors. |
-| `Failure("non-finite")` in answer to a `Propose` stopped a hospital with a traceback. | It counts only in a pass. |
+| One frame of 3 KB from any hospital **stopped any server**: msgspec skips an unknown field by recursion, and `RecursionError` was not caught. In a log entry, it would have depended on each reader's stack. | Unknown fields are errors (8bc6404). |
+| `Failure("non-finite")` in answer to a `Propose` stopped a hospital with a traceback. | It counts only in a pass (7f9ef1b). |
 
 Facts that no log could hold, and a list of servers without end, were found by reading the code,
 not by the fuzzer. The second bug was missed by the first 18,000 frames, as a valid

@@ -1,14 +1,19 @@
 # A kit is a slice of a run's folder
 
-**The problem.** Separate machines were set up by a script that made every key and secret in one place,
-threw the authorities away, and left the user to pick each node's files out of a folder. So no node
-could be added, no certificate renewed, and the operator knew every hospital's secret.
+**The problem.** Separate machines were set up by a script (`examples/machines.py`, at 15af7e8) that made
+every key and secret in one place, threw the signing keys away, and left the user to pick each node's
+files out of a folder. So no node could be added, no certificate renewed, and the operator knew every
+hospital's secret.
 
-**The layout.** A format of its own (`node.toml`, `state/`, `keys/`) would read a little better. But
-every command that takes a run's folder would have needed a second way in. We kept the run folder's
-layout and left out the other nodes. `status`, `snapshot` and `retire` then worked on an operator's kit
-with one line changed, `run` and `provision` share the code that makes credentials and node files, and
-kits copied over each other are a folder that `verify` and `replay` accept.
+**The decision.** `provision` makes a *kit* for each node: a folder with all that it needs, laid out like
+the folder of a run on one machine. Hospitals make their keys and secrets on site (add3cfc), and
+`preflight` tries a kit before it starts (198efe6).
+
+**The layout.** A format of its own (`node.toml`, `state/`, `keys/`) would read a little better, and was
+not built: every command that takes a run's folder would have needed a second way in. We kept the run
+folder's layout and left out the other nodes. `status`, `snapshot` and `retire` then worked on an
+operator's kit with one line changed, `run` and `provision` share the code that makes credentials and node
+files, and kits copied over each other are a folder that `verify` and `replay` accept.
 
 **Who makes the keys.** Hospitals and other operators do. The operator runs the servers and the ledger,
 so a request from each of those would be ceremony; they make their own when they renew. `sign` takes

@@ -1,7 +1,12 @@
 # Protecting labels
 
-A trunk solves the feature gradient for every label (AUROC 1.000). Three defences were built, and
-attacked as [docs/privacy.md](../docs/privacy.md) describes.
+**The problem.** Labels never leave a hospital, but the gradient that it sends gives them away: a trunk
+server can solve it for every label (AUROC 1.000).
+
+**The decision.** A hospital flips each label with a small probability, once, before anything is computed
+from it. This is *randomised response*, set by `label_epsilon` (025b7ba). We built two other defences and
+[attacked all three](../docs/privacy.md). One did as well in our trials, but only this one has a
+guarantee.
 
 ## Three defences
 
@@ -37,8 +42,9 @@ hostile trunk chooses the features, and no average over honest runs says what it
 
 ## The guarantee had holes between runs
 
-Within a run it was sound: digests, refusals and a step's size all follow from the flipped labels. But a
-label was flipped if a coin, keyed by secret, seed and study number, fell below 1 / (1 + e^ε).
+Within a run it was sound: digests, refusals and a step's size all follow from the flipped labels. But
+until 025b7ba a label was flipped if a coin, keyed by secret, seed and study number, fell below 1 / (1 +
+e^ε).
 
 - **Another ε showed labels for certain.** With the same coin, answers at ε = 1 and 2 differ only when
   the first is flipped and the second is not. Of 70,000 labels 15% differed, and for every one of those

@@ -1,7 +1,11 @@
 # The launcher
 
-**Problem.** `run` starts up to 59 nodes and three etcds, strikes at them, and may itself be killed at
-any moment. Several run at once in the tests. It must leave nothing behind, and report honest times.
+**The problem.** `splitledger run` starts up to 59 nodes and three etcds on one machine, strikes them with
+faults, and may itself be killed at any moment. Several run at once in the tests. It must leave no process
+behind, and report honest times.
+
+**The decision.** The kernel kills every node when the launcher dies, ports are claimed in blocks, and all
+faults are applied from outside the nodes (9e78495). The other ways named here were not built.
 
 ## Leaving no process
 
@@ -19,11 +23,11 @@ at every thread of the group before it touches a state folder, and the test now 
 
 ## Ports
 
-Binding port 0 and handing the number on is a race: it comes from the range of outgoing connections, and
-a killed server's port lies free for as long as the fault lasts. So ports come from below that range,
-in blocks of 32, and a block belongs to whichever launcher listens on its first port. That claim dies
-with its holder and needs no file. They are chosen again at every start, which is safe because etcd
-never restarts on an old folder.
+Binding port 0 and handing the number on is a race: it comes from the range of outgoing connections, and a
+killed server's port lies free for as long as the fault lasts. So ports come from outside that range
+(which it reads from the kernel since 8f01931), in blocks of 32, and a block belongs to whichever launcher
+listens on its first port. That claim dies with its holder and needs no file. They are chosen again at
+every start, which is safe because etcd never restarts on an old folder.
 
 ## Firing events on time
 
@@ -41,7 +45,8 @@ repaired copy of one server saving another; the simulation covers that.
 
 ## The longest healthy gap
 
-Dropping every gap that overlaps a hospital's own fault would hide a long wait behind a short pause.
-So a fault only cuts its own span out of a gap, and both remains count. The first run on a quiet cluster
-showed why the wait for the first saved step counts as well: it was 2.9 s at one hospital against 0.4
-and 0.5 s at the others, because that one still shunned the servers that had not been up when it started.
+Dropping every gap that overlaps a hospital's own fault would hide a long wait behind a short pause. So a
+fault only cuts its own span out of a gap, and both remains count. The first run on a quiet cluster showed
+why the wait for the first saved step counts as well: it was 2.9 s at one hospital against 0.4 and 0.5 s
+at the others, because that one still shunned the servers that had not been up when it started (mended in
+32ba452).

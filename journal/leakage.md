@@ -1,6 +1,12 @@
 # Measuring what leaks
 
-The numbers are in [docs/privacy.md](../docs/privacy.md), with the commands.
+**The problem.** A trunk server is sent activations and gradients, and can work out scans and labels from
+them. A hospital should be able to see how much, on its own studies, and we wanted a defence for scans.
+
+**The decision.** `splitledger leakage` computes again exactly what the servers received in a hospital's
+first steps, and attacks that (a7c1adb). The defence is noise on the scan (025b7ba), which turned out poor
+and is off by default. [Privacy](../docs/privacy.md) has the results and the commands. The attacks' drafts
+were not committed, except where one is named.
 
 ## Getting what a trunk received
 
@@ -39,8 +45,8 @@ are not even like the real ones (cosine 0.28), yet a decoder trained on it gives
   detail on a trained bottom (0.82 to 0.56 on PneumoniaMNIST), so the figures are floors.
 - It still varies with the secret. On bottoms seven steps old, 24 secrets gave 0.92 to 0.97, but one run
   of the tests met 0.76. That run was not kept, so the cause is unknown. The test now fixes the secret.
-- Fifty steps of L-BFGS invert a young bottom exactly, and a trained one only to 0.91, since 78% of its
-  activations are zero. Three hundred give 0.999.
+- Fifty steps of L-BFGS (a7c1adb) invert a young bottom exactly, and a trained one only to 0.91, since 78%
+  of its activations are zero. Three hundred (1fc43c4) give 0.999.
 - Exact inversion under noise returns the noisy scan, with a likeness of 0.58 at σ = 0.5. That flattered
   the defence: Wiener's filter makes it 0.97.
 

@@ -1,11 +1,17 @@
 # No member votes on a disk that it found
 
-**The problem.** Stop member C, commit on A and B, kill both, empty or roll back B's disk, and start B
-and C. Plain etcd elects a leader and replaces the commit, with no error
-(`test_plain_etcd_loses_an_acknowledged_commit`). Yet a member with a good disk must come back by
-itself, also after a blackout or with another member gone for good, and it cannot know which it has.
+**The problem.** etcd trusts its own disk. Stop member C, commit on A and B, kill both, empty or roll back
+B's disk, and start B and C: plain etcd elects a leader and replaces the commit, with no error
+(`test_plain_etcd_loses_an_acknowledged_commit`). Yet a member with a good disk must come back by itself,
+also after a blackout or with another member gone for good, and it cannot know which kind of disk it has.
 
-**What we tried,** in `spec/gate.pml`:
+**The decision.** A *gate* in front of each etcd never lets it start on an old folder (a4f40d9). A
+restarted member either joins the other two as a newcomer or, if they are not running, *founds* a new
+cluster with one of them. For that the trunk servers *testify* how far they had read, which shows whose
+copy of the log is whole.
+
+**What we tried.** The gates that lost exist only as a model for the Spin checker, `spec/gate.pml`
+(57ed833), where they are `BUG_NO_GATE`, `BUG_FORGOTTEN_ACKNOWLEDGEMENT` and `BUG_FORGOTTEN_VOTE`:
 
 | a restarted member votes on its old disk… | Spin |
 |---|---|

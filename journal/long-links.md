@@ -1,8 +1,12 @@
 # Filling a long link
 
-**The problem.** The largest hospital has 5,625 steps, and its 1 Gbit/s link can carry 7.45 a second.
-On 59 virtual machines with 20 ms between hospitals and servers it saved 3.6 to 4.0, while no processor
-was half busy. That is 24 minutes for the epoch.
+**The problem.** The largest hospital has 5,625 steps, and its 1 Gbit/s link can carry 7.45 a second. On
+59 virtual machines with 20 ms between hospitals and servers it saved 3.6 to 4.0, while no processor was
+half busy. That is 24 minutes for an epoch that should take under 20.
+
+**The decision.** A hospital sends its next step to the server that has just finished one, whose TCP
+connection is already up to speed (3f126c3, 2b89926). And it may get a little ahead of the other hospitals
+before it is made to wait (af5b02b).
 
 We noted the time at each point of a step. Median ms at the largest hospital:
 
@@ -15,12 +19,12 @@ reached 6.2 to 6.4 steps/s on the same links, so that is what there was to get.
 
 ## Options
 
-Runs of 50 s, in which eight hospitals of the largest size each tried a variant. Steps saved in that
-time, to the nearest 20:
+Runs of 50 s, in which eight hospitals of the largest size each tried a variant. Steps saved in that time,
+to the nearest 20. Variants without a commit were trials that were not kept.
 
 | | steps |
 |---|---|
-| the best of three servers for each step, among 8 favourites | 200 |
+| the best of three servers for each step, among 8 favourites (c288a42) | 200 |
 | the same, and the next upload begins when this one is half done (18f7d07) | 200 |
 | … a quarter done | 180 |
 | among 3 favourites | 240 |

@@ -1,10 +1,12 @@
 # Keeping RSS within the budget
 
-## The problem
+**The problem.** A server's memory budget counts what its passes hold, but a machine runs out of what the
+*process* holds, its RSS. The drill with 40 hospitals, 16 servers and a budget of 128 MiB failed: held
+bytes peaked at 126 MiB, and RSS rose 167 to 279 MiB above idle, where 160 is allowed.
 
-The budget counts what passes hold, but a machine runs out of what the *process* holds. The drill
-with 40 hospitals, 16 servers and a budget of 128 MiB failed: held bytes peaked at 126 MiB, and RSS
-rose 167 to 279 MiB above idle, where 160 is allowed.
+**The decision.** A node keeps freed memory for its next step, but hands it back whenever it has outgrown
+an allowance (b4d0357). We first handed back every large buffer at once, which kept the bound and proved
+to be the largest cost of a step.
 
 ## The cause
 
@@ -20,14 +22,14 @@ and 1.9 ms in huge pages.
 
 | on 20 hospitals and 6 servers, 128 MiB each | above idle, trunk | peak RSS, hospital | hospital CPU |
 |---|---|---|---|
-| all on the heap (the failed drill) | up to 279 MiB | 759 MiB | |
-| trunk servers map large blocks afresh, in huge pages | 101 to 108; the closer 144 | 889 MiB | 165 ms a step |
-| hospitals too | 104 to 118; the closer 148 | 453 MiB | 182 ms a step |
+| all on the heap (0618a72, the failed drill) | up to 279 MiB | 759 MiB | |
+| trunk servers map large blocks afresh, in huge pages (040790a) | 101 to 108; the closer 144 | 889 MiB | 165 ms a step |
+| hospitals too (ebc3c10) | 104 to 118; the closer 148 | 453 MiB | 182 ms a step |
 
 A pool of our own would cover receive buffers but not the tensors that PyTorch allocates, and was not
 built.
 
-## Chosen
+## Chosen at first
 
 Both kinds of node map blocks of 4 MiB and more afresh. It costs a hospital a tenth more CPU (single
 runs on a busy machine), and lets forty of them fit in half the memory. Where huge pages are switched
@@ -36,10 +38,11 @@ heap.
 
 ## The drill failed again
 
-At full size the closer still rose 189 MiB above idle on a budget of 128: the smaller trial had hidden
-what summing for 16 servers takes. A quarter of a large budget covers that, but not of a small one. So a
-budget below 256 MiB now gives up the difference (128 leaves 96 for passes), and the closer fetches fewer
-gradients at once. A budget of about one step cannot keep within its quarter.
+At full size the *closer*, the server that [closes the rounds](rounds.md), still rose 189 MiB above idle
+on a budget of 128: the smaller trial had hidden what summing for 16 servers takes. A quarter of a large
+budget covers that, but not of a small one. So a budget below 256 MiB now gives up the difference (128
+leaves 96 for passes), and the closer fetches fewer gradients at once (a95aa7c). A budget of about one
+step cannot keep within its quarter.
 
 ## Mapping afresh was the largest cost of all
 
@@ -49,7 +52,7 @@ servers (`python -m benchmarks splitledger`), single runs, of which 307 and 228 
 
 | | CPU ms a step | of which in the kernel | hospital RSS |
 |---|---|---|---|
-| mapped afresh | 216, 307, 362 | 66, 147, 213 | about 400 MiB |
+| mapped afresh (ebc3c10's way) | 216, 307, 362 | 66, 147, 213 | about 400 MiB |
 | all on the heap, without a limit | 228 | 73 | 510 to 770 |
 | **on the heap, trimmed beyond an allowance** (b4d0357) | 198, 205 | 52, 54 | 535 to 680 |
 

@@ -1,10 +1,13 @@
 # Making a pinned step cheaper
 
-## The problem
+**The problem.** Replay needs the same bits on every machine, so PyTorch is *pinned* to one thread and to
+AVX2. That is slower than the processor could be, and the trunk's optimiser step is the one thing that
+cannot be done in parallel. We wanted speed back while staying equal to plain PyTorch bit for bit, since
+that is the strongest test that the split is right.
 
-Pinned numerics are slower than the processor could be, and a round's optimiser step lies on the one
-serial path. Any gain had to keep one thread and AVX2, and we wanted to stay equal to plain PyTorch bit
-for bit, since that is the strongest test that the split is right.
+**The decision.** Muon's Newton–Schulz steps run on a smaller matrix (0b18a38), and NumPy sums one bias
+(367a62c). NumPy also takes Adam's square root (11c2d0a), as PyTorch's differs between processors. Rows
+without a commit were trials.
 
 The machine's speed varied twofold from minute to minute, so the options were timed in turn, 40 times
 each, and these are medians.
@@ -24,7 +27,7 @@ against 3.4. But once most products are small there is nothing left to win.
 
 | | ms | same bits as PyTorch |
 |---|---|---|
-| as autograd does it | 18.6 | yes |
+| as autograd does it (0b18a38) | 18.6 | yes |
 | **the bias summed by NumPy** | **about 15** | **yes** |
 | four studies at a time, to stay in the cache | 11.9 | no |
 
@@ -46,5 +49,5 @@ three emulated ones, AMD's included, which points to the instruction that estima
 each make implements that in its own way. We had taken a square root to be exact everywhere.
 
 Adam now uses NumPy's, which is. The price is that it no longer equals `torch.optim.Adam` in the last bit,
-and that runs from before this change, the two in the results among them, replay only with their own commit.
-An emulator is still not a real second make.
+and that runs from before this change replay only with their own commit. An emulator is still not a real
+second make.

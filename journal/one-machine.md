@@ -1,12 +1,16 @@
 # Fifty-nine nodes on one machine
 
-**The problem.** On 32 cores the main job kept only 27 busy, where `bare` kept 31, and the whole job
-was up to 8% slower than its middle.
+**The problem.** On 32 cores the main job kept only 27 busy, where `bare`, our pipeline without
+transactions, kept 31. And the whole job was up to 8% slower than its middle, because the largest
+hospitals finished alone.
 
-To try many things quickly we ran the main job with knobs that could be turned while it ran, and
-timed 6 to 8 s for each setting. That harness was thrown away. The machine's host has other tenants,
-and the *same* setting gave from 87 to 97 steps a second within one run, so these stretches show only
-large effects. The share of the cores that is busy is much steadier.
+**The decision.** `run` keeps each node to six of the cores (7fa4185), and the other hospitals keep pace
+with the last tenth of the job instead of the last third (6dcb11b). Together that gained 7 to 11%.
+
+To try many things quickly we ran the main job with knobs that could be turned while it ran, and timed 6
+to 8 s for each setting. That harness was thrown away, so the settings that lost have no commits. The
+machine's host has other tenants, and the *same* setting gave from 87 to 97 steps a second within one run,
+so these stretches show only large effects. The share of the cores that is busy is much steadier.
 
 ## Why the cores idled
 
@@ -47,7 +51,7 @@ smallest of them, and the largest was left to finish alone.
 
 | those that never wait | all, steps/s | the two largest, scaled to the whole |
 |---|---|---|
-| the last third | 109 | 86 |
+| the last third (8b0698f) | 109 | 86 |
 | the same, with larger hospitals' threads less nice | 91 | 79 |
 | the last site alone | 111 | 111 |
 | **the last tenth** | 108 to 120 | 103 to 120, once it had settled |
@@ -61,7 +65,7 @@ the third's foremost by more than three leads does not count (6dcb11b).
 `python -m benchmarks splitledger --steps 7000`, three runs each, in turn. The machine grew quicker
 meanwhile; within each pair the whole job gained 11, 7 and 8%.
 
-| | before (8b0698f) | with both changes |
+| | before (8b0698f) | with both changes (6dcb11b) |
 |---|---|---|
 | whole job, steps/s | 101.4 (95.0–104.8) | 108.7 (105.1–113.1) |
 | steady | 106.0 (99.3–109.8) | 110.1 (107.0–117.1) |

@@ -1,15 +1,18 @@
 # Keeping the sites together
 
-## The problem
+**The problem.** The first full run (`first-working`, 61d4055) kept every promise and missed the accuracy
+bar: 0.894 against 0.906 pooled, with eight sites more than 0.02 short. They were the small ones. The
+smallest had finished at 42% of the job, when the largest had done 23% of its own, and the trunk moved on
+without it. [The simulations](staleness.md#pace) show the same, and that no update rule we tried makes up
+for it.
 
-The first full run (`first-working`, 61d4055) kept every promise and missed the accuracy bar: 0.894
-against 0.906 pooled, with eight sites more than 0.02 short. They were the small ones. The smallest had
-finished at 42% of the job, when the largest had done 23% of its own, and the trunk moved on without
-it. [The simulations](staleness.md) show the same, and that no update rule we tried makes up for it.
+**The decision.** A hospital that is ahead of the rest waits a little before each step, but never for one
+that has stalled (f366aed). All then finish together, and the run scored 0.903.
 
-Servers did grant room by work left times time waited. Our wrong guess was that this would be enough.
-But 40 hospitals ask one at a time and spread over 16 servers, so a queue seldom holds more than two,
-and its order hardly matters. Priority within a server is not priority within the cluster.
+Servers did favour the hospital with the most work left when they granted [room](room.md). Our wrong guess
+was that this would be enough. But 40 hospitals ask one at a time and spread over 16 servers, so a queue
+seldom holds more than two, and its order hardly matters. Priority within a server is not priority within
+the cluster.
 
 ## Options
 
@@ -40,7 +43,8 @@ staleness are not comparable, and part of the gain in accuracy may come from the
 
 ## What it costs
 
-The second number. To finish with the rest, the smallest site may save only one step in 160, which at
-96 steps/s is one in 1.7 s. That is a floor under its longest gap, which was 4.5 s without any fault, and
-5.8 s at the worst site. Its four steps queue behind each other, so the 99th percentile from submission
-to outcome is 8.1 s, against a median of 1.2 s. Their leases have not begun meanwhile.
+Longer gaps between a small site's saved steps. To finish with the rest, the smallest site may save only
+one step in 160, which at 96 steps/s is one in 1.7 s. That is a floor under its longest gap, which was
+4.5 s without any fault, and 5.8 s at the worst site. Its four steps queue behind each other, so the 99th
+percentile from submission to outcome is 8.1 s, against a median of 1.2 s. Their leases have not begun
+meanwhile.

@@ -1,12 +1,16 @@
 # A user's modules as pure functions
 
-## The problem
+**The problem.** Our built-in network, the *stand-in*, was three functions of named weights, which is what
+the protocol needs: passes run in several threads at once, each on its own version, and change nothing.
+Users have `nn.Module`s, which hold their weights, draw from a generator that the process shares, and
+update BatchNorm as they go.
 
-The stand-in was three functions of named weights, which is what the protocol needs: passes run in
-several threads at once, each on its own version, and change nothing. Users have `nn.Module`s, which
-hold their weights, draw from a generator that the process shares, and update BatchNorm as they go.
+**The decision.** Users write plain modules, and we make them pure (4342db0). Weights are lent to a module
+for one pass, each random operation gets a keyed generator (f882160), and BatchNorm's statistics change
+only when a step is saved.
 
 Times are CPU time on a busy machine, medians of 15 calls in a Python loop (3 for DenseNet's passes).
+Options without a commit were only timed or reasoned through.
 
 ## Giving a module its weights
 
@@ -61,7 +65,8 @@ hostile site could skew them with huge activations. That spoils scoring, not tra
 
 With AdamW, the small example's fingerprint differed under `qemu-x86_64 -cpu Haswell-noTSX`, for the
 [reason found before](numerics.md#another-make-of-processor). The most usual optimiser would have kept one
-make of processor out of the alliance. Its square roots are now replaced by NumPy's, and the two agree.
+make of processor out of the alliance. Its square roots are now replaced by NumPy's (3919840), and the two
+agree.
 
 ## What a pass holds
 

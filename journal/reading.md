@@ -1,9 +1,15 @@
 # What the literature means for us
 
-Read before the protocol was fixed. **How much was read:** the abstract of each paper below, and the
-opening of the introduction for 2102.08504, 2203.05222 and 2310.10483. The full texts were out of
-reach, so no proof, table or experimental set-up was checked, and every number quoted is the authors'
-own claim. The numbers are arXiv's.
+**The problem.** Before fixing the protocol, we needed to know what U-shaped split learning is known to
+hide, and what it does not.
+
+**The decision.** Treat activations as patient data, protect labels by randomising them once, and let the
+trunk learn in rounds that wait for nobody (516502d).
+
+**How much was read:** the abstract of each paper below, and the opening of the introduction for
+2102.08504, 2203.05222 and 2310.10483. The full texts were out of reach, so no proof, table or
+experimental set-up was checked, and every number quoted is the authors' own claim. Papers are named by
+their arXiv numbers.
 
 ## The shape
 

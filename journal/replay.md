@@ -1,11 +1,11 @@
 # Replay on every core
 
-**The problem.** Replay must take no longer than the training did, and training uses all the cores.
-In log order, one step after another, the main job's 100,000 steps would use one.
+**The problem.** Replay must take no longer than the training did, and training uses all the cores. In log
+order, one step after another, the main job's 100,000 steps would use one.
 
-**What makes it possible.** A step needs only the two versions that it read, and read them about a
-hundred steps before it was saved. So replay is a graph of small pure tasks (`audit/replay/tasks.py`), in
-which only the rounds and each hospital's updates form chains.
+**The decision.** Replay is a graph of small pure tasks, run by one process for each core (a01d79c). That
+is possible because a step needs only the two versions of the weights that it read, about a hundred steps
+before it was saved. Only the rounds and each hospital's updates form chains.
 
 All figures here are from a log of the main job's shape (40 hospitals, rounds of 32, steps 84 to 115
 stale), on 8 cores of a 32-core machine that was busy with other work (load 30 to 43). That makes
@@ -14,7 +14,7 @@ each task slow, so read them as ratios. CPU time of one task, alone: a pass 74 m
 
 ## Threads or processes
 
-The same tasks and the same scheduler, 8 workers:
+The same tasks and the same scheduler, 8 workers. The version with threads was not committed.
 
 | workers | steps | steps/s | cores busy | CPU ms a step |
 |---|---|---|---|---|
@@ -47,7 +47,8 @@ proportions, with a pass at 30 ms:
 | 32 | 992 | 30.6 |
 | 64 | 1,473 | 45.5 |
 
-The main job itself replayed in 298 s on 32 cores, with 29.6 of them busy. Its training took 1,046 s.
+The main job itself (15af7e8) replayed in 298 s on 32 cores, with 29.6 of them busy. Its training took
+1,046 s.
 
 ## Will it stay ahead of training?
 

@@ -1,9 +1,10 @@
 # Replicating each step's gradient, or only the sums
 
-## The problem
+**The problem.** A step's trunk gradient goes to two more servers and three disks, and is deleted a second
+later, once it has been added into its round's sum. Why not replicate only the sum?
 
-A step's trunk gradient goes to two more servers and three disks, and is deleted a second later. Only
-its round's sum is kept. Why not replicate that alone?
+**The decision.** We built both, and kept a copy of each gradient (9e9f30f). Sums alone save a twentieth
+of the processor time, but let one server's restart hold up everyone.
 
 ## Both, side by side
 
@@ -24,7 +25,7 @@ Sums alone save a twentieth of the processor time, and gained no speed that two 
 expected the lower staleness: steps in flight now spend part of their time waiting for their round, and
 so fewer are being computed at once.
 
-## Chosen: each gradient
+## Why each gradient
 
 With sums alone, a step in the log rests on one disk until its round closes. If that server so much as
 restarts, no round can close, and no hospital hears of any step until it is back. If its disk is lost, the
@@ -34,13 +35,14 @@ for each unit of arithmetic, so a trunk of large linear layers may deserve anoth
 
 ## What a copy costs
 
-Writing 1.15 MB durably and dropping it later, on ext4: processor time in a loop of 200, twice.
+Writing 1.15 MB durably and dropping it later, on ext4: processor time in a loop of 200, twice. Rows
+without a commit were only timed.
 
 | | ms |
 |---|---|
-| a new file, renamed, its folder synced, unlinked later | 0.96, 0.82 |
+| a new file, renamed, its folder synced, unlinked later (2636a40) | 0.96, 0.82 |
 | the same with `O_DIRECT` | 0.54, 0.48 |
-| an old file written over, renamed, its folder synced (chosen) | 0.47, 0.50 |
+| an old file written over, renamed, its folder synced (chosen, 01eda89) | 0.47, 0.50 |
 | that with `O_DIRECT` | 0.35, 0.39 |
 | a fixed slot, `O_DIRECT`, one `fdatasync` | 0.18, 0.15 |
 | its BLAKE3 digest, for comparison | 0.20, 0.26 |

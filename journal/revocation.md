@@ -3,6 +3,9 @@
 **The problem.** A stolen key had to be put out without stopping the run, in three places: our own
 servers, the hospitals that dial them, and etcd, which lets in whoever its authority has signed.
 
+**The decision.** The operator signs a list of revoked certificates, which nodes pass on to each other
+(56eb53f). A ledger member that finds itself on it leaves (387e84c).
+
 **The plan was a log entry**, like every other order. We did not build it, for what showed on paper:
 
 - Any trunk server can write to the log. The one about to be revoked could revoke all others first.
@@ -19,15 +22,15 @@ log does not show when it happened. The list does.
 **etcd checks only new connections.** A watch opened with a stolen key goes on for ever. Giving up an
 etcd is always safe behind [the gate](ledger-gate.md), so members now do that in turn, 8 s apart.
 
-**A wrong guess: that this would also put out a revoked member.** Forty seconds after we revoked
-`ledger-2`, it was a voter and still committed writes. etcd checks the list for who dials it, not for
-whom it dials, and Raft's streams are dialled from both ends. Having the others strike it off was
+**A wrong guess: that this would also put out a revoked member.** At 56eb53f, forty seconds after we
+revoked `ledger-2`, it was a voter and still committed writes. etcd checks the list for who dials it, not
+for whom it dials, and Raft's streams are dialled from both ends. Having the others strike it off was
 rejected: two removals that race can leave a cluster of one, and the gate's argument needs two. So a
-member that learns that it is revoked leaves by itself. One that will not is struck off when its
-successor joins, and the operator's guide says so.
+member that learns that it is revoked leaves by itself. One that will not keeps its vote until it is
+[replaced](membership.md), and the operator's guide says so.
 
-**What it costs.** The longest gap between saved steps at one hospital, with 3 servers on a machine
-loaded several times over. One run of `pytest -s tests/alliance/test_identity.py`:
+**What it costs.** The longest gap between saved steps at one hospital, with 3 servers on a machine loaded
+several times over. One run of `pytest -s tests/alliance/test_identity.py` at ee86db6:
 
 | | longest gap |
 |---|---|

@@ -1,11 +1,13 @@
 # Who closes a round, and how large it is
 
-## The problem
+**The problem.** The trunk changes in *rounds*: the gradients of some saved steps are added up, and one
+optimiser step makes the next version. Each version needs the one before it, so rounds are the one thing
+that cannot be done in parallel. On 32 cores under full load, closing one took 174 ms: the optimiser
+68 ms, three copies of the sum 125 ms (these overlap), the ledger 29 ms. If rounds are slower than the
+steps, they either build a backlog or throttle everyone.
 
-Each version of the trunk needs the one before it, so rounds are the one serial path in the system.
-On the 32-core test machine under full load, closing one took 174 ms: the optimiser 68 ms, three
-copies of the sum 125 ms (these overlap), the ledger 29 ms. Whatever is slower than the steps
-either builds a backlog or throttles everyone.
+**The decision.** One server, the *closer*, closes every round for as long as it keeps up, and a round
+grows to take whatever has been saved meanwhile (caa4778).
 
 ## Options
 
@@ -21,18 +23,18 @@ either builds a backlog or throttles everyone.
 
 ## What we got wrong
 
-We expected the optimiser to be the limit. On the first run of the 40-hospital job it was the
-*summing*: 0.9 rounds a second, all of the largest size, held the cluster at 63 steps/s with a quarter of
-the processors idle. A round's 63 gradients took 660 to 870 ms to gather, against 175 to 225 to close.
+We expected the optimiser to be the limit. On the first run of the 40-hospital job (before ee995c7) it was
+the *summing*: 0.9 rounds a second, all of the largest size, held the cluster at 63 steps/s with a quarter
+of the processors idle. A round's 63 gradients took 660 to 870 ms to gather, against 175 to 225 to close.
 
 - The closer was also running its share of steps, whose 32 MiB each went through the same event loop
   as its fetches. It now advertises a higher load, the more so the more servers there are.
 - Adding tensor by tensor gave up the interpreter lock some 28 times a gradient. All gradients have the
   same layout, so they are now added as one array.
-- With 8 fetches at a time, one slow holder idled the other 7. It is now 24.
+- With 8 fetches at a time, one slow holder idled the other 7. It became 24 (e518574).
 
-The first two together gave 70 steps/s; see [the results](../docs/results.md) for the end of it. These
-were single runs on a shared machine.
+The first two together (ee995c7) gave 70 steps/s; see [the results](../docs/results.md) for the end of it.
+These were single runs on a shared machine.
 
 ## Since then
 

@@ -1,8 +1,11 @@
 # A hospital's own scans
 
-**The problem.** Replay and rebuilding need a batch to be a pure function of its number, and files are
-not: they get corrected, moved and cut short. They are also slow. The real radiograph in pydicom-data
-takes about 1 CPU-s to decode from lossless JPEG 2000, so a batch would take half a minute.
+**The problem.** Replay and rebuilding need a batch to be the same whenever it is read, and files are not:
+they get corrected, moved and cut short. They are also slow. The real radiograph in pydicom-data takes
+about 1 s of processor time to decode from lossless JPEG 2000, so a batch would take half a minute.
+
+**The decision.** Every scan is decoded into a cache before training, in several processes, and the
+hospital records a digest of each and refuses to start if one has changed (e22091a, 07a1023).
 
 ## Decode first, and trust the cache for nothing
 
@@ -12,11 +15,11 @@ digest, and a read that does not give it is decoded again. So the cache needs no
 `preflight` and the hospital share it. One large mapped file or SQLite would have needed one or both; they
 were not built.
 
-The first version (056e46d) decoded on threads, on the guess that Pillow lets go of Python's lock. For
-JPEG 2000 it hardly does: eight threads kept 1.3 cores busy. `python -m benchmarks.scans`, one run each, on
-a machine that was busy with other work:
+The first version (e22091a) decoded on threads, on the guess that Pillow lets go of Python's lock. For
+JPEG 2000 it hardly does: eight threads kept 1.3 cores busy. `python -m benchmarks.scans`, one run each,
+on a machine that was busy with other work:
 
-| | 8 threads | 8 processes |
+| | 8 threads (056e46d) | 8 processes (07a1023) |
 |---|---|---|
 | first start, 33 radiographs in lossless JPEG 2000 | 25.9 s | 5.8 s |
 | the same, uncompressed | 1.7 s | 0.9 s |

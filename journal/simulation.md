@@ -1,25 +1,29 @@
 # Simulating the nodes themselves
 
-**The problem.** A drill on real processes takes minutes and cannot be had again. Races between a
-lease, a late proposal and a restart need thousands of tries, and a failure needs a replay.
+**The problem.** A drill on real processes takes minutes, and never goes the same way twice. Races between
+a lease, a late proposal and a restart need thousands of tries, and a failure must be repeatable.
 
-**Chosen: an event loop of our own for each process, under one virtual clock.** The nodes are asyncio
-code that meets the world only through ports, so they run unchanged. One loop for all nodes would
-have been shorter, but could not pause a node or give it its own clock. Rewriting the nodes as state
-machines without I/O would have tested a different program. Neither was built.
+**The decision.** The real nodes run unchanged in one thread, with simulated disks and links. Each has an
+event loop of our own, under one virtual clock, and a seed determines everything (2d23d48).
+
+One loop for all nodes would have been shorter, but could not pause a node or give it its own clock.
+Rewriting the nodes as state machines without I/O would have tested a different program. Neither was
+built.
 
 - **Killing.** A dead process is cancelled at once, with every port ignoring it. Left to the garbage
   collector, its `finally` blocks would run inside some other process's turn.
 - **Determinism.** `TaskGroup` cancels its tasks in the order of a set, which is by address. Tasks
   here hash by a counter. Nothing in the nodes needed changing for it.
-- **Ticks** are not events. Each end works out since when they would have stopped arriving.
+- **Ticks,** which show that a connection is alive, are not events. Each end works out since when they
+  would have stopped arriving.
 - **Cost.** 10,000 seeds are 36 simulated hours, and took 0.22 s of processor time each.
 
-**What it found** is in [bugs.md](bugs.md). No seed has broken any of the five promises. The bugs
-were of another kind: a node that is alive and of no use, which others kept waiting for. My guess
-that passing 2,000 seeds meant much was wrong. They passed until the oracle was given limits on
-gaps and a rule about retiring, and then 10 of the same 2,000 failed. A check that the job finishes
-in the end forgives almost anything, because every fault ends too.
+**What it found** is in [bugs.md](bugs.md). In the first sweeps (b92bb3d) no seed broke any of the five
+promises, though two later ones found stored data being dropped. The first bugs were of another kind: a
+node that is alive and of no use, which others kept waiting for. Our guess that passing 2,000 seeds meant
+much was wrong. They passed until the checker was given limits on gaps and a rule about retiring, and then
+10 of the same 2,000 failed. A check that the job finishes in the end forgives almost anything, because
+every fault ends too.
 
 **Where the simulator itself was wrong.**
 

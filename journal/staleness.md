@@ -1,10 +1,17 @@
 # What staleness, its bound and pace cost
 
-## The problem
+**The problem.** While a step is in flight, others are saved, so its gradient is for a trunk that has
+since moved on. Their number is its *staleness*. A faster cluster has more steps in flight, so speed is
+paid for in accuracy. We needed the price, and to know whether throttling buys accuracy back.
 
-A faster cluster has more steps in flight, so speed is paid for in staleness. We needed the price, and
-to know whether throttling buys accuracy back. All figures are from `benchmarks/staleness.py` on the main
-job, seed 123, one run each; pooled training scores 0.906.
+**The decision.** Throttling does not, so the bound on staleness is set loosely, as a guard (bceb240).
+What does help is to cap the steps in flight when hospitals are many (01eda89), and to
+[keep the sites together](pace.md).
+
+Figures are from `benchmarks/staleness.py` on the main job, seed 123, one run each, where pooled training
+scores 0.906. They were recorded in 51f5a79, and those for 400 hospitals in 5208e17. The rows differ in
+the script's options and the job's settings; recipes that needed other code were not committed.
+[Learning](../docs/learning.md) has this version's figures.
 
 ## Staleness
 
@@ -41,7 +48,7 @@ is set well above the usual staleness.
 ## 400 hospitals
 
 The bound above caps the steps that wait for a round. It did not cap those in flight, of which 400
-hospitals have 1,600. `protocol/window.py` now does.
+hospitals have 1,600. The *window*, `protocol/window.py`, now does.
 
 At 500 steps a second we expect a pass to last about 250 steps and a round 100. A million steps were too
 many to simulate, so these runs are a fiftieth of that job (the main job's sites at a fifth of their
@@ -62,7 +69,8 @@ stale. In a job this short they do not: more updates are worth more. So rounds g
 closer needs, to twice the servers, and never beyond a 200th of the job.
 
 Even with the window this short job loses 0.043, so a run of a few minutes on 64 servers will learn
-noticeably less than it could. The full job should lose far less, but that is not measured.
+noticeably less than it could. [A real one](../docs/results.md#growth) later scored 0.812. A job of a
+million steps should lose far less, but that is not measured.
 
 ## A site that is always late
 

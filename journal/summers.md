@@ -1,25 +1,29 @@
 # Summing a round where its gradients lie
 
-## The problem
+**The problem.** One server, the *closer*, fetched every step's gradient to add up a round. Moving a
+megabyte costs a small server about 3 ms of processor time, so at 500 steps a second the closer would need
+nearly two cores in its event loop alone, and a 28 MB trunk would hold any cluster to about 12 steps a
+second. Each version also goes to every server: with 64 servers and rounds of 32, that is two more
+transfers for each step.
 
-One closer fetched every gradient. Moving a megabyte costs a small server about 3 ms of processor time,
-so at 500 steps a second the closer would need nearly two cores in its event loop alone, and a 28 MB
-trunk would hold any cluster to about 12 steps a second. Each version also goes to every server: with 64
-servers and rounds of 32, that is two more transfers for each step.
+**The decision.** Servers form groups, and each sends one of its gradient's copies to the same server in
+its group, the *summer*. Summers add up what they hold, and the closer fetches only their subtotals
+(e1e8f5d).
 
 ## Options
 
 | | transfers into the closer, a round | more transfers a step | |
 |---|---|---|---|
-| the closer fetches all (until e1e8f5d) | one a step | nearly 1 | |
+| the closer fetches all (add3cfc) | one a step | nearly 1 | |
 | each granting server sums its own | one a server | about 0.5 | built as part of [57f21ec](replication.md) |
 | a group of √*N* servers gives one copy to the same summer | √*N* | √*N* / round | chosen |
 | a slice of the tensors for each server | none | 1, in *N* messages | not built: a conversation costs 0.5 to 1 ms |
 | sums in fixed point, so that any grouping gives the same bits | | | not built: twice the bytes |
 
 A gradient has to reach two other servers anyway, so making one of them the summer costs nothing. The
-summer is the first name in the `Save`'s shard, so the log fixes the order of every addition, and servers
-may disagree about who is alive without changing a bit. Summers keep nothing between requests.
+summer is the first of the three holders that the step's `Save` names, so the log fixes the order of every
+addition, and servers may disagree about who is alive without changing a bit. Summers keep nothing between
+requests.
 
 With it came rounds of twice the servers (32 at least), versions that spread while the ledger takes
 their round, and timeouts that grow with the trunk's bytes.
@@ -44,17 +48,17 @@ else. So compare the servers within a column, not the columns' speeds.
 | peak RSS of a server | 1,734 MiB | 1,663 MiB |
 
 Rounds kept their least size, so the closer kept up. With 160 steps in flight on 32 cores, at 9e9f30f, 800
-steps were not done after 90 s. That was before both of the mends below, and has not been run again; nor
-has the run on 64 servers.
+steps were not done after 90 s. That was before both of the mends below, and was not run again on one
+machine.
 
 ## What we got wrong
 
 - **A late summer was given up on,** and shunned for 10 s. Under load that hands all its work back to the
   closer, which is the likely cause of those slow rounds. A summer is now raced, and reads a small
   trunk's gradients in one batch (2eee30b).
-- **A turn of 1.5 s** is shorter than a round of a 28 MB trunk. On an overloaded machine one server after
-  another took over, and all summed the same round. A turn now grows with the trunk, and with the time
-  that the last round took.
+- **A turn of 1.5 s,** after which the next server takes over from the closer, is shorter than a round of
+  a 28 MB trunk. On an overloaded machine one server after another took over, and all summed the same
+  round. A turn now grows with the trunk, and with the time that the last round took (bca0d5c).
 
 ## On 119 virtual machines
 
@@ -64,9 +68,9 @@ of the closer showed two more:
 
 - Most subtotals came in 80 to 140 ms, but the slowest of eight took 400 to 1,200, and the next round's sum
   began only after it. Up to three rounds are now summed at once.
-- The slowest were often the hubs, which were summers too, being at the end of the ring. A hub's event loop
-  was 92% busy telling every server every hospital's memo. It now tells of 40 at a time, and the summers
-  are in the middle of the ring.
+- The slowest were often [the hubs](hubs.md), which were summers too, being at the end of the ring. A
+  hub's event loop was 92% busy telling every server every hospital's memo. It now tells of 40 at a time,
+  and the summers are in the middle of the ring.
 
 With both (0bc54a0) it made 342 to 351, in rounds of 175, as much for each server as 16 do. We did not
 measure the two apart.

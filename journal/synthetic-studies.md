@@ -1,9 +1,12 @@
 # How hard the synthetic studies are
 
-## The problem
+**The problem.** The main job needs 3.2 million studies, so they are made on demand. They must cost almost
+nothing, have the same bits on every processor, leave pooled training between 0.80 and 0.92, and yet show
+learning in a demonstration of a few hundred steps.
 
-The studies must cost almost nothing to make, have the same bits on every processor, leave pooled
-training between 0.80 and 0.92, and yet show learning in a demonstration of a few hundred steps.
+**The decision.** Each is a ready-made chest with a moderately faint mark for each finding (0b18a38,
+bceb240). Of the three difficulties that we tried, that is the one on which split training comes closest
+to pooled. The other two were not committed.
 
 ## Cheap and the same everywhere
 

@@ -1,8 +1,12 @@
 # Moving 16 MiB through TLS
 
-**The problem.** At 15af7e8 a step cost 273 ms of processor time, of which 88 were arithmetic. About
-half was the nodes' event loops, moving TLS records. And as all of that was on one thread, no server
-could use more than two or three cores.
+**The problem.** At 15af7e8 a step cost 273 ms of processor time, of which 88 were arithmetic. About half
+was the nodes' event loops, moving the step's 16 MiB through TLS. And as all of that was on one thread, no
+server could use more than two or three cores.
+
+**The decision.** We call OpenSSL on our own buffers (1d382b4), and large payloads are moved by two small
+loops in C, the *pumps*, on threads of their own (047617a). Options without a commit were trials that were
+not kept.
 
 The machine behind these figures is a virtual one with 32 AMD threads, usually shared with other work,
 so the same code varies by a fifth between runs. Where it says *side by side*, both versions ran at
@@ -46,7 +50,7 @@ each step at each end, run from caches that the payload had just emptied.
 
 | side by side, CPU ms a step | hospital's loop | server's loop | pumps | all | steps/s |
 |---|---|---|---|---|---|
-| all in Python (the parent of 047617a) | 39.6 | 51.6 | | 207 | 25.5 |
+| all in Python (4681865) | 39.6 | 51.6 | | 207 | 25.5 |
 | **with `pump.c`** (047617a) | 11.6 | 25.4 | 41.4 | 188 | 28.9 |
 
 The pumps run without the interpreter's lock, a thread for each payload, so a server's loop now

@@ -1,13 +1,18 @@
 # The update rule
 
-## The problem
+**The problem.** The split network must end within 0.01 AUROC of training on all studies pooled. But its
+gradients are stale, its 40 bottoms start from different secrets, and no weights are shared between
+hospitals. [Earlier simulations](design.md#rounds) of a smaller network had shown that Adam on every step
+fails.
 
-The split network must end within 0.01 AUROC of pooled training, with stale gradients, 40 bottoms that
-start from different secrets, and no weights shared between hospitals. Earlier simulations, of a smaller
-network, had shown that Adam on every step fails and that rounds, Muon and look-ahead help.
+**The decision.** The trunk and the bottoms use the Muon optimiser. The trunk also has weight decay, and
+*look-ahead*: passes are given the weights as they are expected to be when the gradient lands (bceb240).
 
-All figures are mean AUROC from `benchmarks/staleness.py` with the real network, one run each unless
-said otherwise. On the main job, settings that should not matter move the mean by about 0.001.
+All figures are mean AUROC from `benchmarks/staleness.py` with the real network, one run each unless said
+otherwise. On the main job, settings that should not matter move the mean by about 0.001. They were
+recorded in 51f5a79. The first rule, with Adam for the bottoms, is aa83fd3. The rows without decay or
+look-ahead, with Adam for everything and with a frozen trunk are
+[settings of a job](../docs/reference.md#the-update-rule) at bceb240; the others were not committed.
 
 ## The rules compared
 
@@ -62,8 +67,7 @@ site's bottom has a higher rate. The fall of the trunk's rate beyond 3,125 round
 root rule, and is **not measured**: we ran nothing longer than the main job.
 
 PneumoniaMNIST's validation split could hardly tell settings apart (0.984 to 0.994), and ruled out only
-high rates with small rounds. The test split was scored once for each seed and deal, after the defaults
-were fixed.
+high rates with small rounds. The test split was first scored after the defaults were fixed.
 
 ## The baselines
 

@@ -1,11 +1,13 @@
 # When a hospital may be told
 
-## The problem
-
-etcd acknowledges a write that is on two of its three disks. If one of the two then comes back old,
-it and the third can elect a leader that never saw the write. A member cannot tell from its own disk
-that this has happened, so the evidence must lie outside the ledger, and must exist before anyone
+**The problem.** etcd acknowledges a write that is on two of its three disks. If one of the two then comes
+back old, it and the third can elect a leader that never saw the write. A member cannot tell from its own
+disk that this has happened, so the evidence must lie outside the ledger, and must exist before anyone
 acts on an outcome.
+
+**The decision.** An entry is *witnessed* once two trunk servers have it on disk. Until then no hospital
+is told of it, and nothing is deleted because of it (caa4778). [The ledger's gate](ledger-gate.md) rests
+on this.
 
 ## Options
 
@@ -26,7 +28,8 @@ All were reasoned through before building; only the last was built.
 
 ## Cost
 
-Under full load on 32 cores, being witnessed took 58 ms on average. It lies outside the staleness
-window and outside the chain of decisions; it only keeps one of the hospital's four places taken for
-that much longer. A server fsyncs its log at once when someone waits for it, and otherwise every
-100 ms, so the number of fsyncs follows its own share of the steps and not the whole cluster's.
+Under full load on 32 cores, at e518574, being witnessed took 58 ms on average. It lies outside the
+staleness window and outside the chain of decisions; it only keeps one of the hospital's four places taken
+for that much longer. A server fsyncs its log at once when someone waits for it, and otherwise every
+100 ms (500 since 91a57ec), so the number of fsyncs follows its own share of the steps and not the whole
+cluster's.
