@@ -89,6 +89,8 @@ A server's loop has no hot spot: two thirds of it is the interpreter, spread ove
 largest single cost on the whole machine is AES, 9% of all its time on these processors, which lack
 the AVX-512 that OpenSSL's fast code needs. Copies within the pumps are another 5%.
 
-**Worth another look:** the whole heap in huge pages, Python's objects included
-(`GLIBC_TUNABLES=glibc.malloc.hugetlb=1 PYTHONMALLOC=malloc`). It gave 107 against 101, and 132 against
-127, but in separate runs, and we have not checked what it does to [the memory bounds](memory.md).
+**Huge pages for the whole heap,** Python's objects included, first looked like a gain: 107 against 101,
+and 132 against 127, in separate runs. Timed alternately on a quiet machine it was none. With
+`GLIBC_TUNABLES=glibc.malloc.hugetlb=1 PYTHONMALLOC=malloc`, four runs of
+`python -m benchmarks splitledger --steps 4000` at 9029a45 made 120.5 to 126.2 steps a second, and four
+without made 119.7 to 125.8. The large tensors were in huge pages already.
