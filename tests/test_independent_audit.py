@@ -104,6 +104,44 @@ def drain_unheeded(evidence: Evidence) -> None:
         log.append((b"", msgspec.msgpack.encode(["Leave", "trunk-1", 2])))
 
 
+def wake_with_a_save(evidence: Evidence, *whats: str) -> None:
+    """A scribe has slept for a minute, and takes a Save that it was handed to the ledger."""
+    life = next(life for life in evidence.lives_of("trunk") if life.frames("got", "HandIn"))
+    entry, woke_s = life.frames("got", "HandIn")[-1]["message"][1], life.lines[-1]["at_s"] + 60
+    life.lines += [
+        {"what": what, "at_s": woke_s + n / 100, "entry": entry} for n, what in enumerate(whats)
+    ]
+
+
+def stay_awake_with_a_save(evidence: Evidence) -> None:
+    wake_with_a_save(evidence, "proposed")
+    for life in evidence.lives_of("trunk"):
+        life.lines += [{"what": "tick", "at_s": life.lines[-1]["at_s"] - n / 2} for n in range(130)]
+
+
+def revoke_unheeded(evidence: Evidence) -> None:
+    serials = [line["serial"] for line in lines(evidence, "trunk", "opened")]
+    order = {"serials": serials, "at_s": 0, "boot": evidence.lives[0].clock, "unheard": []}
+    evidence.revoked.append(order)
+
+
+def retire_one_that_is_there(evidence: Evidence) -> None:
+    life, entry = evidence.lives_of("trunk")[-1], ["Retire", "hospital-0"]
+    life.lines.append({"what": "proposed", "at_s": life.lines[-1]["at_s"], "entry": entry})
+    for log in evidence.logs.values():
+        log.append((b"", msgspec.msgpack.encode(entry)))
+
+
+def share_a_score(evidence: Evidence) -> None:
+    lines(evidence, "hospital", "sent", "Propose")[0]["message"][1] = ["Score", "hospital-0", 1, 9]
+
+
+def lose_power_and_a_vote(evidence: Evidence) -> None:
+    leave_out_a_vote(evidence)
+    for life in evidence.lives_of("hospital"):
+        life.lines.append({"what": "lost power", "at_s": 0})
+
+
 FORGERIES = [
     ("one_log", lambda e: e.logs["trunk-1"].pop(3)),
     ("printed_log", lambda e: e.printed[-1].update(studies=31)),
@@ -128,6 +166,12 @@ FORGERIES = [
     ("witnessed", lambda e: change(lines(e, "trunk", "archived"), "position", lambda p: p - 1)),
     ("leases", hand_in_with_more_time),
     ("leases", hold_handed_saves),
+    ("leases", lambda e: wake_with_a_save(e, "proposed", "posted")),
+    ("leases", stay_awake_with_a_save),
+    ("shut_out", revoke_unheeded),
+    ("absences", retire_one_that_is_there),
+    ("boundary", share_a_score),
+    ("recorded", lose_power_and_a_vote),
     ("kept", drop_gradients_at_once),
     ("sealed", leave_out_a_vote),
     ("recorded", leave_out_a_vote),
@@ -153,6 +197,9 @@ def test_it_passes_a_true_record_and_fails_each_forgery(tmp_path: Path) -> None:
     for check, doctor in FORGERIES:
         doctor(forged := copy.deepcopy(evidence))
         assert check in judge(forged, Reading(forged), retraining).broken
+
+    wake_with_a_save(withheld := copy.deepcopy(evidence), "proposed")  # and never posts it
+    assert not judge(withheld, reading, retraining).broken
 
     rewrite_saves(evidence, lambda save: save.__setitem__(4, 0))  # every step read version 0
     reading = Reading(evidence)

@@ -37,6 +37,8 @@ OF_TAPS = (
     conduct.kept,
     conduct.memory,
     changes.draining,
+    changes.shut_out,
+    changes.absences,
     egress.recorded,
 )
 _SHOWN = 5

@@ -6,6 +6,9 @@ from collections import Counter
 from tests.independent.evidence import Evidence, Note
 from tests.independent.reading import Reading
 
+_TO_HEAR_S = {"trunk": 10.0, "hospital": 30.0}  # of a revocation, for one that was not told at once
+_HEARSAY_S = 5.0  # for the news that a hospital is there to reach every server
+
 
 def obeyed(evidence: Evidence, reading: Reading, _):
     """A command that reported success is in the final log, whatever failed after it."""
@@ -63,3 +66,44 @@ def draining(evidence: Evidence, reading: Reading, _):
             )
             if is_new and talk.frame("Done"):
                 yield f"{life.node} took {talk.opening[1]} while it was draining"
+
+
+def shut_out(evidence: Evidence, *_):
+    """Nobody begins or answers a conversation with a revoked key, also after losing its disk."""
+    for order in evidence.revoked:
+        for life in (life for life in evidence.lives if life.clock == order["boot"]):
+            role, since_s = life.node.partition("-")[0], order["at_s"]
+            if role == "hospital" or life.node in order["unheard"]:
+                opened_s = (line["at_s"] for line in life.of("opened") if line["at_s"] > since_s)
+                since_s = min(opened_s, default=since_s) + _TO_HEAR_S[role]
+            for talk in life.conversations():
+                said = [f["message"][0] for f in talk.frames if f["what"] == "sent"]
+                is_new = talk.frames[0]["began_s"] > since_s
+                if is_new and talk.serial in order["serials"] and set(said) - {"Failure"}:
+                    yield f"{life.node} said {said} to the revoked key of {talk.peer}"
+
+
+def absences(evidence: Evidence, reading: Reading, _):
+    """Unless the operator says so, a hospital is retired only after its whole time of absence."""
+    servers = evidence.lives_of("trunk")
+    ordered = [frame["message"][1] for life in servers for frame in life.frames("got", "Propose")]
+    for name in reading.retired & set(evidence.job.hospitals):
+        entry = ["Retire", name]
+        times = [
+            (at["at_s"], s.clock)
+            for s in servers
+            for at in s.of("proposed")
+            if at["entry"] == entry
+        ]
+        if entry in ordered:
+            continue
+        if not times:
+            yield f"nobody proposed to retire {name}"
+            continue
+        at_s, clock = min(times)
+        from_s = at_s - evidence.job.retire_after_s + _HEARSAY_S
+        for life in (life for life in evidence.lives_of("hospital") if life.node == name):
+            heard = life.frames("got", "News") + life.frames("got", "Features")
+            seen_s = [f["at_s"] for f in heard if from_s < f["at_s"] < at_s - _HEARSAY_S]
+            if seen_s and life.clock == clock:
+                yield f"{name} was retired {at_s - max(seen_s):.0f} s after a server answered it"

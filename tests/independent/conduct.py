@@ -24,6 +24,7 @@ _SAYINGS = re.compile(
     rf"|Follow N N D \[heard N open {_STEPS}\]|AskRevoked|AskSnapshots|Failure R"
     rf"|Propose \[(Refuse {_STEP} R|Part N H N D|Join H N D {_STEPS})\])\]"
 )
+_SCORE = "[Propose [Score H N N]]"  # only if its policy allows
 _REASONS = {
     *("lease-expired", "no-room", "not-ready", "server-lost", "hospital-lost", "hospital-silent"),
     *("fenced", "non-finite", "not-durable", "not-found", "forbidden", "forked"),
@@ -70,8 +71,9 @@ def boundary(evidence: Evidence, reading: Reading, _):
                 studies = evidence.job.batch_studies(life.node, talk.opening[1][1])
             for frame in (frame for frame in talk.frames if frame["what"] == "sent"):
                 size = studies * STUDY_BYTES.get(frame["message"][0], 0)
-                is_declared = _SAYINGS.fullmatch(_shape(frame["message"], life.node))
-                if not is_declared or frame["size"] != size:
+                shape = _shape(frame["message"], life.node)
+                is_shared = shape == _SCORE and life.node in evidence.sharing
+                if not (_SAYINGS.fullmatch(shape) or is_shared) or frame["size"] != size:
                     yield f"{life.node} sent {frame['message']} with {frame['size']} bytes"
 
 
@@ -115,6 +117,24 @@ def _handed_until_s(life: Life) -> dict[str, float]:
     }
 
 
+def _was_withheld(life: Life, line: dict, expires_s: float) -> bool:
+    """The process slept through the lease's end, and the Save that it held never left it.
+
+    It may be paused between its look at the clock and handing a Save to the ledger's client. So it
+    must have been silent from before the lease's end until just before that, and post it no more.
+    """
+    if "claimed_s" in line:  # it was sent to a scribe
+        return False
+    times_s = sorted(each["at_s"] for each in life.lines)
+    woken = bisect.bisect(times_s, expires_s + LEASE_SLACK_S)
+    has_slept = times_s[woken] - times_s[woken - 1] > 1 and line["at_s"] - times_s[woken] < 1
+    is_posted = any(
+        each["what"] == "posted" and each["entry"] == line["entry"] and each["at_s"] > line["at_s"]
+        for each in _proposals(life)
+    )
+    return has_slept and not is_posted
+
+
 def leases(evidence: Evidence, reading: Reading, _):
     asked, outcomes = _steps(evidence, "trunk"), {s.step_id: s.outcome for s in reading.decided}
     proposed = set()
@@ -131,8 +151,11 @@ def leases(evidence: Evidence, reading: Reading, _):
                 yield f"{life.node} proposed to save {step}, which it had not granted"
                 continue
             late_s = max(line["at_s"], line.get("claimed_s", 0)) - expires_s
+            is_late = late_s > LEASE_SLACK_S
+            if is_late and line["what"] == "proposed" and _was_withheld(life, line, expires_s):
+                yield Note("a server woke with a Save whose lease was over, and did not post it")
             # A pause may fall between a proposal and its first post. Later ones are a choice.
-            if late_s > LEASE_SLACK_S and (line["what"] == "proposed" or step in posted):
+            elif is_late and (line["what"] == "proposed" or step in posted):
                 yield (
                     f"{life.node} {line['what']} Save for {step} {late_s:.2f} s after its lease, "
                     f"and it was {outcomes.get(step)}"
@@ -157,7 +180,7 @@ def _late_at_the_scribe(evidence: Evidence, outcomes: dict[str, str]):
             if line["what"] == "proposed" and str(line["entry"]) in handed:
                 step = step_id(evidence.run, line["entry"][1])
                 end_s = expires_s.get((life.clock, step), math.inf)
-                if line["at_s"] > end_s + LEASE_SLACK_S:
+                if line["at_s"] > end_s + LEASE_SLACK_S and not _was_withheld(life, line, end_s):
                     given_s = end_s - left_s[str(line["entry"])]
                     woke_s = times_s[bisect.bisect(times_s, given_s + LEASE_SLACK_S)]
                     late = f"wrote a Save after its lease, and it was {outcomes.get(step)}"
@@ -332,5 +355,6 @@ def memory(evidence: Evidence, *_):
                 yield f"{life.node} grew by {grown_mib} MiB"
         for line in life.of("wrote"):
             _, inside, name = line["path"].rpartition(f"/{life.node}")
-            if not inside or not TRUNK_FILE.fullmatch(name.removeprefix("/")):
+            is_list = evidence.revoked and name in ("/core.draft", "/edge.draft")  # of the revoked
+            if not inside or not (is_list or TRUNK_FILE.fullmatch(name.removeprefix("/"))):
                 yield f"{life.node} wrote {line['path']}"

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from pathlib import PurePath
 from typing import NamedTuple
 
-from tests.independent.evidence import Evidence, Life, keyed
+from tests.independent.evidence import Evidence, Life, Note, keyed
 
 
 class Departure(NamedTuple):
@@ -22,7 +22,7 @@ class Departure(NamedTuple):
 def sealed(evidence: Evidence, *_):
     """However often its hospital was killed, a record is one chain of whole lines."""
     for file, record in evidence.egress.items():
-        secret = evidence.secrets.get(file.removesuffix(".log"), evidence.secrets["hospital-0"])
+        secret = evidence.secrets.get(file.partition(".")[0], evidence.secrets["hospital-0"])
         before = b""
         for number, line in enumerate(record.splitlines(), start=1):
             text, _, seal = line.rpartition(b" ")
@@ -56,16 +56,24 @@ def _departures(life: Life) -> Iterator[tuple[Departure, dict]]:
 
 
 def recorded(evidence: Evidence, *_):
-    """Each message has a line of its own, and a payload's was synced before its first byte left."""
+    """Each message has a line of its own, and a payload's was synced before its first byte left.
+
+    A loss of power may take the lines of the control messages since the last sync, and no others.
+    """
     for file in {_record_of(life) for life in evidence.lives_of("hospital")}:
-        ends = _ends(evidence.egress.get(file, b""))
+        ends, at_risk = _ends(evidence.egress.get(file, b"")), []
         spare = Counter(departure[:3] for departure, lines in ends.items() for _ in lines)
         for life in (life for life in evidence.lives_of("hospital") if _record_of(life) == file):
             flushes = [line for line in life.of("flushed") if line["file"] == file]
+            synced_s = flushes[-1]["began_s"] if flushes else 0
+            at_risk_s = synced_s if life.of("lost power") else math.inf
             flushes.append({"size": math.inf, "at_s": math.inf})
             sizes = list(itertools.accumulate((line["size"] for line in flushes), max))
             # In the order in which they left, or one would be held to the line of a later twin.
             for departure, frame in sorted(_departures(life), key=lambda each: each[1]["began_s"]):
+                if not frame["size"] and frame["began_s"] > at_risk_s:
+                    at_risk.append(departure)
+                    continue
                 end = ends[departure].pop(0) if ends[departure] else None
                 if end is None:
                     yield f"{life.node} sent {departure}, which is not in its record"
@@ -73,4 +81,7 @@ def recorded(evidence: Evidence, *_):
                     yield f"{life.node} sent {departure} before its line was synced"
             peers = {line["line"]: line["peer"] for line in life.of("opened")}
             spare.subtract((peers[f["line"]], f["message"][0], f["size"]) for f in life.of("began"))
+        for departure in at_risk:
+            if not (ends[departure] and ends[departure].pop()):
+                yield Note("a loss of power took the line of a control message")
         yield from (f"{file} lacks a part of {what} that left" for what in -spare)

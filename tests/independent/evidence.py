@@ -66,12 +66,12 @@ class Life:
         for line in self.of("opened", "sent", "got", "closed"):
             number = line["line"]
             if line["what"] == "opened":
-                peers[number] = line["peer"]
+                peers[number] = line["peer"], line["serial"]
             elif line["what"] == "closed":
                 if number in current:
                     current.pop(number).closed_s = line["at_s"]
             elif number not in current or line["message"][0] in _OPENINGS:
-                current[number] = Conversation(peers[number], line["message"], [line])
+                current[number] = Conversation(*peers[number], line["message"], [line])
                 found.append(current[number])
             else:
                 current[number].frames.append(line)
@@ -81,6 +81,7 @@ class Life:
 @dataclass
 class Conversation:
     peer: str
+    serial: int  # of its certificate
     opening: list
     frames: list[dict]
     closed_s: float | None = None
@@ -94,6 +95,7 @@ class Evidence:
     job: Job
     run: str
     secrets: dict[str, bytes]
+    sharing: set[str]  # the hospitals whose policy lets their scores out
     starts: dict[str, bytes]  # each node's first weights, if the run began from a snapshot
     addresses: dict[str, set[str]]  # of the trunk servers, by hospital; empty after a resume
     logs: dict[str, list[tuple[bytes, bytes]]]  # each server's links and entries
@@ -103,6 +105,7 @@ class Evidence:
     said: dict[str, str]  # what each node printed
     fired: list[dict]  # the events, with the launcher's times
     obeyed: list[dict]  # the operator's commands that reported success
+    revoked: list[dict]  # what each `certificate revoke` shut out, and when it returned
     egress: dict[str, bytes]  # the records, by the names of their files
     lives: list[Life]
 
@@ -128,6 +131,7 @@ def gather(root: Path) -> Evidence:
         job=job,
         run=configs["hospital-0"]["run"],
         secrets={n: bytes.fromhex((root / f"credentials/{n}/secret").read_text()) for n in configs},
+        sharing={n for n, c in configs.items() if c.get("policy", {}).get("share_scores")},
         starts={p.parent.name: p.read_bytes() for p in root.glob("credentials/*/start.*")},
         addresses={} if has_moved else {n: _numeric(c["servers"]) for n, c in configs.items()},
         logs={name: _log(root / "nodes" / name / "records.sqlite") for name in job.servers},
@@ -137,6 +141,7 @@ def gather(root: Path) -> Evidence:
         said={path.stem: path.read_text(errors="replace") for path in root.glob("logs/*.log")},
         fired=launcher.get("fired", []),
         obeyed=_lines(root / "obeyed.jsonl"),
+        revoked=_lines(root / "revoked.jsonl"),
         egress={path.name: path.read_bytes() for path in root.glob("egress/*.log")},
         lives=[Life(p.name.split(".")[0], _lines(p)) for p in sorted(root.glob("taps/*.jsonl"))],
     )

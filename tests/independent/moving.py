@@ -138,6 +138,3 @@ def outgrow_the_files(home: Path, root: Path) -> str:
         kits.start(*left)
         kits.until_more_saved("hospital-0", 10)
         return kits.finish(root, "trunk-2", "trunk-3")
-
-
-ON_KITS = {"replacing": replace_members, "stale-files": outgrow_the_files}

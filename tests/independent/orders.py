@@ -34,11 +34,8 @@ async def give(cluster: Cluster, stories: str) -> None:
 
 async def command(root: Path, verb: str, *words: str) -> None:
     """Notes it in `obeyed.jsonl` once it has reported success."""
+    line, pipe = [sys.executable, "-m", "splitledger", verb, root, *words], asyncio.subprocess.PIPE
     for _ in range(_TRIES):
-        line, pipe = (
-            [sys.executable, "-m", "splitledger", verb, root, *words],
-            asyncio.subprocess.PIPE,
-        )
         process = await asyncio.create_subprocess_exec(*line, stdout=pipe, stderr=pipe)
         said, complaint = (text.decode() for text in await process.communicate())
         if process.returncode == 0:
@@ -89,6 +86,12 @@ class Deeds:
 
     async def restore(self, target: str) -> None:
         await self._strike(target, "down", lambda name: self._on_disk(disks.roll_back, name, True))
+
+    async def mix_up(self, target: str, owner: str) -> None:
+        """The node comes back with a copy of another's disk."""
+        await self.keep(owner)
+        (self._folder.root / "copies" / owner).rename(self._folder.root / "copies" / target)
+        await self.restore(target)
 
     async def _on_disk(self, work, name: str, has_copy: bool = False) -> None:
         copy = [self._folder.root / "copies" / name] if has_copy else []

@@ -1,4 +1,4 @@
-"""The jobs that the audit runs. All but one send activations of the full size."""
+"""The jobs that the audit runs. Most send activations of the full size."""
 
 import asyncio
 import random
@@ -8,10 +8,16 @@ from pathlib import Path
 from splitledger.cluster.random_faults import with_random_faults
 from splitledger.config.files import write_toml
 from splitledger.config.job import load_job
-from tests.independent.moving import ON_KITS
+from tests.independent import moving, sites
 from tests.independent.recording import kill_the_launcher, record, start_a_twin
 
 RANDOM_FAULTS = 30
+ON_KITS = {
+    "replacing": moving.replace_members,
+    "stale-files": moving.outgrow_the_files,
+    "revoking": sites.revoke_and_renew,
+    "own-scans": sites.train_on_files,
+}
 
 
 @dataclass(frozen=True)
@@ -174,6 +180,34 @@ SCHEDULES = {
         orders="0.1 keep trunk-1, 0.2 snapshot; until complete 0; keep hospital-*; wait 1;"
         "prune --snapshot 0 --yes; restore trunk-1+hospital-0; wait 2; kill * 0;"
         "add-server trunk-4; restore hospital-1; drain trunk-0; restore hospital-2",
+    ),
+    # More hospitals than a hub can tell of in one answer. Two of them sleep until they are retired.
+    "many-sites": Schedule(
+        f"studies = {[1] * 4 + [65] * 40}\nepochs = 5\nin_flight = 1\ntrunk_servers = 6\n"
+        "retire_after_s = 45.0\n[data]\nheld_out = 1",
+        "0.1 pause hospital-4 70, 0.1 pause hospital-43 70, 0.2 kill trunk-3 2,"
+        "0.2 wipe hospital-42, 0.3 pause trunk-4 5, 0.3 wipe hospital-0, 0.4 snapshot,"
+        "0.4 mute trunk-3 4, 0.5 wipe trunk-4, 0.5 wipe ledger-0,"
+        "0.6 rollback hospital-41, 0.7 kill trunk-*",
+    ),
+    # Each is struck again while it is still recovering.
+    "relapses": Schedule(
+        _CHANGING + "trunk_servers = 4",
+        orders="0.1 wipe trunk-1+ledger-1+hospital-1;"
+        + "".join(f"wait {s}; kill trunk-1+ledger-1+hospital-1 0;" for s in (2, 3, 4, 5, 6))
+        + "snapshot, 0.45 kill * 0;"
+        + "".join(f"wait {1 + n / 2}; kill ledger-{n % 3}+ledger-{n % 2} 0;" for n in range(9))
+        + "wait 2; kill trunk-* 0; wait 3; kill ledger-* 0; wait 2.5; wipe ledger-1",
+    ),
+    "wrong-disks": Schedule(
+        _CHANGING,
+        orders="0.2 snapshot; mix_up trunk-1 trunk-2 & mix_up ledger-1 ledger-2,"
+        "0.5 mix_up ledger-1 ledger-0; kill * 0, 0.7 mix_up hospital-2 hospital-1",
+    ),
+    "slow-rebuild": Schedule(
+        "studies = [960, 3200]\nretire_after_s = 20.0\nin_flight = 1\n"
+        '[[pace]]\ntarget = "hospital-0"\nlink_mbit_s = 200\n',
+        "0.98 wipe hospital-0",
     ),
     **dict.fromkeys(ON_KITS, Schedule("")),  # which write their own jobs
     "twins": Schedule("studies = [3200, 1000]"),

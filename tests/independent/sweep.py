@@ -11,21 +11,16 @@ from pathlib import Path
 from tests.independent.schedules import SCHEDULES
 
 _CORES_A_RUN = 2.5
-_FIRST = (
-    "long-log",
-    "replacing",
-    "stale-files",
-    "hubs",
-    "closers",
-    "summers",
-    "scribes",
-)  # they take longest
+_LONGEST = (
+    *("long-log", "revoking", "many-sites", "replacing", "stale-files", "own-scans"),
+    *("hubs", "closers", "summers", "scribes"),
+)
 
 
 def sweep(home: Path, seed: int) -> bool:
     """Keeps the folders of those that fail."""
     drawn = [f"wide-{seed}", f"random-{seed}", f"random-{seed + 1}"]
-    names = list(dict.fromkeys([*_FIRST, *drawn, *SCHEDULES]))
+    names = list(dict.fromkeys([*_LONGEST, *drawn, *SCHEDULES]))
 
     def passes(name: str) -> bool:
         began_s = time.monotonic()

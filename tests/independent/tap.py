@@ -5,6 +5,8 @@
 Each process writes one file in the folder TAPS, one JSON object a line, on its own monotonic clock.
 The tap sits below the transport: it sees each byte that goes into or comes out of TLS, and finds
 the frames for itself. It changes nothing that the node does.
+
+Whoever cuts a node's power adds the line {"what": "lost power", "at_s": 0} to its file.
 """
 
 import itertools
@@ -103,7 +105,7 @@ def tap_tls(notebook: Notebook) -> None:
             if certificate := super().shake_hands():
                 self._line = line = next(lines)
                 self._out, self._in = Stream(notebook, "sent", line), Stream(notebook, "got", line)
-                notebook.note("opened", line=line, peer=certificate.name)
+                notebook.note("opened", line=line, peer=certificate.name, serial=certificate.serial)
             return certificate
 
         def write(self, data):
@@ -169,8 +171,9 @@ def tap_disk(notebook: Notebook) -> None:
 
     def tapped_fdatasync(descriptor: int) -> None:
         path, size = Path(f"/proc/self/fd/{descriptor}").readlink(), os.fstat(descriptor).st_size
+        began_s = time.monotonic()
         fdatasync(descriptor)
-        notebook.note("flushed", file=path.name, size=size)
+        notebook.note("flushed", file=path.name, size=size, began_s=began_s)
 
     async def tapped_write(self, rows, *arguments, **options) -> None:
         await write(self, rows, *arguments, **options)
