@@ -201,9 +201,11 @@ SCHEDULES = {
     ),
     "wrong-disks": Schedule(
         _CHANGING,
-        orders="0.2 snapshot; mix_up trunk-1 trunk-2 & mix_up ledger-1 ledger-2,"
-        "0.5 mix_up ledger-1 ledger-0; kill * 0, 0.7 mix_up hospital-2 hospital-1",
+        orders="0.2 pause; wait 2; mix_up hospital-1 hospital-0; resume;"
+        "snapshot; mix_up trunk-1 trunk-2; mix_up ledger-1 ledger-2,"
+        "0.6 mix_up ledger-1 ledger-0; kill * 0; mix_up hospital-2 hospital-0",
     ),
+    # The rebuild takes longer than a hospital may be absent.
     "slow-rebuild": Schedule(
         "studies = [960, 3200]\nretire_after_s = 20.0\nin_flight = 1\n"
         '[[pace]]\ntarget = "hospital-0"\nlink_mbit_s = 200\n',

@@ -76,7 +76,10 @@ class Sites(TappedKits):
         self.start(name)
         assert self.processes[name].wait(120) == 2
         assert why in RunFolder(self.root).log(name).read_text()
-        assert '"opened"' not in max(self.root.glob(f"taps/{name}.*")).read_text()
+        assert '"opened"' not in self.last_tap(name)
+
+    def last_tap(self, name: str) -> str:
+        return max(self.root.glob(f"taps/{name}.*")).read_text()
 
 
 def revoke_and_renew(home: Path, root: Path) -> str:
@@ -143,8 +146,10 @@ def train_on_files(home: Path, root: Path) -> str:
             # Caches are spoilt and removed under hospitals that train, or rebuild their weights.
             disks.damage(cache["hospital-0"], random.Random(0))
             kits.wipe("hospital-1")
+            old = kits.last_tap("hospital-1")
             kits.restart("hospital-1", "trunk-0", "ledger-0")
-            wait_until(lambda: "rebuilt" in kits.waiting("hospital-1"), within_s=120)
+            wait_until(lambda: kits.last_tap("hospital-1") != old, within_s=120)
+            wait_until(lambda: '"Borrow"' in kits.last_tap("hospital-1"), within_s=120)
             shutil.rmtree(cache["hospital-1"], ignore_errors=True)
             kits.until_more_saved("hospital-1", 5)
 
