@@ -16,8 +16,9 @@ from typing import Any
 import numpy
 from matplotlib.figure import Figure
 
+from splitledger.audit.disks import HistoryLine, read_lines
 from splitledger.console.report.scores import Note, final_auroc
-from splitledger.console.report.timing import Line, latencies_s, read_lines
+from splitledger.console.report.timing import latencies_s
 
 BIN_S = 10
 
@@ -26,7 +27,7 @@ class Run:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
         histories = folder.glob("**/history/*.jsonl")
-        self.lines = [line for path in histories for line in read_lines(path, Line)]
+        self.lines = [line for path in histories for line in read_lines(path, HistoryLine)]
         self.began = min(line.time for line in self.lines)
         self.saved_s = numpy.sort([e.time - self.began for e in self.lines if e.event == "saved"])
 

@@ -26,7 +26,7 @@ from msgspec.structs import replace
 from torch import Tensor
 
 from benchmarks.staleness import Simulation, Timing
-from splitledger.audit.baseline import THREADS, baseline, secret_of
+from splitledger.audit.baseline import THREADS, baseline, mock_secret
 from splitledger.audit.leakage.labels import attack_labels
 from splitledger.audit.leakage.scans import attack_scans
 from splitledger.audit.leakage.wiretap import Victim
@@ -49,7 +49,7 @@ class Outcome(NamedTuple):
 
 def measure(job: Job, setting: str, timing: Timing) -> Outcome:
     job = replace(job, privacy=msgspec.toml.decode(setting, type=Privacy))
-    victim = Victim(job, SMALLEST, secret_of(job, SMALLEST), open_studies(job, SMALLEST))
+    victim = Victim(job, SMALLEST, mock_secret(job, SMALLEST), open_studies(job, SMALLEST))
     with ThreadPoolExecutor(THREADS) as threads:
         simulation = Simulation(job, timing, threads)
         simulation.sites[SMALLEST].model = victim

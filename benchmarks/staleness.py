@@ -22,7 +22,8 @@ from splitledger.learning import numerics
 numerics.pin()  # before torch is imported
 
 # ruff: noqa: E402
-from splitledger.audit.baseline import THREADS, evaluate, secret_of, summarise, train_step
+from splitledger.audit.baseline import THREADS, mock_secret, summarise
+from splitledger.audit.models import evaluate, train_step
 from splitledger.config.job import Job, load_job
 from splitledger.data.hospital import open_hospital
 from splitledger.learning.trunk import Trunk
@@ -92,7 +93,7 @@ class Simulation:
         }
 
     def _open_site(self, name: str) -> Site:
-        model = open_hospital(self.job, name, secret_of(self.job, name))
+        model = open_hospital(self.job, name, mock_secret(self.job, name))
         late_ticks = self.timing.late_ticks if name == "hospital-0" else 0
         pass_ticks = late_ticks or self.timing.pass_ticks
         return Site(model, model.initial_state(), self.job.steps_of(name), pass_ticks)

@@ -262,3 +262,13 @@ the code of its day, since any change to the nodes moves every later random draw
 - **Cause.** The launcher holds such a hospital back until it has checked a running server's log. Servers
   that it had just killed took a second to die, and their last answers still counted.
 - **Fix** (45504ee). They no longer do.
+
+- **Fix.** They no longer do.
+
+## A hospital's own checks passed damage that a folder's would not
+
+- **Symptom.** Found by reading, and shown by `tests/audit/test_kits.py`: `verify KIT` passed a part of a
+  snapshot that had been cut to no bytes, and `replay KIT` said "identical" of a checkpoint that could not be read.
+- **Cause.** The kit's checks were written apart from the folder's. One took an empty file for no file, and
+  the other reported the damage as a note.
+- **Fix.** Kit and folder check parts and checkpoints with the same functions, and the damage fails the replay.

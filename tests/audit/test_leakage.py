@@ -9,10 +9,11 @@ import torch
 from msgspec.structs import replace
 
 from benchmarks.staleness import Simulation, Timing
-from splitledger.audit.baseline import baseline, central_job, train_step
+from splitledger.audit.baseline import baseline, central_job
 from splitledger.audit.leakage.labels import FROM_SCANS, attack_labels, bound
 from splitledger.audit.leakage.scans import attack_scans
 from splitledger.audit.leakage.wiretap import Victim, rehearse
+from splitledger.audit.models import train_step
 from splitledger.config.job import Data, Job, Privacy, load_job
 from splitledger.data.hospital import open_hospital, open_studies
 from splitledger.identity.credentials import Credentials

@@ -2,13 +2,16 @@
 
 import pytest
 
+from splitledger.audit.disks import HistoryLine
 from splitledger.cluster.logbook import Outage, Stretch
-from splitledger.console.report.timing import Line, latencies_s, longest_healthy_gap_s, wall_s
+from splitledger.console.report.timing import latencies_s, longest_healthy_gap_s, wall_s
 
 
-def history(submitted: list[float], saved: list[float]) -> list[Line]:
+def history(submitted: list[float], saved: list[float]) -> list[HistoryLine]:
     events = (("submitted", submitted), ("saved", saved))
-    return [Line(time, str(n), event) for event, times in events for n, time in enumerate(times)]
+    return [
+        HistoryLine(time, str(n), event) for event, times in events for n, time in enumerate(times)
+    ]
 
 
 @pytest.mark.parametrize(
@@ -38,4 +41,4 @@ def test_time_between_stretches_and_before_the_first_submission_is_left_out() ->
 
 
 def test_an_outcome_that_is_reported_twice_has_one_latency() -> None:
-    assert latencies_s([*history([10], [12]), Line(50, "0", "saved")]) == [2]
+    assert latencies_s([*history([10], [12]), HistoryLine(50, "0", "saved")]) == [2]

@@ -5,7 +5,7 @@ import pytest
 import torch
 
 from splitledger.audit import disks
-from splitledger.audit.baseline import train_step
+from splitledger.audit.models import train_step
 from splitledger.config.job import load_job
 from splitledger.data.hospital import open_hospital
 from splitledger.learning.trunk import Trunk

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 import torch
 
-from splitledger.audit.baseline import train_step
+from splitledger.audit.models import train_step
 from splitledger.config.job import Job
 from splitledger.config.network import NetworkChoice
 from splitledger.config.training import Training

@@ -13,7 +13,7 @@ import torch
 from msgspec.structs import replace
 
 from splitledger import Setting, loss_of_known_labels
-from splitledger.audit.baseline import evaluate, train_step
+from splitledger.audit.models import evaluate, train_step
 from splitledger.cluster.preparation import prepared
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Data, Job, load_job

@@ -1,11 +1,18 @@
 """Checks a run after the fact, and trains the baselines that it is measured against.
 
-log.py        `splitledger log`: the log of a run's folder, which every check starts from
-disks.py      the nodes' other records, read without changing them
-snapshots.py  loads a snapshot, if the log vouches for it
-verify/       `splitledger verify`: do all records tell one story that keeps the promises?
-replay/       `splitledger replay`: are the weights those that the log leads to?
-kits/         both checks on separate machines, where each party has only its own kit
-baseline.py   `splitledger baseline`: the same training in one process
-leakage/      `splitledger leakage`: what a curious trunk server could find out
+The commands:
+
+    log.py        `log`: the run's log, from which every check starts
+    verify/       `verify`: do all records tell one story, which keeps the promises?
+    replay/       `replay`: are the weights those that the log leads to?
+    kits/         those three on separate machines, where each party has only its own kit
+    egress.py     `egress`: what has left a hospital?
+    leakage/      `leakage`: what could a curious trunk server find out?
+    baseline.py   `baseline`: the same network, trained in one process
+
+What they share:
+
+    disks.py      the nodes' records, read without changing them
+    snapshots.py  a snapshot, loaded only if the log vouches for it
+    models.py     bottom, trunk and head, joined in one process
 """

@@ -12,6 +12,7 @@ from typing import Any
 
 import numpy as np
 
+from splitledger.audit.models import evaluate, train_step
 from splitledger.config.job import BATCH_STUDIES, Job
 from splitledger.config.training import Training
 from splitledger.data.hospital import open_studies
@@ -21,17 +22,14 @@ from splitledger.learning.hyperparameters import hospital_rules
 from splitledger.learning.studies import Batch, Indices, Studies
 from splitledger.learning.tensors import decode, encode
 from splitledger.learning.trunk import Trunk
-from splitledger.protocol.models import HospitalModel, RoundFacts, Scores, TrunkModel
+from splitledger.protocol.models import RoundFacts, Scores
 
 THREADS = 4  # more only queue for the interpreter's lock, and are slower
 
 
 def baseline(job: Job, alone: str | None = None) -> dict[str, Any]:
     """Trains on all sites' studies, or those of `alone`, and returns the report's `auroc`."""
-    if alone is not None and alone not in job.hospitals:
-        raise BadInputError(
-            f"`--alone` cannot be {alone!r}. Use one of hospital-0 to {job.hospitals[-1]}."
-        )
+    check_hospital(job, alone, "--alone")
     names = [alone] if alone else job.hospitals
     sites = {name: open_studies(job, name) for name in names}
     sizes = [job.studies_of(name) for name in names]
@@ -39,7 +37,7 @@ def baseline(job: Job, alone: str | None = None) -> dict[str, Any]:
     trunk = Trunk(central)
 
     def model_of(studies: Studies) -> BottomAndHead:
-        return BottomAndHead(central, "hospital-0", secret_of(job, "baseline"), studies)
+        return BottomAndHead(central, "hospital-0", mock_secret(job, "baseline"), studies)
 
     with ThreadPoolExecutor(THREADS) as threads:
         state, served = train(central, model_of(_pool([*sites.values()], sizes)), trunk, threads)
@@ -48,27 +46,20 @@ def baseline(job: Job, alone: str | None = None) -> dict[str, Any]:
         return summarise(dict(zip(names, scores, strict=True)))
 
 
-def secret_of(job: Job, name: str) -> bytes:
+def check_hospital(job: Job, name: str | None, option: str) -> None:
+    if name not in (None, *job.hospitals):
+        raise BadInputError(
+            f"`{option}` cannot be {name!r}. Use one of hospital-0 to {job.hospitals[-1]}."
+        )
+
+
+def mock_secret(job: Job, name: str) -> bytes:
     """Stands in for a hospital's secret where there is nobody to keep it from."""
     return f"{job.seed}/{name}".encode()
 
 
-def train_step(
-    model: HospitalModel, state: bytes, batch: int, trunk: TrunkModel, served: bytes
-) -> tuple[bytes, bytes]:
-    """One batch there and back. Returns the hospital's gradient and the trunk's."""
-    outer = model.begin(state, batch)
-    inner = trunk.forward(served, outer.activations)
-    activation_gradient, trunk_gradient = inner.backward(outer.turn(inner.features))
-    return outer.finish(activation_gradient), trunk_gradient
-
-
-def evaluate(model: HospitalModel, state: bytes, trunk: TrunkModel, served: bytes) -> Scores:
-    batches = (model.held_out_activations(state, batch) for batch in range(model.held_out_batches))
-    return model.score(state, [trunk.infer(served, batch) for batch in batches])
-
-
 def summarise(scores: dict[str, Scores]) -> dict[str, Any]:
+    """In the form of the report's `auroc`."""
     known = [each.auroc for each in scores.values() if each.auroc is not None]
     return {
         "mean": statistics.fmean(known) if known else None,

@@ -1,11 +1,14 @@
-"""What lies on the nodes' disks, read without changing any of it."""
+"""What lies on the nodes' disks, read without changing any of it, and with no node running.
+
+Any of it may be missing or damaged, so each reader says how it tells of that.
+"""
 
 import contextlib
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Literal, TypeVar
 
 import msgspec
-import safetensors
 
 from splitledger.config.folder import RunFolder
 from splitledger.hospital.standing import Standing
@@ -16,6 +19,16 @@ from splitledger.storage.blobs import blob_path
 from splitledger.storage.files import part_path
 from splitledger.storage.records import RecordReader, records_path
 
+T = TypeVar("T")
+
+
+class HistoryLine(msgspec.Struct):
+    """What a hospital submitted, or was told."""
+
+    time: float
+    step_id: str
+    event: Literal["submitted", "saved", "refused"]
+
 
 def read_file(path: Path) -> bytes | None:
     try:
@@ -24,10 +37,21 @@ def read_file(path: Path) -> bytes | None:
         return None
 
 
-def read_blob(state: Path, blob: Blob) -> bytes | None:
-    """None unless it is there and whole."""
-    data = read_file(blob_path(state, blob))
-    return data if data and digest(data) == blob.digest else None
+def read_lines(path: Path, kind: type[T]) -> Iterator[T]:
+    """Of a file of JSON lines. Skips what a full disk or a crash has torn."""
+    decode = msgspec.json.Decoder(kind).decode
+    for line in path.read_bytes().splitlines() if path.exists() else ():
+        with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
+            yield decode(line)
+
+
+def find_blob(folder: RunFolder, servers: list[str], blob: Blob) -> bytes | None:
+    """From the first of these servers that has it whole."""
+    for server in servers:
+        data = read_file(blob_path(folder.state(server), blob))
+        if data and digest(data) == blob.digest:
+            return data
+    return None
 
 
 def read_records(state: Path) -> dict[tuple[str, int], bytes]:
@@ -66,14 +90,3 @@ def parts_held(state: Path) -> list[int]:
 
 def secret_of(folder: RunFolder, hospital: str) -> bytes:
     return Credentials(folder.credentials(hospital)).secret()
-
-
-def miscount(weights: bytes, expected: int | None) -> str | None:
-    """Says so if a state's own count of its updates is not the log's."""
-    from splitledger.learning import optimisers, tensors
-
-    try:
-        updates = optimisers.updates_in(tensors.decode(weights))
-    except safetensors.SafetensorError as error:
-        return f"is unreadable: {error}"
-    return None if updates == expected else f"has had {updates} updates, but the log has {expected}"

@@ -25,8 +25,9 @@ def egress(
     as_json: Annotated[bool, typer.Option("--json", help="Print JSON, for scripts.")] = False,
 ) -> None:
     """Verify the record of all that has left a hospital, and sum it up."""
+    from splitledger.audit.egress import summarise
     from splitledger.audit.log import hospitals_in, read_facts
-    from splitledger.console.terminal.egress import describe, summarise
+    from splitledger.console.terminal.egress import describe
     from splitledger.protocol.entries import Saved
 
     files, saves = [place], []

@@ -106,15 +106,14 @@ def export(
 
 def _hand_out_trunk(config: NodeConfig, number: int | None, out: Path | None) -> None:
     numerics.pin()
-    from splitledger.audit.kits.operator import Core
-    from splitledger.audit.verify.findings import Findings
+    from splitledger.audit.kits.servers import TrunkServers
     from splitledger.results.holders import choose
 
     async def fetch() -> tuple[int, bytes]:
-        with Core(config.own_job(), config) as core:
-            chosen, snapshot = choose((await core.read(Findings())).state.snapshots, number)
+        with contextlib.closing(TrunkServers(config.own_job(), config)) as servers:
+            chosen, snapshot = choose((await servers.read_log()).state.snapshots, number)
             assert snapshot.trunk_blob is not None
-            return chosen, await core.fetch(snapshot.trunk_blob)
+            return chosen, await servers.fetch(snapshot.trunk_blob)
 
     number, part = asyncio.run(fetch())
     with _writing(path := out or Path(f"trunk-snapshot-{number}.safetensors"), "wb") as file:

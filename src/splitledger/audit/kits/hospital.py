@@ -7,21 +7,23 @@ It sends what a rebuild sends and no more, through the same boundary, and change
 import contextlib
 import itertools
 import random
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 
 from splitledger.audit import disks
+from splitledger.audit.kits.feed import as_log, fetch_feed, miscounted
 from splitledger.audit.log import Log
+from splitledger.audit.models import open_hospital
 from splitledger.audit.replay.folder import Replayed
+from splitledger.audit.verify.checkpoints import check_checkpoint
 from splitledger.audit.verify.findings import Findings
 from splitledger.audit.verify.histories import check_history
+from splitledger.audit.verify.parts import check_parts
 from splitledger.audit.verify.promises import decided_once_and_in_order
-from splitledger.audit.verify.records import check_standing
 from splitledger.concurrency import Signal, Waits
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy
-from splitledger.data.hospital import open_unchanged
 from splitledger.errors import FatalError
 from splitledger.hospital.boundary import Boundary
 from splitledger.hospital.egress import EgressFile
@@ -34,29 +36,14 @@ from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.user_code import code_digest
 from splitledger.learning.terms import own_terms
 from splitledger.process import ThreadWorkers
-from splitledger.protocol.accounts import Account, Batches
-from splitledger.protocol.entries import (
-    Admitted,
-    Begun,
-    Filed,
-    Joined,
-    Marked,
-    Refused,
-    Retired,
-    Saved,
-)
-from splitledger.protocol.messages import Follow, Item, Memo
-from splitledger.protocol.ports import DamagedError, LinkError
-from splitledger.protocol.snapshots import Snapshot
-from splitledger.protocol.state import State
-from splitledger.protocol.steps import first_link, private_digest
-from splitledger.storage.files import part_path
+from splitledger.protocol.accounts import Batches
+from splitledger.protocol.entries import Admitted, Begun, Filed, Marked, Saved
+from splitledger.protocol.messages import Item
+from splitledger.protocol.steps import private_digest
 from splitledger.transport.network import TlsNetwork
 
-_TELLERS = 2  # a feed is not signed, so it is heard from this many servers
 
-
-class Site(contextlib.ExitStack):
+class HospitalKit(contextlib.ExitStack):
     def __init__(self, folder: RunFolder, config: NodeConfig) -> None:
         super().__init__()
         self._folder, self._config, self._name = folder, config, config.name
@@ -64,9 +51,7 @@ class Site(contextlib.ExitStack):
         policy, credentials = config.policy or Policy(), Credentials(Path(config.credentials))
         policy.require(job, code_digest(job.network))
         self._secret = secret = credentials.secret()
-        studies = open_unchanged(job, config.name, secret, credentials.studies)
-        start = credentials.starting_weights()
-        self._model = model = BottomAndHead(job, config.name, secret, studies, start)
+        self._model = model = open_hospital(BottomAndHead, job, config.name, credentials)
         egress = EgressFile(config.checks_egress_path, secret, waits := Waits())
         self._network = network = TlsNetwork(credentials, config.servers, proxy=config.proxy)
         self.callback(egress.close)
@@ -77,14 +62,14 @@ class Site(contextlib.ExitStack):
         self._home = HomeServer(self._boundary, servers, Signal(), waits)
 
     async def verify(self, is_history_lost: bool) -> tuple[Log, Findings]:
-        # Its disk before its feed, so that in a live run that knows of nothing that is not in it.
+        # The disk is read first: in a live run, the feed then has all that the disk knows of.
         name, folder, findings = self._name, self._folder, Findings()
         history = disks.read_file(folder.history(name)) or b""
         standing = disks.read_standing(folder.state(name))
         is_done = isinstance(standing, Standing) and standing.scored
-        log = self._as_log(await self._feed(findings.notes), is_done)
+        log = as_log(self._job, self._config.run, name, await self._feed(findings.notes), is_done)
         findings.problems += decided_once_and_in_order(log)
-        findings.problems += self._miscounted(log)
+        findings.problems += miscounted(log, name)
         if is_history_lost:
             findings.notes.append("what it was told is NOT checked, as its history is lost")
         else:
@@ -92,16 +77,8 @@ class Site(contextlib.ExitStack):
             check_history(log, name, folder.history(name), history, findings)
             if len(findings.problems) > before:
                 findings.notes.append("if its history went with a machine, give `--history-lost`")
-        if isinstance(standing, DamagedError):
-            findings.problems.append(str(standing))
-        else:
-            check_standing(folder, log, name, standing, findings)
-        for number, snapshot in enumerate(log.state.snapshots):
-            data = disks.read_file(path := part_path(folder.state(name), number))
-            if name in snapshot.parts and data is None:
-                findings.lag(f"{path} is missing", is_done)
-            elif data and snapshot.parts.get(name) not in (None, self._digest(data)):
-                findings.problems.append(f"{path} does not have the digest in the log")
+        check_checkpoint(folder, log, name, standing, findings)
+        check_parts(folder, log, name, findings)
         return log, findings
 
     async def replay(self, on_step: Callable[[int, int], None]) -> Replayed:
@@ -126,15 +103,17 @@ class Site(contextlib.ExitStack):
             result.parties[name] = {"live": held.hex(), "replayed": replayed.hex()}
             if held != replayed:
                 result.differences.append(f"the checkpoint in {state} is not what replay computes")
+        elif live:
+            result.differences.append(str(live))
         else:
-            notes.append(str(live or f"no weights to compare yet in {state}"))
+            notes.append(f"no weights to compare yet in {state}")
         result.notes += notes
         return result
 
     async def _train(
         self, standing: Standing, feed: list[Item], on_step: Callable[[int, int], None]
     ) -> tuple[Replayed, dict[int, bytes]]:
-        """Also returns the digest of its weights after each number of steps."""
+        """Follows the feed from `standing`. Also returns the weights' digest after each step."""
         saves = [item.fact.save for item in feed if isinstance(item.fact, Saved)]
         result, in_flight = Replayed(steps=0), self._job.in_flight
         weights = {standing.applied: self._digest(standing.states[-1])}
@@ -147,9 +126,8 @@ class Site(contextlib.ExitStack):
                         result.steps += 1
                         later = saves[result.steps : result.steps + in_flight]
                         gradient, trunk_digest = await rebuilder.recompute(save, later)
-                        what = (
-                            f"step {save.step.id.text(self._config.run)} (batch {save.step.batch})"
-                        )
+                        step_id = save.step.id.text(self._config.run)
+                        what = f"step {step_id} (batch {save.step.batch})"
                         if self._digest(gradient) != save.private_digest:
                             result.differences.append(f"{what}: the hospital's gradient differs")
                             break  # and so would all that follows
@@ -164,69 +142,14 @@ class Site(contextlib.ExitStack):
                         standing.parts[number] = weights[standing.applied]
                     case Filed(part=part) if part.party == self._name:
                         if part.digest != standing.parts[part.snapshot]:
-                            result.differences.append(
-                                f"its part of snapshot {part.snapshot} differs"
-                            )
+                            what = f"its part of snapshot {part.snapshot}"
+                            result.differences.append(f"{what} differs")
         return result, weights
 
     async def _feed(self, notes: list[str]) -> list[Item]:
-        feeds: dict[str, list[Item]] = {}
-        asked: set[str] = set()
-        while len(feeds) < _TELLERS and (others := set(self._network.servers) - asked):
-            asked.add(server := random.choice(sorted(others)))
-            with contextlib.suppress(LinkError):
-                feeds[server] = await self._feed_from(server)
-        if not feeds:
-            needed = self._network.trust.obstacle or "a trunk server that is ready"
-            raise FatalError(f"This check needs {needed}.")
-        longest = max(feeds.values(), key=len)
-        if any(feed != longest[: len(feed)] for feed in feeds.values()):
-            raise FatalError(f"{' and '.join(feeds)} tell this hospital different stories.")
-        notes.append(f"its {len(longest)} facts are as told by {' and '.join(sorted(feeds))}")
-        return longest
-
-    async def _feed_from(self, server: str) -> list[Item]:
-        feed: list[Item] = []
-        position, link = 0, first_link(self._config.run)
-        while True:
-            news = await self._boundary.follow(server, Follow(len(feed), position, link, Memo()))
-            self._network.learn(news.addresses)
-            feed += news.items
-            if not (news.more and feed):
-                return feed
-            position, link = feed[-1].position, feed[-1].link
-
-    def _as_log(self, feed: list[Item], is_done: bool) -> Log:
-        """The log as far as a feed shows it. Of other parties it says nothing."""
-        name, state = self._name, State.initial(self._job, self._config.run)
-        account = Account(Batches(self._job.steps_of(name)), self._job.studies_of(name))
-        state.accounts = {name: account}
-        for item in feed:
-            match item.fact:
-                case Joined(incarnation=incarnation):
-                    account.incarnation = incarnation
-                case Saved(save=save):
-                    account.batches.add(save.step.batch)
-                    state.saved += 1
-                case Refused():
-                    state.refused += 1
-                case Marked(snapshot=number, steps=steps, final=final):
-                    earlier = range(len(state.snapshots), number)  # from before its admission
-                    state.snapshots += [Snapshot(0, False, None, []) for _ in earlier]
-                    state.snapshots.append(Snapshot(steps, final, None, [] if is_done else [name]))
-                case Filed(part=part) if part.party == name:
-                    state.snapshots[part.snapshot].parts[name] = part.digest
-                case Retired():
-                    state.retired.append(name)
-        return Log(self._job, self._config.run, [], feed, state, is_done)
-
-    def _miscounted(self, log: Log) -> Iterator[str]:
-        saved = [each.save.step.batch for each in log.facts(Saved)]
-        if len(set(saved)) < len(saved):
-            yield "a batch is saved more than once"
-        is_due = log.state.is_trained and not log.state.retired
-        if is_due and (missing := set(range(self._job.steps_of(self._name))) - set(saved)):
-            yield f"the run ended, but batch {min(missing)} was never saved"
+        feed, tellers = await fetch_feed(self._network, self._boundary, self._config.run)
+        notes.append(f"its {len(feed)} facts are as told by {' and '.join(tellers)}")
+        return feed
 
     def _digest(self, data: bytes) -> bytes:
         return private_digest(self._secret, data)

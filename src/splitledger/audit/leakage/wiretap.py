@@ -15,11 +15,12 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from splitledger.audit import disks
-from splitledger.audit.baseline import THREADS, central_job, secret_of, train, train_step
+from splitledger.audit.baseline import THREADS, central_job, check_hospital, mock_secret, train
 from splitledger.audit.log import Log, read_facts
+from splitledger.audit.models import open_hospital, open_trunk, train_step
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import BATCH_STUDIES, Job
-from splitledger.data.hospital import open_studies, open_unchanged
+from splitledger.data.hospital import open_studies
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.credentials import Credentials
 from splitledger.learning import draws
@@ -76,7 +77,7 @@ class _Tapped:
 
 def rehearse(job: Job, name: str | None, steps: int) -> Victim:
     """Trains the job's network on one site's studies alone, for about `steps` at most."""
-    _check_name(job, name)
+    check_hospital(job, name, "--hospital")
     name = name or min(job.hospitals, key=job.studies_of)
     count = min(job.studies_of(name), steps * BATCH_STUDIES)
     epochs = min(job.epochs, steps * BATCH_STUDIES // count)
@@ -84,7 +85,7 @@ def rehearse(job: Job, name: str | None, steps: int) -> Victim:
     # Drawn from all, since a site's list may be sorted by finding.
     studies, drawn = open_studies(job, name), draws.permutation(job.studies_of(name), "rehearsal")
     some = dataclasses.replace(studies, training=lambda numbers: studies.training(drawn[numbers]))
-    victim = Victim(alone, "hospital-0", secret_of(job, name), some)
+    victim = Victim(alone, "hospital-0", mock_secret(job, name), some)
     with ThreadPoolExecutor(THREADS) as threads:
         train(alone, victim, Trunk(alone), threads)
     return victim
@@ -93,7 +94,7 @@ def rehearse(job: Job, name: str | None, steps: int) -> Victim:
 def overhear(folder: RunFolder, only: str | None, steps: int) -> list[Victim]:
     """Follows the smallest hospitals, or `only` one, from their first step until `steps` are up."""
     log = read_facts(folder)
-    _check_name(log.job, only)
+    check_hospital(log.job, only, "--hospital")
     names = [only] if only else sorted(log.remaining(log.job.hospitals), key=log.job.studies_of)
     feeds = (item.fact for name in names for item in log.feeds[name])
     chosen = [fact for fact in feeds if isinstance(fact, Saved)][:steps]
@@ -103,29 +104,19 @@ def overhear(folder: RunFolder, only: str | None, steps: int) -> list[Victim]:
         )
     log.state.terms.require(own_terms(log.job))
     followed = dict.fromkeys(saved.save.step.id.hospital for saved in chosen)
-    victims = {name: _open_victim(folder, log.job, name) for name in followed}
+    victims = {
+        name: open_hospital(Victim, log.job, name, Credentials(folder.credentials(name)))
+        for name in followed
+    }
     _recompute(folder, log, victims, sorted(chosen, key=lambda saved: saved.index))
     return list(victims.values())
-
-
-def _check_name(job: Job, name: str | None) -> None:
-    if name not in (None, *job.hospitals):
-        raise BadInputError(
-            f"`--hospital` cannot be {name!r}. Use one of hospital-0 to {job.hospitals[-1]}."
-        )
-
-
-def _open_victim(folder: RunFolder, job: Job, name: str) -> Victim:
-    own = Credentials(folder.credentials(name))
-    studies = open_unchanged(job, name, own.secret(), own.studies)
-    return Victim(job, name, own.secret(), studies, own.starting_weights())
 
 
 def _recompute(
     folder: RunFolder, log: Log, victims: dict[str, Victim], chosen: list[Saved]
 ) -> None:
-    server = Credentials(folder.credentials(log.remaining(log.job.servers)[0]))
-    trunk = Trunk(log.job, server.starting_weights())
+    """Trains the victims on these steps again, so that they are overheard."""
+    trunk = open_trunk(folder, log)
     readers = collections.Counter(saved.save.version for saved in chosen)
     versions, served = _versions(folder, log, trunk, sorted(readers)), {}
     states = {name: [victim.initial_state()] for name, victim in victims.items()}
@@ -153,9 +144,8 @@ def _versions(
     """Each as it was served, made from the one before or from a checkpoint that is nearer."""
 
     def stored(blob: Blob) -> bytes:
-        for server in log.job.servers:
-            if data := disks.read_blob(folder.state(server), blob):
-                return data
+        if data := disks.find_blob(folder, log.job.servers, blob):
+            return data
         raise BadInputError(
             f"{folder.root}: no trunk server holds the {blob.kind} of round {blob.label}. "
             f"To rehearse instead, name {folder.job_file}."

@@ -1,7 +1,9 @@
 """Trains the whole run again, from the seed, the hospitals' secrets and the log.
 
-tasks.py    turns the log into small pure tasks, each of which makes some named values
-workers.py  runs those on all cores
-claims.py   lists the digest that the log or a disk claims for each value
-folder.py   joins the three, and names the claims that are false, earliest first
+It trusts nothing that the run computed, and compares all of that with its own results.
+
+    tasks.py    turns the log into small pure tasks, each of which makes some named values
+    workers.py  runs those on all cores
+    claims.py   lists the digest that the log or a disk claims for each value
+    folder.py   joins the three, and names the claims that are false, earliest first
 """

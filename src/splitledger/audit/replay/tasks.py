@@ -8,13 +8,14 @@ and each hospital's updates form chains. No task reads anything that the run com
 import collections
 import contextlib
 from collections.abc import Iterator
+from dataclasses import dataclass
 from typing import assert_never
 
 import msgspec
 
-from splitledger.audit.baseline import train_step
-from splitledger.audit.disks import read_blob
+from splitledger.audit.disks import find_blob
 from splitledger.audit.log import Log
+from splitledger.audit.models import train_step
 from splitledger.config.folder import RunFolder
 from splitledger.protocol.entries import TRUNK, Closed, Saved, Tagged, encode
 from splitledger.protocol.models import HospitalModel, NonFiniteError, RoundFacts, TrunkModel
@@ -30,10 +31,12 @@ def state_of(party: str, updates: int) -> str:
 
 
 def served_at(version: int) -> str:
+    """Names the weights that passes read at this version of the trunk."""
     return f"served/{version}"
 
 
 def sum_through(index: int) -> str:
+    """Names the sum of the round that ends with this saved step."""
     return f"sum/{index}"
 
 
@@ -53,24 +56,32 @@ class Start(_Task, frozen=True):
 
 
 class Pass(_Task, frozen=True):
+    """Takes one batch forward and backward, to the hospital's gradient and the trunk's."""
+
     batch: int
 
 
 class Update(_Task, frozen=True):
+    """Applies a hospital's gradient to its bottom and head."""
+
     progress: float
 
 
 class Add(_Task, frozen=True):
-    """Needs the sum so far, if there is one, and then a term for each weight."""
+    """Adds gradients up. It needs the sum so far, if there is one, and a term for each weight."""
 
     weights: tuple[float, ...]
 
 
 class Recall(_Task, frozen=True):
+    """Takes a round's sum from a server's disk."""
+
     blob: Blob
 
 
 class Advance(_Task, frozen=True):
+    """Applies a round's sum to the trunk."""
+
     facts: RoundFacts
 
 
@@ -119,6 +130,7 @@ def _step(saved: Saved, applied: int) -> Iterator[Task]:
 
 
 def _round_sum(steps: list[Saved], total: str) -> Iterator[Add]:
+    """In the order in which the servers added, as the last bits depend on it."""
     subtotals = {f"subtotal/{share[0].index}": share for share in by_summer(steps)}
     for name, share in subtotals.items():
         yield from _additions({gradients_of(each.index)[1]: each.weight for each in share}, name)
@@ -126,6 +138,7 @@ def _round_sum(steps: list[Saved], total: str) -> Iterator[Add]:
 
 
 def _additions(weights: dict[str, float], result: str) -> Iterator[Add]:
+    """A few terms at a time, since a worker can be handed only so many values."""
     terms = list(weights)
     so_far: tuple[str, ...] = ()
     for start in range(0, len(terms), _ADDED_AT_ONCE):
@@ -135,21 +148,15 @@ def _additions(weights: dict[str, float], result: str) -> Iterator[Add]:
         so_far = made
 
 
+@dataclass
 class Performer:
     """Does tasks in a worker, and replies with the digest of each value made, as the log has it."""
 
-    def __init__(
-        self,
-        folder: RunFolder,
-        servers: list[str],
-        trunk: TrunkModel,
-        hospitals: dict[str, HospitalModel],
-        secrets: dict[str, bytes],
-    ) -> None:
-        self._states = [folder.state(server) for server in servers]
-        self._trunk = trunk
-        self._hospitals = hospitals
-        self._secrets = secrets
+    _folder: RunFolder
+    _servers: list[str]
+    _trunk: TrunkModel
+    _hospitals: dict[str, HospitalModel]
+    _secrets: dict[str, bytes]
 
     def perform(self, encoded: bytes, needed: list[bytes]) -> tuple[bytes, list[bytes]]:
         task: Task = _decode_task(encoded)
@@ -159,7 +166,7 @@ class Performer:
             with contextlib.suppress(NonFiniteError):
                 made = self._make(task, needed)
         digests = [digest(value) for value in made]
-        if task.party != TRUNK:
+        if task.party != TRUNK:  # the first value stays in the hospital, so its digest is keyed
             digests[0] = private_digest(self._secrets[task.party], made[0])
         return encode(digests), made
 
@@ -180,12 +187,9 @@ class Performer:
                 gradients = needed[-len(task.weights) :]
                 return [trunk.add(total, list(zip(task.weights, gradients, strict=True)))]
             case Recall():
-                copies = (read_blob(state, task.blob) for state in self._states)
-                return [next(filter(None, copies), b"")]
+                return [find_blob(self._folder, self._servers, task.blob) or b""]
             case Advance():
-                return [
-                    state := trunk.advance(needed[0], needed[1], task.facts),
-                    trunk.served(state),
-                ]
+                state = trunk.advance(needed[0], needed[1], task.facts)
+                return [state, trunk.served(state)]
             case _:
                 assert_never(task)

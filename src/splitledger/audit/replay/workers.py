@@ -23,7 +23,7 @@ from typing import Generic, Protocol, TypeVar
 
 from splitledger.errors import FatalError
 
-AHEAD_TASKS = 24  # for each worker
+_AHEAD_TASKS = 24  # for each worker
 _MESSAGE_BYTES = 1 << 16
 _MOST_VALUES = 64  # that one task may need or make
 
@@ -49,7 +49,7 @@ def run_tasks(
     with (
         _forked(perform, workers) as idle,
         selectors.DefaultSelector() as selector,
-        contextlib.closing(_Schedule(tasks, AHEAD_TASKS * workers)) as schedule,
+        contextlib.closing(_Schedule(tasks, _AHEAD_TASKS * workers)) as schedule,
     ):
         running: dict[socket.socket, int] = {}
         for worker in idle:
@@ -70,17 +70,20 @@ def run_tasks(
 
 
 class _Schedule(Generic[T]):
+    """Which tasks are ready, by their numbers in the list, and which values are still needed."""
+
     def __init__(self, tasks: Sequence[T], ahead: int) -> None:
         self._tasks = tasks
         self._ahead = ahead
         self._readers = collections.Counter(name for task in tasks for name in task.needs)
-        self._values: dict[str, int] = {}
+        self._values: dict[str, int] = {}  # file descriptors
         self._waiting: dict[str, list[int]] = collections.defaultdict(list)  # on one missing value
         self._ready: list[int] = []
         self._finished: set[int] = set()  # those after the oldest that is not
         self._oldest = self._admitted = 0
 
     def take(self) -> int | None:
+        """The earliest task that is ready, if any is."""
         while self._admitted < min(self._oldest + self._ahead, len(self._tasks)):
             self._consider(self._admitted)
             self._admitted += 1

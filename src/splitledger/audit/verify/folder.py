@@ -1,25 +1,21 @@
-"""Checks all that a run has left against the promises, without computing a step.
-
-The log is one witness among several. The hospitals' histories, their checkpoints, the servers'
-archives and the snapshots were each written apart from it, and all must tell the same story.
-Whether the weights are the *right* ones is for `replay` to say.
-"""
+"""`verify` for a folder that holds every node's records."""
 
 from splitledger.audit import disks
 from splitledger.audit.log import Log, hospitals_in, read_facts
-from splitledger.audit.snapshots import check_snapshots
+from splitledger.audit.verify.archives import check_archives
+from splitledger.audit.verify.blobs import check_blobs
+from splitledger.audit.verify.checkpoints import check_checkpoint
 from splitledger.audit.verify.findings import Findings
 from splitledger.audit.verify.histories import check_history
+from splitledger.audit.verify.parts import check_parts, check_snapshots
 from splitledger.audit.verify.promises import broken_promises, changes
-from splitledger.audit.verify.records import check_archives, check_blobs, check_standing
 from splitledger.config.folder import RunFolder
 from splitledger.learning.trunk import Trunk
-from splitledger.protocol.ports import DamagedError
 
 
 def verify(folder: RunFolder) -> tuple[Log, Findings]:
     findings, hospitals = Findings(), hospitals_in(folder)
-    # The hospitals before the log, so that in a live run they know of nothing that is not in it.
+    # The hospitals are read first: in a live run, the log then has all that they know of.
     histories = {name: disks.read_file(folder.history(name)) or b"" for name in hospitals}
     standings = {name: disks.read_standing(folder.state(name)) for name in hospitals}
     log = read_facts(folder)
@@ -33,11 +29,10 @@ def verify(folder: RunFolder) -> tuple[Log, Findings]:
     for name in log.job.hospitals:
         check_history(log, name, folder.history(name), histories.get(name, b""), findings)
     for name in log.remaining(log.job.hospitals):
-        if isinstance(standing := standings.get(name), DamagedError):
-            findings.problems.append(str(standing))
-        else:
-            check_standing(folder, log, name, standing, findings)
-    check_snapshots(folder, log, findings)
+        check_checkpoint(folder, log, name, standings.get(name), findings)
+    check_snapshots(log, findings)
+    for node in log.remaining([*log.job.servers, *log.job.hospitals]):
+        check_parts(folder, log, node, findings)
     check_archives(folder, log, findings)
     check_blobs(folder, log, findings)
     return log, findings

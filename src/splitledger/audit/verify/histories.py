@@ -13,23 +13,16 @@ Times are not compared, because clocks may jump.
 """
 
 from pathlib import Path
-from typing import Literal
 
 import msgspec
 
+from splitledger.audit.disks import HistoryLine
 from splitledger.audit.log import Log
 from splitledger.audit.verify.findings import Findings
 from splitledger.protocol.entries import Refused, Save, Saved
 from splitledger.protocol.steps import StepId
 
-
-class _Line(msgspec.Struct):
-    time: float
-    step_id: str
-    event: Literal["submitted", "saved", "refused"]
-
-
-_decode_line = msgspec.json.Decoder(_Line).decode
+_decode_line = msgspec.json.Decoder(HistoryLine).decode
 
 
 class _FalseLineError(Exception):
@@ -37,6 +30,7 @@ class _FalseLineError(Exception):
 
 
 def check_history(log: Log, hospital: str, path: Path, text: bytes, findings: Findings) -> None:
+    """In a live run, `text` must have been read from `path` before the log was."""
     reader = _Reader(log, hospital)
     *lines, unended = text.split(b"\n")
     if unended and log.is_settled:
@@ -61,6 +55,8 @@ def check_history(log: Log, hospital: str, path: Path, text: bytes, findings: Fi
 
 
 class _Reader:
+    """Goes through one history, line by line, beside the outcomes that the log has for it."""
+
     def __init__(self, log: Log, hospital: str) -> None:
         self.repeats = 0
         self._log = log
@@ -78,7 +74,7 @@ class _Reader:
         self._submitted: dict[str, StepId] = {}
         self._last = StepId(hospital, 0, 0)  # submitted
         self._open: set[str] = set()  # of that incarnation
-        self._told = 0
+        self._told = 0  # how many of the outcomes
         self._repeated: str | None = None  # since the last submission
 
     def read(self, data: bytes) -> None:
@@ -103,6 +99,7 @@ class _Reader:
                 raise _FalseLineError(f"step {min(self._open)} was submitted and never decided")
 
     def fenced(self) -> list[str]:
+        """The steps that it submitted, and that the log has not decided and never will."""
         return [
             text
             for text, step in self._submitted.items()

@@ -34,42 +34,8 @@ def broken_promises(log: Log, cut: Cut) -> Iterator[str]:
     yield from _read_only_what_was_saved(log)
     yield from _rounds_cover_the_steps(log)
     yield from _pauses_are_heeded(log)
-    servers = set(log.job.grown(()).servers)
-    fewest = len(servers)  # a step may have been recorded before a new server was known of
-    for item in log.items:
-        match item.fact:
-            case Rearranged(entry=Enlist(server=server)):
-                servers.add(server)
-            case Retired(node=node):
-                servers.discard(node)
-                fewest = min(fewest, len(servers))
-            case Saved(save=save):
-                yield from _sent_and_recorded_whole(log, save, cut, fewest)
-
-
-def changes(log: Log) -> Iterator[str]:
-    """What has been done to the run, within the promises."""
-    state, job = log.state, log.job
-    yield from (f"{name} was admitted" for name in job.hospitals[len(job.studies) :])
-    yield from (f"{name} was added" for name in job.servers[job.trunk_servers :])
-    yield from (f"{node} is {state.roster.stage_of(node) or 'retired'}" for node in state.retired)
-    if state.paused:
-        yield "the run is paused"
-    if state.pruned:
-        yield f"versions of the trunk before {state.pruned} are pruned"
-
-
-def _pauses_are_heeded(log: Log) -> Iterator[str]:
-    """A hospital hears of a pause before any outcome that would let it submit another step."""
-    since_pause: collections.Counter[str] | None = None
-    for item in log.items:
-        match item.fact:
-            case Paused(paused=paused):
-                since_pause = collections.Counter() if paused else None
-            case Saved(save=Save(step=step)) if since_pause is not None:
-                since_pause[step.id.hospital] += 1
-                if since_pause[step.id.hospital] > log.job.in_flight:
-                    yield f"step {step.id.text(log.run)} was submitted during a pause"
+    yield from _sent_whole(log, cut)
+    yield from _recorded_on_enough_disks(log)
 
 
 def decided_once_and_in_order(log: Log) -> Iterator[str]:
@@ -143,13 +109,53 @@ def _rounds_cover_the_steps(log: Log) -> Iterator[str]:
         yield f"the run ended, but {saved - ends[-1]} saved steps are in no round"
 
 
-def _sent_and_recorded_whole(log: Log, save: Save, cut: Cut, servers: int) -> Iterator[str]:
-    step = save.step
-    real_bytes = log.job.batch_studies(step.id.hospital, step.batch) * cut.activation_bytes
-    if not save.activation_bytes == save.gradient_bytes == real_bytes:
-        yield (
-            f"step {step.id.text(log.run)} sent {save.activation_bytes} bytes and got "
-            f"{save.gradient_bytes} back, but its activations weigh {real_bytes}"
-        )
-    if len(set(save.shard)) < min(FEWEST_COPIES, servers):
-        yield f"step {step.id.text(log.run)} was saved with its gradient on too few disks"
+def _pauses_are_heeded(log: Log) -> Iterator[str]:
+    """A hospital hears of a pause before any outcome that would let it submit another step."""
+    since_pause: collections.Counter[str] | None = None
+    for item in log.items:
+        match item.fact:
+            case Paused(paused=paused):
+                since_pause = collections.Counter() if paused else None
+            case Saved(save=Save(step=step)) if since_pause is not None:
+                since_pause[step.id.hospital] += 1
+                if since_pause[step.id.hospital] > log.job.in_flight:
+                    yield f"step {step.id.text(log.run)} was submitted during a pause"
+
+
+def _sent_whole(log: Log, cut: Cut) -> Iterator[str]:
+    for saved in log.facts(Saved):
+        save, step = saved.save, saved.save.step
+        real_bytes = log.job.batch_studies(step.id.hospital, step.batch) * cut.activation_bytes
+        if not save.activation_bytes == save.gradient_bytes == real_bytes:
+            yield (
+                f"step {step.id.text(log.run)} sent {save.activation_bytes} bytes and got "
+                f"{save.gradient_bytes} back, but its activations weigh {real_bytes}"
+            )
+
+
+def _recorded_on_enough_disks(log: Log) -> Iterator[str]:
+    servers = set(log.job.grown(()).servers)
+    # It never rises, as a step may have been recorded before a new server was known of.
+    fewest = min(FEWEST_COPIES, len(servers))
+    for item in log.items:
+        match item.fact:
+            case Rearranged(entry=Enlist(server=server)):
+                servers.add(server)
+            case Retired(node=node):
+                servers.discard(node)
+                fewest = min(fewest, len(servers))
+            case Saved(save=save) if len(set(save.shard)) < fewest:
+                step = save.step.id.text(log.run)
+                yield f"step {step} was saved with its gradient on too few disks"
+
+
+def changes(log: Log) -> Iterator[str]:
+    """Notes of what operators have done to the run, which is within the promises."""
+    state, job = log.state, log.job
+    yield from (f"{name} was admitted" for name in job.hospitals[len(job.studies) :])
+    yield from (f"{name} was added" for name in job.servers[job.trunk_servers :])
+    yield from (f"{node} is {state.roster.stage_of(node) or 'retired'}" for node in state.retired)
+    if state.paused:
+        yield "the run is paused"
+    if state.pruned:
+        yield f"versions of the trunk before {state.pruned} are pruned"

@@ -12,6 +12,7 @@ from typing import Any
 import msgspec
 import numpy
 
+from splitledger.audit.disks import HistoryLine, read_lines
 from splitledger.audit.log import Log, read_facts
 from splitledger.cluster.logbook import EVERY_NODE, Logbook
 from splitledger.config.folder import RunFolder
@@ -72,8 +73,7 @@ def summary(report: Report) -> list[str]:
 def _times(folder: RunFolder, log: Log, logbook: Logbook) -> Report:
     stretches = logbook.stretches
     histories = {
-        name: list(timing.read_lines(folder.history(name), timing.Line))
-        for name in log.job.hospitals
+        name: list(read_lines(folder.history(name), HistoryLine)) for name in log.job.hospitals
     }
     everyone = list(itertools.chain(*histories.values()))
     wall_s = timing.wall_s(everyone, stretches, logbook.completed or stretches[-1].end)

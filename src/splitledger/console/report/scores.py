@@ -8,8 +8,8 @@ from typing import Any
 import msgspec
 import numpy
 
+from splitledger.audit.disks import read_lines
 from splitledger.config.folder import RunFolder
-from splitledger.console.report.timing import read_lines
 from splitledger.hospital.diary import metrics_path
 from splitledger.protocol.models import Scores
 

@@ -3,44 +3,23 @@
 Only time within a *stretch*, while a launcher kept the nodes going, is counted.
 """
 
-import contextlib
 import math
 from collections.abc import Iterable, Iterator
-from pathlib import Path
-from typing import TypeVar
 
-import msgspec
-
+from splitledger.audit.disks import HistoryLine
 from splitledger.cluster.logbook import Outage, Stretch
 
-T = TypeVar("T")
 Span = tuple[float, float]
 
 
-class Line(msgspec.Struct):
-    """Of a hospital's history."""
-
-    time: float
-    step_id: str
-    event: str
-
-
-def read_lines(path: Path, kind: type[T]) -> Iterator[T]:
-    """Skips what a full disk or a crash has torn."""
-    decode = msgspec.json.Decoder(kind).decode
-    for line in path.read_bytes().splitlines() if path.exists() else ():
-        with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
-            yield decode(line)
-
-
-def by_stretch(lines: list[Line], stretches: list[Stretch]) -> Iterator[list[Line]]:
+def by_stretch(lines: list[HistoryLine], stretches: list[Stretch]) -> Iterator[list[HistoryLine]]:
     """Cut where each starts, since a launcher that is killed cannot note its end."""
     starts = [stretch.start for stretch in stretches]
     for start, end in zip(starts, [*starts[1:], math.inf], strict=True):
         yield [line for line in lines if start <= line.time < end]
 
 
-def wall_s(lines: list[Line], stretches: list[Stretch], completed: float) -> float:
+def wall_s(lines: list[HistoryLine], stretches: list[Stretch], completed: float) -> float:
     """From the first submission of each stretch to its end, or to the complete final snapshot."""
     total_s = 0.0
     for stretch, within in zip(stretches, by_stretch(lines, stretches), strict=True):
@@ -52,14 +31,14 @@ def wall_s(lines: list[Line], stretches: list[Stretch], completed: float) -> flo
     return total_s
 
 
-def latencies_s(lines: list[Line]) -> list[float]:
+def latencies_s(lines: list[HistoryLine]) -> list[float]:
     """From a step's submission until its hospital is told that it is saved."""
     submitted = {line.step_id: line.time for line in lines if line.event == "submitted"}
     saved = (line for line in lines if line.event == "saved" and line.step_id in submitted)
     return [line.time - submitted.pop(line.step_id) for line in saved]
 
 
-def longest_healthy_gap_s(lines: list[Line], outages: Iterable[Outage]) -> float:
+def longest_healthy_gap_s(lines: list[HistoryLine], outages: Iterable[Outage]) -> float:
     """The longest that one hospital went without a saved step, in one stretch, while healthy.
 
     It is watched from its first submission to its last saved step. Its own pause or cut is left

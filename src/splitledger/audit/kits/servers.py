@@ -1,0 +1,94 @@
+"""The log and the blobs of a live run, as an operator fetches them from the trunk servers."""
+
+import asyncio
+import collections
+import contextlib
+from pathlib import Path
+
+import msgspec
+
+from splitledger.audit.log import Log, decide
+from splitledger.config.job import Job
+from splitledger.config.node import NodeConfig
+from splitledger.errors import FatalError
+from splitledger.identity.credentials import Credentials
+from splitledger.protocol import messages
+from splitledger.protocol.messages import Content, Fetch, FetchLog, Inspect, Inventory, Status
+from splitledger.protocol.ports import LinkError, M
+from splitledger.protocol.steps import Blob, digest, first_link, next_link
+from splitledger.transport.network import TlsNetwork
+from splitledger.trunk.archive import Logged
+
+
+class TrunkServers:
+    def __init__(self, job: Job, config: NodeConfig) -> None:
+        self._job, self._run = job, config.run
+        credentials = Credentials(Path(config.credentials))
+        self._network = TlsNetwork(credentials, config.servers, proxy=config.proxy)
+        # `read_log` fills these.
+        self.statuses: dict[str, Status] = {}  # of the servers that answer
+        self.holders: dict[Blob, list[str]] = collections.defaultdict(list)
+        self.forks: list[str] = []  # in words, each server whose log is another
+
+    def close(self) -> None:
+        self._network.close()
+
+    async def read_log(self) -> Log:
+        """The log as far as it is final, with its hash chain made afresh and held to each server's.
+
+        What the servers hold is asked last, so that in a live run it lacks nothing that is named.
+        """
+        asked: set[str] = set()  # each answer may name servers that were added to the run
+        while unasked := [name for name in self._network.servers if name not in asked]:
+            asked.update(unasked)
+            await asyncio.gather(*map(self._inspect, unasked))
+        final = {name: status.witnessed for name, status in self.statuses.items()}
+        length = max((position for position, _ in final.values()), default=0)
+        rows: list[Logged] = []
+        for server in sorted(final, key=final.__getitem__, reverse=True):
+            with contextlib.suppress(LinkError):
+                await self._copy_log(server, rows, length)
+        if not length or len(rows) < length:
+            needed = self._network.trust.obstacle or "a trunk server that has the log"
+            raise FatalError(f"This check needs {needed}.")
+        for server, (position, link) in final.items():
+            if position and rows[position - 1].link != link:
+                self.forks.append(f"{server} has another log, by position {position}")
+        await asyncio.gather(*map(self._take_stock, final))
+        return decide(self._job, self._run, rows[:length])
+
+    async def fetch(self, blob: Blob) -> bytes:
+        """From a server that has listed it, or else from any that answers."""
+        for server in dict.fromkeys([*self.holders[blob], *self.statuses]):
+            with contextlib.suppress(LinkError):
+                _, data = await self._ask(server, Fetch(blob), Content)
+                if digest(data) == blob.digest:
+                    return data
+        raise FatalError(f"No trunk server that answers has the {blob.kind} of round {blob.label}.")
+
+    async def _inspect(self, server: str) -> None:
+        with contextlib.suppress(LinkError):
+            self.statuses[server], _ = await self._ask(server, Inspect(), Status)
+            self._network.learn(self.statuses[server].roster.addresses)
+
+    async def _copy_log(self, server: str, rows: list[Logged], length: int) -> None:
+        while len(rows) < length:
+            page, _ = await self._ask(server, FetchLog(len(rows)), messages.Log)
+            if not page.entries:
+                return
+            for entry in page.entries:
+                link = rows[-1].link if rows else first_link(self._run)
+                rows.append(Logged(next_link(link, entry), entry))
+
+    async def _take_stock(self, server: str) -> None:
+        with contextlib.suppress(LinkError):
+            _, listed = await self._ask(server, Inventory(), Content)
+            for blob in msgspec.msgpack.decode(listed, type=list[Blob]):
+                self.holders[blob].append(server)
+
+    async def _ask(
+        self, server: str, question: messages.Message, answer: type[M]
+    ) -> tuple[M, bytes]:
+        async with self._network.dial(server) as channel:
+            await channel.send(question)
+            return await channel.receive(answer), bytes(await channel.receive_payload())

@@ -1,0 +1,42 @@
+"""A run's bottom, trunk and head, joined in one process with no network between them."""
+
+from typing import TypeVar
+
+from splitledger.audit.log import Log
+from splitledger.config.folder import RunFolder
+from splitledger.config.job import Job
+from splitledger.data.hospital import open_unchanged
+from splitledger.identity.credentials import Credentials
+from splitledger.learning.hospital import BottomAndHead
+from splitledger.learning.trunk import Trunk
+from splitledger.protocol.models import HospitalModel, Scores, TrunkModel
+
+H = TypeVar("H", bound=BottomAndHead)
+
+
+def open_trunk(folder: RunFolder, log: Log) -> Trunk:
+    """Every server has the weights that the run started from, if those were not the seed's."""
+    server = (log.remaining(log.job.servers) or log.job.servers)[0]
+    return Trunk(log.job, Credentials(folder.credentials(server)).starting_weights())
+
+
+def open_hospital(kind: type[H], job: Job, name: str, credentials: Credentials) -> H:
+    """Raises `BadInputError` if its secret is gone, or its studies are not those of the run."""
+    secret = credentials.secret()
+    studies = open_unchanged(job, name, secret, credentials.studies)
+    return kind(job, name, secret, studies, credentials.starting_weights())
+
+
+def train_step(
+    model: HospitalModel, state: bytes, batch: int, trunk: TrunkModel, served: bytes
+) -> tuple[bytes, bytes]:
+    """One batch there and back. Returns the hospital's gradient and the trunk's."""
+    outer = model.begin(state, batch)
+    inner = trunk.forward(served, outer.activations)
+    activation_gradient, trunk_gradient = inner.backward(outer.turn(inner.features))
+    return outer.finish(activation_gradient), trunk_gradient
+
+
+def evaluate(model: HospitalModel, state: bytes, trunk: TrunkModel, served: bytes) -> Scores:
+    batches = (model.held_out_activations(state, batch) for batch in range(model.held_out_batches))
+    return model.score(state, [trunk.infer(served, batch) for batch in batches])

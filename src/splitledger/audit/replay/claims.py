@@ -1,0 +1,116 @@
+"""What a run has left, read as *claims* that some value has some digest.
+
+The log makes one for each gradient, round and part of a snapshot, and each disk for the weights
+that lie on it. Values have the names that `tasks.py` gives them, so a claim is checked by looking
+up the digest of what replay has computed under that name.
+"""
+
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+from splitledger.audit import disks
+from splitledger.audit.log import Log
+from splitledger.audit.replay.tasks import gradients_of, served_at, state_of, sum_through
+from splitledger.config.folder import RunFolder
+from splitledger.hospital.standing import Standing
+from splitledger.protocol.entries import TRUNK, Closed, Filed, Saved
+from splitledger.protocol.ports import DamagedError
+from splitledger.protocol.steps import digest, private_digest
+from splitledger.storage.blobs import blob_path
+from splitledger.storage.files import part_path
+from splitledger.storage.records import records_path
+
+
+class Claim(NamedTuple):
+    value: str  # its name
+    digest: bytes | None  # None if it should be on a disk, and is not
+    what: str  # who claims it, in words
+
+
+def in_log(log: Log, gone: set[str]) -> Iterator[Claim]:
+    for item in log.items:
+        at = f"at position {item.position} of the log"
+        match item.fact:
+            case Saved(save=save, index=index) if save.step.id.hospital not in gone:
+                step = f"step {save.step.id.text(log.run)} (batch {save.step.batch}, {at})"
+                private, shared = gradients_of(index)
+                yield Claim(private, save.private_digest, f"{step}: the hospital's gradient")
+                yield Claim(shared, save.trunk_digest, f"{step}: the trunk's gradient")
+            case Closed(round=closing):
+                version, name = closing.version, f"round {closing.version} ({at})"
+                yield Claim(sum_through(closing.steps - 1), closing.sum_digest, f"{name}: its sum")
+                yield Claim(served_at(version), closing.served_digest, f"{name}: its trunk")
+                if kept := closing.state_digest:
+                    yield Claim(state_of(TRUNK, version), kept, f"{name}: its checkpoint")
+            case Filed(part=part) if part.party not in gone:
+                what = f"snapshot {part.snapshot} ({at}): the part of {part.party}"
+                yield Claim(_part_of(log, part.snapshot, part.party), part.digest, what)
+
+
+def on_hospital(
+    folder: RunFolder,
+    log: Log,
+    name: str,
+    secret: bytes,
+    standing: Standing | DamagedError | None,
+    parts: list[int],
+) -> Iterator[Claim]:
+    """Its parts of snapshots, and then the weights in its checkpoint, the newest last."""
+    state = folder.state(name)
+    due = [number for number, each in enumerate(log.state.snapshots) if name in each.parts]
+    for snapshot in due if log.is_settled else parts:
+        data = disks.read_file(path := part_path(state, snapshot))
+        found = None if data is None else private_digest(secret, data)
+        yield Claim(_part_of(log, snapshot, name), found, f"{name}: {path}")
+    what = f"{name}: the checkpoint in {records_path(state)}"
+    last = state_of(name, log.state.accounts[name].batches.saved)
+    if isinstance(standing, Standing):
+        for back, weights in enumerate(standing.states, start=1 - len(standing.states)):
+            value = state_of(name, standing.applied + back)
+            yield Claim(value, private_digest(secret, weights), what)
+        if log.is_settled and state_of(name, standing.applied) != last:
+            yield Claim(last, private_digest(secret, standing.states[-1]), what)
+    elif standing or log.is_settled:
+        yield Claim(last, None, what)
+
+
+def on_server(folder: RunFolder, log: Log, name: str) -> Iterator[Claim]:
+    """Its parts of snapshots and, until the run has settled, its newest checkpoint."""
+    state, snapshots = folder.state(name), log.state.snapshots
+    filed = [number for number, snapshot in enumerate(snapshots) if snapshot.trunk_blob]
+    paths = [(_part_of(log, number, TRUNK), part_path(state, number)) for number in filed]
+    if not log.is_settled:
+        blobs = filter(None, (closed.round.state_blob for closed in log.facts(Closed)))
+        kept = [(state_of(TRUNK, int(blob.label)), blob_path(state, blob)) for blob in blobs]
+        paths = [*[each for each in kept if each[1].exists()][-1:], *paths]
+    for value, path in paths:
+        data = disks.read_file(path)
+        if data is not None or log.is_settled:
+            yield Claim(value, None if data is None else digest(data), f"{name}: {path}")
+
+
+def _part_of(log: Log, snapshot: int, party: str) -> str:
+    """Names the weights that belong in a part. No task makes those of a snapshot never marked."""
+    is_marked = snapshot < len(log.state.snapshots)
+    updates = log.updates_at(snapshot, party) if is_marked else None
+    return state_of(party, -1 if updates is None else updates)
+
+
+def false_ones(claims: Iterable[Claim], digests: dict[str, bytes]) -> list[str]:
+    false = []
+    for claim in claims:
+        if claim.digest is None:
+            false.append(f"{claim.what} is missing or damaged")
+        elif claim.value not in digests:
+            false.append(f"{claim.what} holds weights that the log does not lead to")
+        elif claim.digest != digests[claim.value]:
+            false.append(f"{claim.what} differs from what replay computes")
+    return list(dict.fromkeys(false))
+
+
+def side_by_side(claims: list[Claim], digests: dict[str, bytes]) -> dict[str, str | None]:
+    """Both digests of a party's newest weights, or of older ones on its disk if those differ."""
+    pairs = [(claim.digest, digests.get(claim.value)) for claim in claims]
+    wrong = [(live, replayed) for live, replayed in pairs if live != replayed]
+    live, replayed = (wrong or pairs or [(None, None)])[-1]
+    return {"live": live.hex() if live else None, "replayed": replayed.hex() if replayed else None}

@@ -1,0 +1,52 @@
+"""Holds a hospital's checkpoint to the log. It may be behind, but may never contradict it."""
+
+from splitledger.audit import disks
+from splitledger.audit.log import Log
+from splitledger.audit.verify.findings import Findings
+from splitledger.audit.verify.parts import miscount
+from splitledger.config.folder import RunFolder
+from splitledger.hospital.standing import Standing
+from splitledger.protocol.entries import Saved
+from splitledger.protocol.ports import DamagedError
+from splitledger.protocol.steps import private_digest
+from splitledger.storage.records import records_path
+
+
+def check_checkpoint(
+    folder: RunFolder,
+    log: Log,
+    name: str,
+    standing: Standing | DamagedError | None,
+    findings: Findings,
+) -> None:
+    """In a live run, `standing` must have been read before the log."""
+    what = f"the checkpoint in {records_path(folder.state(name))}"
+    saved_in_all = log.state.accounts[name].batches.saved
+    if isinstance(standing, DamagedError):
+        findings.problems.append(str(standing))
+    elif log.is_settled and (standing is None or standing.applied < saved_in_all):
+        findings.problems.append(f"{what} is missing, or lacks some of its {saved_in_all} steps")
+    elif standing and (wrong := _unlike_feed(log, name, standing, disks.secret_of(folder, name))):
+        findings.problems.append(f"{what} {wrong}")
+
+
+def _unlike_feed(log: Log, name: str, standing: Standing, secret: bytes) -> str | None:
+    """The first way in which it does not follow from the facts that it says it has heard."""
+    heard = log.feeds[name][: standing.heard]
+    if len(heard) < standing.heard:
+        return f"has heard {standing.heard} facts, but the log has only {len(heard)} for it"
+    if heard and (heard[-1].position, heard[-1].link) != (standing.position, standing.link):
+        return f"follows another log: it differs by position {standing.position}"
+    saved = {item.fact.save.step.batch for item in heard if isinstance(item.fact, Saved)}
+    if odd := saved ^ {*range(standing.batches.below), *standing.batches.above}:
+        return f"and the log disagree on whether batch {min(odd)} is saved"
+    if wrong := miscount(standing.states[-1], len(saved)):
+        return wrong
+    for number, own in standing.parts.items():
+        if number >= len(log.state.snapshots):
+            return f"has a part of snapshot {number}, which the log never marked"
+        filed = log.state.snapshots[number].parts.get(name, own)
+        is_same_moment = log.updates_at(number, name) == len(saved)
+        if own != filed or (is_same_moment and private_digest(secret, standing.states[-1]) != own):
+            return f"does not match its part of snapshot {number}"
+    return None

@@ -1,0 +1,54 @@
+"""Holds each snapshot, and the parts of it on the nodes' disks, to the log."""
+
+import safetensors
+
+from splitledger.audit import disks
+from splitledger.audit.log import Log
+from splitledger.audit.snapshots import describe_pending, part_digest
+from splitledger.audit.verify.findings import Findings
+from splitledger.config.folder import RunFolder
+from splitledger.config.node import role_of
+from splitledger.learning import optimisers, tensors
+from splitledger.protocol.entries import TRUNK
+from splitledger.storage.files import part_path
+
+
+def check_snapshots(log: Log, findings: Findings) -> None:
+    """A snapshot that is complete may lack only the parts of retired hospitals."""
+    for number, snapshot in enumerate(log.state.snapshots):
+        left_out = [name for name in log.hospitals_at(number) if name not in snapshot.parts]
+        names = ", ".join(left_out)
+        if not snapshot.complete:
+            findings.notes.append(describe_pending(log, number))
+        elif any(name not in log.state.retired for name in left_out):
+            findings.problems.append(f"snapshot {number} is complete without {names}")
+        elif left_out:
+            findings.notes.append(f"snapshot {number} is without {names} (retired)")
+
+
+def check_parts(folder: RunFolder, log: Log, node: str, findings: Findings) -> None:
+    """Each part that the log has of this node's party. Every server holds the trunk's."""
+    party = TRUNK if role_of(node) == "trunk" else node
+    filed = [snapshot.parts.get(party) for snapshot in log.state.snapshots]
+    for number, expected in enumerate(filed):
+        if expected is None:
+            continue
+        path = part_path(folder.state(node), number)
+        what = f"{path}, the part of snapshot {number} at {node},"
+        if (data := disks.read_file(path)) is None:
+            findings.lag(f"{what} is missing", log.is_settled)
+        elif (found := part_digest(folder, node, data)) not in filed:
+            findings.problems.append(f"{what} does not have the digest in the log")
+        elif found != expected:
+            findings.problems.append(f"{what} belongs to snapshot {filed.index(found)}")
+        elif wrong := miscount(data, log.updates_at(number, party)):
+            findings.problems.append(f"{what} {wrong}")
+
+
+def miscount(weights: bytes, expected: int | None) -> str | None:
+    """Says so if a state's own count of its updates is not the log's."""
+    try:
+        updates = optimisers.updates_in(tensors.decode(weights))
+    except safetensors.SafetensorError as error:
+        return f"is unreadable: {error}"
+    return None if updates == expected else f"has had {updates} updates, but the log has {expected}"

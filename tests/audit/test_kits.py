@@ -1,0 +1,37 @@
+"""A hospital's checks of its own kit find the damage that the checks of a whole folder find."""
+
+from collections.abc import Iterator
+
+import pytest
+
+from splitledger.config.folder import RunFolder
+from splitledger.storage.files import part_path
+from splitledger.storage.records import records_path
+from tests.alliance.kits import Kits
+from tests.clusters import splitledger
+
+SITE = "hospital-0"
+
+
+@pytest.fixture
+def kit(tmp_path) -> Iterator[RunFolder]:
+    """Of a hospital that has finished, while the trunk servers are still up."""
+    with Kits(tmp_path, "studies = [64]", "trunk_servers = 2") as kits:
+        kits.provision("--trial")
+        kits.start(*kits.job.nodes)
+        assert kits.processes[SITE].wait(300) == 0
+        yield RunFolder(kits.kit(SITE))
+
+
+def test_verify_finds_a_part_that_has_been_emptied(kit):
+    splitledger("verify", kit.root)
+    path = part_path(kit.state(SITE), 0)
+    path.write_bytes(b"")
+    assert str(path) in splitledger("verify", kit.root, status=1).stdout
+
+
+def test_replay_fails_on_a_checkpoint_that_is_damaged(kit):
+    splitledger("replay", kit.root)
+    path = records_path(kit.state(SITE))
+    path.write_bytes(b"damaged" * 1000)
+    assert str(path) in splitledger("replay", kit.root, status=1).stdout
