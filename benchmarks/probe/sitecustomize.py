@@ -18,7 +18,13 @@ from pathlib import Path
 
 # The outermost coroutine of a task that is in one of these modules decides its stage.
 STAGES = {
-    "rounds": ("trunk/closer", "trunk/sums", "trunk/tally", "trunk/versions", "trunk/snapshots"),
+    "rounds": (
+        "trunk/closer",
+        "trunk/sums",
+        "trunk/tally",
+        "trunk/versions",
+        "trunk/snapshots",
+    ),
     "replication": (
         "trunk/copies",
         "trunk/repair",
@@ -32,6 +38,7 @@ STAGES = {
         "trunk/follower",
         "trunk/archive",
         "trunk/peers",
+        "trunk/witnesses",
         "trunk/scribe",
         "hospital/errands",
         "hospital/home",

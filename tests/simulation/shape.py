@@ -29,9 +29,9 @@ _CONSTANTS: dict[tuple[str, ...], list[float]] = {
     ("trunk.versions.FAN_OUT",): [1, 4],
     ("trunk.versions._STATES_KEPT",): [1, 4],
     ("trunk.peers.ABSENT_S",): [3.0, 6.0],
-    ("trunk.peers.WITNESS_GROUP",): [2, 8],
+    ("trunk.witnesses.WITNESS_GROUP",): [2, 8],
     ("trunk.repair.SCRUB_S",): [5.0, 3600.0],
-    ("trunk.server._NEWS_ITEMS",): [2, 64],
+    ("trunk.feeds._NEWS_ITEMS",): [2, 64],
     ("hospital.store.CHECKPOINT_FACTS",): [1, 5, 32],
 }
 

@@ -31,6 +31,7 @@ from splitledger.trunk.peers import Peers
 from splitledger.trunk.repair import Repair
 from splitledger.trunk.scribe import Scribe
 from splitledger.trunk.sums import Sums
+from splitledger.trunk.witnesses import Witnesses
 from tests.simulation.disk import Shelf
 from tests.simulation.run import simulate
 
@@ -107,7 +108,7 @@ def ledger_trimmed_before_it_is_archived(patch: Patch) -> None:
 
 @breaks("witness")
 def told_before_witnessed(patch: Patch) -> None:
-    patch.setattr(Peers, "witnessed", property(lambda self: self._archive.durable))
+    patch.setattr(Witnesses, "witnessed", property(lambda self: self._archive.durable))
 
 
 @breaks("repair")

@@ -1,7 +1,7 @@
 """This server's copy of the whole log, and the state that follows from it.
 
 An entry is read into the state as soon as it arrives and written to disk soon after, with many
-others. Nothing that cannot be taken back may rest on it until it is *witnessed* (see `peers.py`).
+others. Nothing that cannot be taken back may rest on it until it is *witnessed* (`witnesses.py`).
 Beside the log are two indexes: the rounds, and each hospital's *feed* of the facts that concern it.
 They would touch a page for each hospital in each write, so they go to disk only with a checkpoint
 of the state. A restart reads the log on from there, which makes the rest of them again.

@@ -1,13 +1,18 @@
 """Turns saved steps into the next version of the trunk, when that falls to this server.
 
-A round takes all that has been saved when the one before it has been computed. So rounds grow when
-the closer is busy, and no backlog builds up. One that can grow no more is summed without waiting.
-A sum takes as long as its slowest summer, so the next rounds' sums do not wait for it.
+Closing a round is: add up its gradients, take one optimiser step, store the sum on three servers,
+and propose `Round`. The *closer* does one round after another until the log shows another server's
+in place of its own. It then drops what it was doing, and waits for its turn again (`turns.py`).
+
+Two loops run side by side, because a sum takes as long as its slowest server. `_sum_from` chooses
+each round's steps and starts its sum, and `_close_from` takes the sums in order. While the second
+is busy the first lets the next round grow, up to its largest size, so no backlog builds up.
 """
 
 import asyncio
 import collections
 import itertools
+from dataclasses import dataclass
 from typing import NamedTuple
 
 from splitledger.concurrency import race, stop
@@ -33,41 +38,31 @@ class _Summing(NamedTuple):
     total: asyncio.Task[bytes]
 
 
+@dataclass
 class Closer:
-    def __init__(
-        self,
-        name: str,
-        job: Job,
-        model: TrunkModel,
-        archive: Archive,
-        follower: Follower,
-        turns: Turns,
-        copies: Copies,
-        versions: Versions,
-        sums: Sums,
-        workers: Workers,
-    ) -> None:
-        self._name = name
-        self._job = job
-        self._model = model
-        self._archive = archive
-        self._state = archive.state
-        self._follower = follower
-        self._turns = turns
-        self._copies = copies
-        self._versions = versions
-        self._sums = sums
-        self._workers = workers
+    _name: str
+    _job: Job
+    _model: TrunkModel
+    _archive: Archive
+    _follower: Follower
+    _turns: Turns
+    _copies: Copies
+    _versions: Versions
+    _sums: Sums
+    _workers: Workers
+
+    def __post_init__(self) -> None:
+        self._state = self._archive.state
         self._is_computing = False
-        self._built_on: Round | None = None
-        self._proposed: Round | None = None
+        self._built_on: Round | None = None  # the last round that it knows to be in the log
+        self._proposed: Round | None = None  # its own latest proposal, or else the same
 
     async def run(self) -> None:
         changed = self._archive.changed
         while True:
             await changed.until(self._is_due)
             self._built_on = self._proposed = self._state.newest
-            if await self._turns.mine(self._is_overtaken):
+            if await self._turns.until_mine(self._is_overtaken):
                 await race(self._lead(), changed.until(self._is_overtaken))
 
     def _is_due(self) -> bool:
@@ -77,21 +72,22 @@ class Closer:
         )
 
     def _is_overtaken(self) -> bool:
+        """Another server has closed a round."""
         return self._state.newest not in (self._built_on, self._proposed)
 
-    async def _lead(self) -> bool:
+    async def _lead(self) -> None:
         """Closes one round after another, for as long as the log takes them from this server."""
         base, summing = self._built_on, collections.deque[_Summing]()
         self._is_computing = False
         try:
-            return await race(
+            await race(
                 self._sum_from(base.steps if base else 0, summing),
                 self._close_from(base.version + 1 if base else 1, summing),
             )
         finally:
             await stop(*(each.total for each in summing))
 
-    async def _sum_from(self, start: int, summing: collections.deque[_Summing]) -> bool:
+    async def _sum_from(self, start: int, summing: collections.deque[_Summing]) -> None:
         """Begins to add up each round as soon as it is due."""
         state, (fewest, most) = self._state, round_span(self._job.round_steps)
 
@@ -110,7 +106,7 @@ class Closer:
             self._archive.changed.notify()
             start += len(steps)
 
-    async def _close_from(self, first: int, summing: collections.deque[_Summing]) -> bool:
+    async def _close_from(self, first: int, summing: collections.deque[_Summing]) -> None:
         trunk = await self._versions.state_at(first - 1)
         for version in itertools.count(first):
             await self._archive.changed.until(lambda: summing)
@@ -121,7 +117,6 @@ class Closer:
                 break
             self._built_on = self._proposed
             self._versions.remember(version, trunk)
-        return False
 
     async def _close(self, version: int, steps: list[Saved], total: bytes, before: bytes) -> bytes:
         """Returns the state that it proposed, once the log has a round of this number."""

@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 from asyncio import FIRST_COMPLETED
 from collections.abc import Iterable
+from dataclasses import dataclass
 
 from splitledger.concurrency import Waits, stop
 from splitledger.protocol.entries import encode
@@ -29,12 +30,12 @@ def patience_s(size_bytes: int) -> float:
     return SLOW_S * max(1.0, size_bytes / _SLOW_BYTES)
 
 
+@dataclass
 class Copies:
-    def __init__(self, peers: Peers, blobs: Blobs, network: Network, waits: Waits) -> None:
-        self._peers = peers
-        self._blobs = blobs
-        self._network = network
-        self._waits = waits
+    _peers: Peers
+    _blobs: Blobs
+    _network: Network
+    _waits: Waits
 
     async def keep_gradient(self, blob: Blob, data: bytes) -> tuple[str, ...]:
         """Returns its shard: if all is well the group's summer, this server and the next."""
@@ -74,6 +75,13 @@ class Copies:
                 return data
         return None
 
+    async def until_fetched(self, blob: Blob) -> bytes:
+        """A version's sum or state, however long it takes for a server that holds it to answer."""
+        with self._waits.on(f"a trunk server that holds the {blob.kind} of round {blob.label}"):
+            while not (data := await self.fetch(blob)):
+                await asyncio.sleep(0.25)
+        return data
+
     async def answer(self, channel: Channel, message: Store | Fetch | Inventory) -> None:
         if isinstance(message, Inventory):
             lasting = [blob for blob in self._blobs.held() if blob.kind != "gradient"]
@@ -86,31 +94,37 @@ class Copies:
             raise DeclinedError("not-durable")
 
     async def _keep(self, blob: Blob, data: bytes, ring: list[str]) -> tuple[str, ...]:
-        """Stores on the first servers of `ring` that will have it, and returns their names."""
-        untried = list(ring)
-        fewest = min(FEWEST_COPIES, len(ring))
+        """Stores on the first servers of `ring` that will have it, and returns their names.
+
+        Three writes run at once. For each that fails or is overdue, the next server is tried.
+        An overdue write still counts if it ends, but is waited for only if it is needed.
+        """
+        peers, untried, fewest = self._peers, list(ring), min(FEWEST_COPIES, len(ring))
         holders: list[str] = []
         writes: dict[asyncio.Task[bool], str] = {}
-        slow: set[str] = set()
+        overdue: set[str] = set()
         try:
             while len(holders) < COPIES:
-                prompt = [server for server in writes.values() if server not in slow]
-                if len(holders) + len(prompt) < COPIES and (spare := self._peers.live(untried)):
-                    untried.remove(server := spare[0])
+                on_time = [server for server in writes.values() if server not in overdue]
+                if len(holders) + len(on_time) < COPIES and (spares := peers.live(untried)):
+                    server = spares[0]
+                    untried.remove(server)
                     writes[asyncio.create_task(self._store_on(server, blob, data))] = server
                     continue
-                if not writes or (not prompt and len(holders) >= fewest):
+                is_safe = len(holders) >= fewest
+                if not writes or (is_safe and not on_time):
                     break
                 # A server that is known to be slow is not waited for in full again and again.
-                is_brief = len(holders) >= fewest and all(map(self._peers.is_shunned, prompt))
+                is_brief = is_safe and all(map(peers.is_shunned, on_time))
                 wait_s = patience_s(len(data)) / (10 if is_brief else 1)
                 done, _ = await asyncio.wait(writes, timeout=wait_s, return_when=FIRST_COMPLETED)
                 holders += [server for write, server in writes.items() if _succeeded(write)]
                 writes = {write: server for write, server in writes.items() if not write.done()}
-                for server in () if done else prompt:
-                    slow.add(server)
-                    if not is_brief:
-                        self._peers.shun(server)
+                if not done:
+                    overdue.update(on_time)
+                if not done and not is_brief:
+                    for server in on_time:
+                        peers.shun(server)
         finally:
             await stop(*writes)
         if len(holders) < fewest:
@@ -146,7 +160,8 @@ class Copies:
             await self._blobs.write(blob, data)
         except OSError:
             return False
-        return not self._peers.is_draining(self._peers.name)  # or it might miss the handing over
+        # A draining server's copy does not count: it may have come too late to be handed over.
+        return not self._peers.is_draining(self._peers.name)
 
 
 def _succeeded(write: asyncio.Task[bool]) -> bool:

@@ -1,20 +1,26 @@
-"""This server's dealings with the ledger: reading the log as it grows, and proposing entries."""
+"""This server's end of the ledger: it follows the log as that grows, and proposes entries.
+
+A read from the ledger may be answered from the past, so only a write shows where the log ends. A
+server is therefore *ready* only once it has read back an entry of its own, and when the log is
+quiet it writes empty entries to learn that the ledger is still there.
+
+The ledger keeps only the end of the log. A server that is further behind copies from the others.
+"""
 
 import asyncio
 import contextlib
 import functools
 import math
+from dataclasses import dataclass
 
 from splitledger.concurrency import Waits, now_s, race
-from splitledger.config.node import role_of
 from splitledger.errors import DrainedError, FatalError
 from splitledger.protocol.entries import NO_OP, Begin, Entry, encode
-from splitledger.protocol.messages import FetchLog, Located, Log, Testify, Testimony
+from splitledger.protocol.messages import FetchLog, Log
 from splitledger.protocol.points import Point, reach
 from splitledger.protocol.ports import (
     SILENCE_S,
     Channel,
-    DeclinedError,
     Ledger,
     LedgerUnavailableError,
     LinkError,
@@ -33,28 +39,19 @@ _PAGE_ENTRIES = 500
 _PAGE_BYTES = 1 << 19
 
 
+@dataclass
 class Follower:
-    def __init__(
-        self,
-        terms: Begin,
-        archive: Archive,
-        peers: Peers,
-        ledger: Ledger,
-        network: Network,
-        waits: Waits,
-    ) -> None:
-        self._terms = terms
-        self._archive = archive
-        self._state = archive.state
-        self._peers = peers
-        self._ledger = ledger
-        self._network = network
-        self._waits = waits
-        self._heard_s = -math.inf
+    _terms: Begin
+    _archive: Archive
+    _peers: Peers
+    _ledger: Ledger
+    _network: Network
+    _waits: Waits
+
+    def __post_init__(self) -> None:
+        self._state = self._archive.state
+        self._heard_s = -math.inf  # from the ledger
         self._caught_up = False
-        # Nodes that an operator has asked to retire. The ledger may be unable to take that entry
-        # for want of that very server's testimony, so the operator's word must be enough for it.
-        self.given_up: dict[str, None] = {}
 
     async def run(self) -> None:
         self._ledger.learn(move.client for move in self._state.moves.values())
@@ -96,28 +93,17 @@ class Follower:
             )
         return position
 
+    async def read_to_the_end(self) -> bool:
+        """Returns whether this server has now read all that the log held when this was called."""
+        return self.ready and await self.propose(None)
+
     async def contradicts(self, position: int, link: bytes) -> bool:
         """Whether this is another log than someone saw: it differs there, or ends before."""
         is_behind = self._state.position < position
-        has_read_all = is_behind and self.ready and await self.propose(None)
+        has_read_all = is_behind and await self.read_to_the_end()
         if self._state.position < position:
             return has_read_all
         return self._archive.link_at(position) != link
-
-    def testify(self, question: Testify) -> Testimony:
-        self._ledger.fence()
-        gone = dict.fromkeys(self._state.retired) | self.given_up
-        retired = (node for node in gone if role_of(node) == "trunk")
-        position = self._state.position
-        marks = (mark for mark in (*question.marks, position) if 0 <= mark <= position)
-        links = {mark: self._archive.link_at(mark) for mark in marks}
-        added = self._peers.added_servers | self._state.roster.addresses
-        return Testimony(position, links, tuple(retired), added, self._state.moves)
-
-    async def locate(self) -> Located:
-        if not (self.ready and await self.propose(None)):
-            raise DeclinedError("not-ready")
-        return Located(self._state.roster.addresses, self._state.moves)
 
     async def send_log(self, channel: Channel, request: FetchLog) -> None:
         entries: list[bytes] = []
@@ -174,7 +160,6 @@ class Follower:
 
     async def _stay_in_touch(self) -> None:
         with self._waits.on("the ledger, to catch up with it"):
-            # Only a write shows where the log ends: a read may be answered from the past.
             while not (await self.propose(None if self._state.terms else self._terms)):
                 self._ledger.learn(self._peers.moved_members)
         self._caught_up = True
@@ -186,6 +171,7 @@ class Follower:
                     await self.propose(None)
 
     async def _trim(self) -> None:
+        """The first server that is alive deletes from the ledger what three servers have."""
         trimmed = 0
         while True:
             await asyncio.sleep(5)

@@ -1,15 +1,27 @@
-"""Runs `Room`'s rules against the clock: a pass waits here, and is put out when its time is up."""
+"""Where a pass waits for room, and loses it again when its time is up.
+
+The rules have no clock, and are in `protocol/`. This module runs them against one. A step waits
+
+1. if its hospital is ahead of the others (`pace.py`);
+2. while this server's version of the trunk is too far behind the log;
+3. while too many steps are between their forward pass and their decision (`window.py`);
+4. for memory and a processor (`room.py`).
+
+Then it is granted, and its lease begins. Each pass runs under one deadline, which is moved to the
+lease's end at the grant, and to the present when the pass is *put out* early.
+"""
 
 import asyncio
 import contextlib
 import traceback
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
+from dataclasses import dataclass
 
 from splitledger.concurrency import Signal, now_s
 from splitledger.config.job import Job
 from splitledger.protocol.pace import Pace
 from splitledger.protocol.ports import Channel, DeclinedError
-from splitledger.protocol.room import Claim, Room
+from splitledger.protocol.room import Claim, Room, bytes_for_passes
 from splitledger.protocol.steps import Reason, StepId
 from splitledger.protocol.window import Window, places_for
 from splitledger.trunk.archive import Archive
@@ -20,24 +32,27 @@ from splitledger.trunk.versions import Served, Versions
 _SHORTEST_WAIT_S = 5.0  # for room, however short the lease
 
 
+def room_of_server(job: Job, slots: int, pass_bytes: int, weights_bytes: int) -> Room:
+    return Room(
+        budget_bytes=bytes_for_passes(job.trunk_memory_mib << 20, pass_bytes, weights_bytes),
+        slots=slots,
+        easy_s=max(0.2, job.lease_s / 50),
+        site_share=0.5 if len(job.hospitals) > 1 else 1.0,
+    )
+
+
+@dataclass
 class Grants:
-    def __init__(
-        self,
-        job: Job,
-        room: Room,
-        archive: Archive,
-        peers: Peers,
-        follower: Follower,
-        versions: Versions,
-    ) -> None:
-        self._job = job
-        self._room = room
-        self._archive = archive
-        self._peers = peers
-        self._follower = follower
-        self._versions = versions
+    _job: Job
+    _room: Room
+    _archive: Archive
+    _peers: Peers
+    _follower: Follower
+    _versions: Versions
+
+    def __post_init__(self) -> None:
         self._pace = Pace()
-        self._window = Window(places_for(job))
+        self._window = Window(places_for(self._job))
         self._granted = Signal()
         self._paced = Signal()
         self._deadlines: dict[Claim, asyncio.Timeout] = {}  # of all but those put out early
@@ -58,6 +73,11 @@ class Grants:
                 for claim in room.waiting:
                     self._put_out(claim, "not-ready")
             self._grant()
+
+    async def require_caught_up(self, has_read_enough: Callable[[], bool]) -> None:
+        """The hospital may have heard from a server that has read more of the log than this one."""
+        if not (self._follower.ready and await self._archive.changed.until(has_read_enough, 1.0)):
+            raise DeclinedError("not-ready")
 
     async def until_due(self, hospital: str) -> None:
         asked_s = now_s()
@@ -103,6 +123,7 @@ class Grants:
 
     @contextlib.contextmanager
     def computing(self) -> Iterator[None]:
+        """Times the block, so that a server which computes slowly runs fewer passes at once."""
         began_s = now_s()
         try:
             yield

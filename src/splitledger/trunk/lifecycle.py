@@ -5,7 +5,7 @@ server that is killed on the way simply begins again.
 """
 
 import asyncio
-from collections.abc import Callable
+from dataclasses import dataclass
 
 from splitledger.concurrency import Waits, now_s, race
 from splitledger.protocol.entries import Enlist, Leave
@@ -14,30 +14,24 @@ from splitledger.trunk.archive import Archive
 from splitledger.trunk.copies import Copies
 from splitledger.trunk.follower import Follower
 from splitledger.trunk.peers import Peers
+from splitledger.trunk.proposals import Proposals
 
 _LOOK_S = 0.1
 
 
+@dataclass
 class Lifecycle:
-    def __init__(
-        self,
-        archive: Archive,
-        peers: Peers,
-        follower: Follower,
-        copies: Copies,
-        blobs: Blobs,
-        has_passes: Callable[[], bool],
-        waits: Waits,
-    ) -> None:
-        self._name = peers.name
-        self._archive = archive
-        self._roster = archive.state.roster
-        self._peers = peers
-        self._follower = follower
-        self._copies = copies
-        self._blobs = blobs
-        self._has_passes = has_passes
-        self._waits = waits
+    _archive: Archive
+    _peers: Peers
+    _follower: Follower
+    _copies: Copies
+    _proposals: Proposals
+    _blobs: Blobs
+    _waits: Waits
+
+    def __post_init__(self) -> None:
+        self._name = self._peers.name
+        self._roster = self._archive.state.roster
 
     async def run(self) -> None:
         while True:
@@ -76,5 +70,5 @@ class Lifecycle:
         busy_s = now_s()
         while now_s() - busy_s < SILENCE_S:
             await asyncio.sleep(_LOOK_S)
-            if self._has_passes():
+            if self._proposals.has_open:
                 busy_s = now_s()

@@ -3,15 +3,19 @@
 Computing changes nothing: the pass reads one version of the trunk, and leaves a gradient on three
 disks. Only then, and only with the hospital's vote, is `Save` proposed. Whatever else happens ends
 in `Refuse`, and the log decides between the two.
+
+`train` follows the diagram in `protocol/messages.py` from top to bottom. `lend` runs the same pass
+for a hospital that is scoring or rebuilding its weights, and keeps nothing.
 """
 
 import asyncio
-from collections.abc import Callable, Coroutine
-from typing import Any
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import NamedTuple
 
-from splitledger.concurrency import both, now_s
+from splitledger.concurrency import both
 from splitledger.config.job import batch_size
-from splitledger.protocol.entries import Refuse, Save
+from splitledger.protocol.entries import Save
 from splitledger.protocol.lease import Lease
 from splitledger.protocol.messages import (
     ActivationGradient,
@@ -27,153 +31,123 @@ from splitledger.protocol.messages import (
 from splitledger.protocol.models import Buffer, TrunkModel, TrunkPass
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import (
+    Args,
     Channel,
     DeclinedError,
     LinkError,
+    R,
     Workers,
     declined_if_non_finite,
 )
-from splitledger.protocol.steps import Blob, Step, StepId, digest
+from splitledger.protocol.steps import Blob, Step, digest
 from splitledger.trunk.archive import Archive
 from splitledger.trunk.copies import Copies
-from splitledger.trunk.follower import Follower
 from splitledger.trunk.grants import Grants
-from splitledger.trunk.peers import Peers
-from splitledger.trunk.scribe import Scribe
+from splitledger.trunk.proposals import Proposals
 from splitledger.trunk.shares import Shares
 from splitledger.trunk.versions import Served, Versions
 
 
-class Passes:
-    def __init__(
-        self,
-        model: TrunkModel,
-        archive: Archive,
-        peers: Peers,
-        follower: Follower,
-        scribe: Scribe,
-        copies: Copies,
-        versions: Versions,
-        grants: Grants,
-        shares: Shares,
-        workers: Workers,
-        spawn: Callable[[Coroutine[Any, Any, None]], object],
-    ) -> None:
-        self._model = model
-        self._state = archive.state
-        self._changed = archive.changed
-        self._peers = peers
-        self._follower = follower
-        self._scribe = scribe
-        self._copies = copies
-        self._versions = versions
-        self._grants = grants
-        self._shares = shares
-        self._workers = workers
-        self._spawn = spawn
-        self._open: set[StepId] = set()
+class _Kept(NamedTuple):
+    """What is left of a pass once its buffers are freed."""
 
-    def has_open(self) -> bool:
-        return bool(self._open)
+    version: int
+    version_steps: int
+    gradient: Blob
+    size: float
+    shard: tuple[str, ...]
+
+
+@dataclass
+class Passes:
+    _name: str
+    _model: TrunkModel
+    _archive: Archive
+    _grants: Grants
+    _versions: Versions
+    _copies: Copies
+    _proposals: Proposals
+    _shares: Shares
+    _workers: Workers
 
     async def train(self, channel: Channel, ask: Ask) -> None:
         reach("trunk.asked")
-        step, state = ask.step, self._state
-        if step.id.hospital != channel.peer:
+        step, hospital = ask.step, channel.peer
+        if step.id.hospital != hospital:
             raise DeclinedError("forbidden")
-        await self._shares.entries.until_some_is_left(channel.peer)
-        await self._require(lambda: state.position >= ask.position)
-        if not state.may_grant(step) or step.id in self._open:
-            raise DeclinedError("fenced")
-        self._open.add(step.id)
+        await self._shares.entries.until_some_is_left(hospital)  # for the `Refuse` it may cost
+        await self._grants.require_caught_up(lambda: self._archive.state.position >= ask.position)
+        self._proposals.open(step)
         try:
-            lease, save = await self._compute(channel, step)
+            studies = batch_size(self._archive.state.accounts[hospital].studies, step.batch)
+            await self._grants.until_due(hospital)
+            async with self._grants.room_for(channel, self._model.held_bytes(studies)) as expires_s:
+                kept = await self._pass(channel, step, studies)
+            reach("trunk.recorded")
+            lease = Lease(step, expires_s)
+            vote = await _receive_vote(channel, lease)
         except LinkError as error:
             reason = error.reason if isinstance(error, DeclinedError) else "hospital-lost"
-            self._shares.entries.spend(channel.peer)
-            self._spawn(self._decide(Lease(step, now_s()), Refuse(step, reason)))
+            self._shares.entries.spend(hospital)
+            self._proposals.refuse(step, reason)
             raise
-        self._spawn(self._decide(lease, save))
+        self._proposals.save(lease, self._save_of(channel, studies, kept, vote))
         # While this conversation lasts, the hospital knows that its step is in good hands.
-        while not await self._changed.until(lambda: state.is_over(step.id), 0.25):
-            await self._require(lambda: True)
+        await self._proposals.until_decided(step.id)
         await channel.send(Done())
 
-    async def lend(self, channel: Channel, borrow: Borrow) -> None:
-        await self._require(lambda: self._state.version >= borrow.version)
-        async with self._shares.remaking[channel.peer]:
-            served = await self._versions.served_at(borrow.version)
-        async with self._grants.room_for(channel, self._model.held_bytes(borrow.studies)):
-            await self._lend(channel, borrow, served)
-
-    async def _decide(self, lease: Lease, result: Save | Refuse) -> None:
-        state, step = self._state, lease.step.id
-        await self._changed.until(lambda: state.at_cursor(step) or state.is_over(step))
-        while proposal := lease.proposal(result, state, now_s()):
-            if isinstance(proposal, Save):
-                await self._scribe.propose(proposal, lease.expires_s)
-            else:
-                await self._follower.propose(proposal, reached="trunk.proposed")
-        reach("trunk.decided")
-        self._open.remove(step)
-        self._grants.decided(step, was_voted_for=isinstance(result, Save))
-
-    async def _compute(self, channel: Channel, step: Step) -> tuple[Lease, Save]:
-        studies = batch_size(self._state.accounts[channel.peer].studies, step.batch)
-        await self._grants.until_due(channel.peer)
-        async with self._grants.room_for(channel, self._model.held_bytes(studies)) as expires_s:
-            served, blob, size, shard = await self._pass(channel, step, studies)
-        reach("trunk.recorded")
-        try:
-            async with asyncio.timeout_at(expires_s):
-                vote = await channel.receive(Vote)
-        except TimeoutError:
-            raise DeclinedError("lease-expired") from None
-        if vote.step != step:
-            raise DeclinedError("forbidden")
-        reach("trunk.voted")
-        features_bytes = studies * self._model.cut.feature_bytes
-        return Lease(step, expires_s), Save(
-            step=step,
-            server=self._peers.name,
-            shard=shard,
-            version=served.version,
-            version_steps=served.steps,
-            private_version=vote.private_version,
-            trunk_digest=blob.digest,
-            private_digest=vote.private_digest,
-            heard=vote.heard,
-            activation_bytes=channel.payload_bytes_received - features_bytes,
-            gradient_bytes=channel.payload_bytes_sent - features_bytes,
-            size=size,
-        )
-
-    async def _pass(
-        self, channel: Channel, step: Step, studies: int
-    ) -> tuple[Served, Blob, float, tuple[str, ...]]:
-        served, trunk_pass = await self._forward(
-            channel, studies, lambda: self._grants.newest_for(step.id)
-        )
+    async def _pass(self, channel: Channel, step: Step, studies: int) -> _Kept:
+        """The large buffers are this function's locals, so they are gone before their room is."""
+        activations = await self._receive_activations(channel, studies)
+        served = self._grants.newest_for(step.id)  # chosen as late as can be, to be the least stale
+        trunk_pass = await self._forward(channel, served, activations)
+        del activations  # so that going backward frees them
         activation_gradient, gradient = await self._backward(channel, studies, trunk_pass)
         blob = Blob.gradient(step.id, digest(gradient))
         _, shard = await both(
             channel.send(ActivationGradient(), activation_gradient),
             self._copies.keep_gradient(blob, gradient),
         )
-        return served, blob, trunk_pass.size, shard
+        return _Kept(served.version, served.steps, blob, trunk_pass.size, shard)
 
-    async def _lend(self, channel: Channel, borrow: Borrow, served: Served) -> None:
-        if borrow.backward:
-            _, trunk_pass = await self._forward(channel, borrow.studies, lambda: served)
-            activation_gradient, own = await self._backward(channel, borrow.studies, trunk_pass)
-            await channel.send(ActivationGradient(digest(own)), activation_gradient)
-        else:
-            activations = await self._receive(channel, borrow.studies)
-            with self._grants.computing(), declined_if_non_finite():
-                features = await self._workers.run(self._model.infer, served.weights, activations)
-            await channel.send(Features(), features)
+    def _save_of(self, channel: Channel, studies: int, kept: _Kept, vote: Vote) -> Save:
+        features_bytes = studies * self._model.cut.feature_bytes
+        return Save(
+            step=vote.step,
+            server=self._name,
+            shard=kept.shard,
+            version=kept.version,
+            version_steps=kept.version_steps,
+            private_version=vote.private_version,
+            trunk_digest=kept.gradient.digest,
+            private_digest=vote.private_digest,
+            heard=vote.heard,
+            activation_bytes=channel.payload_bytes_received - features_bytes,
+            gradient_bytes=channel.payload_bytes_sent - features_bytes,
+            size=kept.size,
+        )
 
-    async def _receive(self, channel: Channel, studies: int) -> Buffer:
+    async def lend(self, channel: Channel, borrow: Borrow) -> None:
+        await self._grants.require_caught_up(lambda: self._archive.state.version >= borrow.version)
+        async with self._shares.remaking[channel.peer]:
+            served = await self._versions.served_at(borrow.version)
+        async with self._grants.room_for(channel, self._model.held_bytes(borrow.studies)):
+            run = self._pass_again if borrow.backward else self._infer
+            await run(channel, served, borrow.studies)
+
+    async def _pass_again(self, channel: Channel, served: Served, studies: int) -> None:
+        activations = await self._receive_activations(channel, studies)
+        trunk_pass = await self._forward(channel, served, activations)
+        del activations
+        activation_gradient, gradient = await self._backward(channel, studies, trunk_pass)
+        await channel.send(ActivationGradient(digest(gradient)), activation_gradient)
+
+    async def _infer(self, channel: Channel, served: Served, studies: int) -> None:
+        activations = await self._receive_activations(channel, studies)
+        features = await self._compute(self._model.infer, served.weights, activations)
+        await channel.send(Features(), features)
+
+    async def _receive_activations(self, channel: Channel, studies: int) -> Buffer:
         await channel.send(Grant())
         reach("trunk.granted")
         await channel.receive(Activations)
@@ -181,27 +155,33 @@ class Passes:
         reach("trunk.received")
         return activations
 
-    async def _forward(
-        self, channel: Channel, studies: int, read: Callable[[], Served]
-    ) -> tuple[Served, TrunkPass]:
-        activations = await self._receive(channel, studies)
-        served = read()  # chosen as late as can be, to be the least stale
-        with self._grants.computing(), declined_if_non_finite():
-            trunk_pass = await self._workers.run(self._model.forward, served.weights, activations)
+    async def _forward(self, channel: Channel, served: Served, activations: Buffer) -> TrunkPass:
+        trunk_pass = await self._compute(self._model.forward, served.weights, activations)
         await channel.send(Features(), trunk_pass.features)
         reach("trunk.forwarded")
-        return served, trunk_pass
+        return trunk_pass
 
     async def _backward(
         self, channel: Channel, studies: int, trunk_pass: TrunkPass
     ) -> tuple[memoryview, bytes]:
         await channel.receive(FeatureGradient)
         feature_gradient = await channel.receive_payload(studies * self._model.cut.feature_bytes)
-        with self._grants.computing(), declined_if_non_finite():
-            gradients = await self._workers.run(trunk_pass.backward, feature_gradient)
+        gradients = await self._compute(trunk_pass.backward, feature_gradient)
         reach("trunk.backwarded")
         return gradients
 
-    async def _require(self, caught_up: Callable[[], bool]) -> None:
-        if not self._follower.ready or not await self._changed.until(caught_up, 1.0):
-            raise DeclinedError("not-ready")
+    async def _compute(self, function: Callable[[*Args], R], *args: *Args) -> R:
+        with self._grants.computing(), declined_if_non_finite():
+            return await self._workers.run(function, *args)
+
+
+async def _receive_vote(channel: Channel, lease: Lease) -> Vote:
+    try:
+        async with asyncio.timeout_at(lease.expires_s):
+            vote = await channel.receive(Vote)
+    except TimeoutError:
+        raise DeclinedError("lease-expired") from None
+    if vote.step != lease.step:
+        raise DeclinedError("forbidden")
+    reach("trunk.voted")
+    return vote

@@ -1,23 +1,22 @@
 """The other trunk servers: which are alive, and how much of the log they hold.
 
+The *ring* is the servers in the order of their numbers, with the first following the last.
+
 A server exchanges heartbeats with its two neighbours in the ring and with two *hubs*, which tell it
 what they have heard from the rest. It calls any other server itself only when there is doubt: it
 has no fresh news of it, or has found it slow or out of reach. So hubs are not elected, and the loss
 of both costs only some more heartbeats.
 
-An entry is *witnessed* once it is on this server's disk and on one other's. Only then may a
-hospital hear of it, or anything be deleted because of it. A ledger member that cannot be sure of
-its own disk asks the trunk servers how far the log had come, and with two witnesses the answer is
-right even if one of them has lost its disk too.
+A server that has lately been slow is *shunned*: it still counts, but is asked last.
 """
 
 import asyncio
 import itertools
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 
-from splitledger.concurrency import Signal, now_s, race
+from splitledger.concurrency import now_s
 from splitledger.errors import FatalError
 from splitledger.protocol.messages import Health, Heartbeat, Memo, Witness
 from splitledger.protocol.ports import Channel, LinkError, Network
@@ -29,8 +28,6 @@ DOUBT_S = 1.1  # news by way of a hub is two heartbeats old at most
 LIVE_S = 1.5  # a peer that has not been heard of for this long is not asked for anything
 ABSENT_S = 60.0  # after this long, its copies are made again elsewhere
 SLOW_S = 1.0  # a peer that takes this long over a write goes to the back of the line
-WITNESS_GROUP = 8  # so many servers ask the same witness, so that one of its writes serves several
-_NEXT_WITNESS_S = 0.25
 _SHUN_S = 10.0
 _REVIEW_S = HEARTBEAT_S / 4
 
@@ -42,44 +39,41 @@ class _Peer:
     first_hand_s: float = -math.inf
     reachable: bool = False  # it answered when this server last called it
     called_s: float = -math.inf  # for a heartbeat; infinite while that lasts
-    is_witnessing: bool = False
 
 
+@dataclass
 class Peers:
-    def __init__(
-        self,
-        name: str,
-        archive: Archive,
-        attendance: Attendance,
-        network: Network,
-        health: Callable[[], Health],
-    ) -> None:
-        self.name = name
+    name: str
+    _archive: Archive
+    _attendance: Attendance
+    _network: Network
+    own_health: Callable[[], Health]
+
+    def __post_init__(self) -> None:
         self.ready: list[str] = []  # for steps, in the order of the ring. It may name this server.
+        self.live_ring = [self.name]
+        self.confirmed = 0  # the most of the log that another server has itself said is on its disk
         # What heartbeats have told, for a server that has lost its log and has an old node file.
         self.added_servers: dict[str, str] = {}
         self.moved_members: dict[str, None] = {}
-        self._attendance = attendance
-        self._roster = archive.state.roster
-        self._archive = archive
-        self._network = network
-        self._health = health
-        self._calls = asyncio.TaskGroup()
+        self._roster = self._archive.state.roster
         self._peers: dict[str, _Peer] = {}  # also those that do not count
-        self._live = {name}
-        self._live_ring = [name]
+        self._live = {self.name}
         self._answered_s = -math.inf  # by any peer
         self._shunned_until_s: dict[str, float] = {}  # its own disk may be slow too
-        self._seen_elsewhere = 0
-        self._wanted = 0
-        self._needed = Signal()
 
     async def run(self) -> None:
-        async with self._calls:
-            await race(self._seek_witnesses(), self._keep_in_touch())
+        async with asyncio.TaskGroup() as calls:
+            for turn in itertools.count():
+                self._learn_of_servers()
+                self._review()
+                for server in self._due_for_a_call(turn):
+                    self._peers[server].called_s = math.inf
+                    calls.create_task(self._call(server))
+                await asyncio.sleep(_REVIEW_S)
 
     def ring(self, start: int | str) -> list[str]:
-        """This server and the others that count, in order from a given one."""
+        """This server and the others that count, in order from a name or from a blob's number."""
         roster = self._roster
         servers = list({**roster.places, self.name: None})
         first = servers.index(start) if isinstance(start, str) else roster.first_for(start)
@@ -103,7 +97,12 @@ class Peers:
     @property
     def is_cut_off(self) -> bool:
         """The run has other servers, and none of them answers."""
-        return len(self._live_ring) == 1 and len(self.ring(0)) > 1
+        return len(self.live_ring) == 1 and len(self.ring(0)) > 1
+
+    @property
+    def is_alone(self) -> bool:
+        """The run has no other server."""
+        return len(self.live_ring) == 1 and self.ring(0) == [self.name]
 
     def is_absent(self, server: str) -> bool:
         return server in self._peers and now_s() - self._peers[server].heard_s > ABSENT_S
@@ -116,6 +115,7 @@ class Peers:
         return sorted(filter(self.is_live, dict.fromkeys(servers)), key=self.is_shunned)
 
     def others(self, first: Iterable[str] = ()) -> list[str]:
+        """The other servers that answer, beginning with those in `first`."""
         return [name for name in self.live([*first, *self.ring(self.name)]) if name != self.name]
 
     def shun(self, server: str) -> None:
@@ -126,57 +126,40 @@ class Peers:
         others = ((name, self._peers[name].health) for name in self.ready if name != self.name)
         return {name: health.load for name, health in others if health}
 
+    def durable_on(self, server: str) -> int:
+        """How much of the log another server last said was on its disk."""
+        peer = self._peers.get(server)
+        return peer.health.durable if peer and peer.health else 0
+
     def archived_on(self, copies: int) -> int:
         """How much of the log is known to be on `copies` disks, or on all if there are fewer."""
-        durable = dict.fromkeys(self.ring(0), 0) | {self.name: self._archive.durable}
-        for name in self.others():
-            if health := self._peers[name].health:
-                durable[name] = health.durable
-        return min(sorted(durable.values())[-copies:])
+        durable = [self._archive.durable, *self._durable_on_others(self.ring(0))]
+        return min(sorted(durable)[-copies:])
 
     def kept_by_others(self) -> int:
         """How much of the log two other servers that stay have on disk; one, if it is the last."""
-        staying = [server for server in self.keepers(0) if server != self.name]
-        said = (self._peers[server].health if self.is_live(server) else None for server in staying)
-        return min(sorted(each.durable if each else 0 for each in said)[-2:], default=0)
+        return min(sorted(self._durable_on_others(self.keepers(0)))[-2:], default=0)
 
-    @property
-    def witnessed(self) -> int:
-        durable = self._archive.durable
-        if self._seen_elsewhere >= durable or self._is_alone():
-            return durable
-        return self._seen_elsewhere
+    def _durable_on_others(self, servers: list[str]) -> list[int]:
+        others = (server for server in servers if server != self.name)
+        return [self.durable_on(server) if self.is_live(server) else 0 for server in others]
 
-    def _is_alone(self) -> bool:
-        return len(self._live_ring) == 1 and self.ring(0) == [self.name]
-
-    async def until_witnessed(self, position: int, timeout_s: float | None = None) -> bool:
-        self._wanted = max(self._wanted, position)
-        self._needed.notify()
-        self._archive.hurry(position)
-        return await self._archive.changed.until(lambda: self.witnessed >= position, timeout_s)
-
-    async def answer(self, channel: Channel, message: Heartbeat | Witness) -> None:
-        if isinstance(message, Witness):
-            self._archive.hurry(message.position)
-            await self._archive.changed.until(
-                lambda: self._archive.durable >= message.position, SLOW_S
-            )
-            return await channel.send(self._heartbeat({}, {}))
+    async def answer(self, channel: Channel, message: Heartbeat) -> None:
         if message.address:  # all that this server's own file names may have left
             self.added_servers[channel.peer] = message.address
             self._network.learn(self.added_servers)
         self._note(channel.peer, message)
         self._attendance.told_of(message.hospitals)
-        if self.name not in self._hubs():
-            return await channel.send(self._heartbeat(self._attendance.lately_here(), {}))
-        hospitals = self._attendance.next_page(channel.peer)
-        return await channel.send(self._heartbeat(hospitals, self._hearsay()))
+        if self.name in self._hubs():
+            heartbeat = self.heartbeat(self._attendance.next_page(channel.peer), self._hearsay())
+        else:
+            heartbeat = self.heartbeat(self._attendance.lately_here(), {})
+        await channel.send(heartbeat)
 
-    def _heartbeat(
+    def heartbeat(
         self, hospitals: dict[str, Memo], servers: dict[str, tuple[float, Health]]
     ) -> Heartbeat:
-        own = self._health()
+        own = self.own_health()
         link = self._archive.link_at(own.durable)
         place = self._roster.places.get(self.name)
         address = place.address if place else None
@@ -195,42 +178,38 @@ class Peers:
 
     def _hubs(self) -> list[str]:
         """Not the first of the ring, which begins as the closer, nor the last, the scribe."""
-        return self._live_ring[-3:-1]
+        return self.live_ring[-3:-1]
 
-    def _close(self) -> list[str]:
-        """Those that it calls in turn. The hubs lie apart, so that their news is the fresher."""
-        live, hubs = self._live_ring, self._hubs() or [self.name]
+    def _regulars(self) -> list[str]:
+        """The hubs and the neighbours, which it calls in turn: so a hub at every other turn."""
+        live, hubs = self.live_ring, self._hubs() or [self.name]
         place = live.index(self.name)
         return [hubs[0], live[place - 1], hubs[-1], live[(place + 1) % len(live)]]
 
-    async def _keep_in_touch(self) -> None:
-        for turn in itertools.count():
-            self._network.learn(self._roster.addresses)
-            for server in self._network.servers:
-                if server != self.name and server not in self._peers:
-                    self._peers[server] = _Peer(now_s())
-            self._review()
-            at_s, close = now_s(), self._close()
-            for server, peer in self._peers.items():
-                is_doubted = not self.is_live(server) or at_s - peer.heard_s > DOUBT_S
-                is_wanted = (
-                    server == close[turn % len(close)] or is_doubted or self.is_shunned(server)
-                )
-                if is_wanted and at_s - peer.called_s >= HEARTBEAT_S - _REVIEW_S:
-                    peer.called_s = math.inf
-                    self._calls.create_task(self._call(server))
-            await asyncio.sleep(_REVIEW_S)
+    def _learn_of_servers(self) -> None:
+        self._network.learn(self._roster.addresses)
+        for server in self._network.servers:
+            if server != self.name and server not in self._peers:
+                self._peers[server] = _Peer(now_s())
+
+    def _due_for_a_call(self, turn: int) -> Iterator[str]:
+        at_s, regulars = now_s(), self._regulars()
+        for server, peer in self._peers.items():
+            is_doubted = not self.is_live(server) or at_s - peer.heard_s > DOUBT_S
+            is_wanted = server == regulars[turn % len(regulars)] or self.is_shunned(server)
+            if (is_doubted or is_wanted) and at_s - peer.called_s >= HEARTBEAT_S - _REVIEW_S:
+                yield server
 
     def _review(self) -> None:
         """Works out who is live and ready, which is asked far more often than it changes."""
-        at_s, healths = now_s(), {self.name: self._health()}
+        at_s, healths = now_s(), {self.name: self.own_health()}
         if at_s - self._answered_s < LIVE_S:  # or else it only hears of the others
             for server, peer in self._peers.items():
                 if peer.health and peer.reachable and at_s - peer.heard_s < LIVE_S:
                     healths[server] = peer.health
         self._live = set(healths)
-        self._live_ring = [server for server in self.ring(0) if server in healths]
-        ready = [server for server in self._live_ring if healths[server].ready]
+        self.live_ring = [server for server in self.ring(0) if server in healths]
+        ready = [server for server in self.live_ring if healths[server].ready]
         self._shunned_until_s = {s: end for s, end in self._shunned_until_s.items() if at_s < end}
         if ready != self.ready:
             self.ready = ready
@@ -238,32 +217,11 @@ class Peers:
 
     async def _call(self, server: str) -> None:
         called_s = now_s()
-        await self._exchange(server, self._heartbeat(self._attendance.lately_here(), {}))
+        await self.exchange(server, self.heartbeat(self._attendance.lately_here(), {}))
         self._peers[server].called_s = called_s
 
-    async def _seek_witnesses(self) -> None:
-        """Heartbeats would bring the same news, but a hospital is waiting for it."""
-        while True:
-            await self._needed.until(lambda: self._wanted > self._seen_elsewhere)
-            live = self._live_ring
-            first = live.index(self.name) // WITNESS_GROUP * WITNESS_GROUP + 1
-            others = (name for name in self.live(live[first:] + live[:first]) if name != self.name)
-            if server := next((s for s in others if not self._peers[s].is_witnessing), None):
-                self._peers[server].is_witnessing = True
-                asking = self._calls.create_task(self._ask_to_witness(server, self._wanted))
-                await asyncio.wait([asking], timeout=_NEXT_WITNESS_S)
-            else:
-                await asyncio.sleep(0.05)
-
-    async def _ask_to_witness(self, server: str, position: int) -> None:
-        await self._exchange(server, Witness(position))
-        health = self._peers[server].health
-        if not health or health.durable < position:
-            self.shun(server)
-            await asyncio.sleep(0.1)
-        self._peers[server].is_witnessing = False
-
-    async def _exchange(self, server: str, message: Heartbeat | Witness) -> None:
+    async def exchange(self, server: str, message: Heartbeat | Witness) -> None:
+        """Sends it, and notes the heartbeat that comes back, or that none does."""
         peer = self._peers[server]
         try:
             async with self._network.dial(server) as channel:
@@ -273,7 +231,7 @@ class Peers:
             peer.reachable = False
         else:
             self._answered_s, peer.reachable = now_s(), True
-            self._heed(server, said)
+            self._note_answer(server, said)
         if peer.reachable != self.is_live(server):
             self._review()
 
@@ -283,8 +241,8 @@ class Peers:
             peer.heard_s = peer.first_hand_s = now_s()
             peer.health = Health(said.durable, said.ready, said.load)
 
-    def _heed(self, server: str, said: Heartbeat) -> None:
-        """Only a peer's own answer makes it a witness."""
+    def _note_answer(self, server: str, said: Heartbeat) -> None:
+        """Only here does `confirmed` move: what a hub passes on makes nobody a witness."""
         archive, at_s = self._archive, now_s()
         if said.durable <= archive.state.position and said.link != archive.link_at(said.durable):
             raise FatalError(
@@ -296,6 +254,6 @@ class Peers:
         for name, (age_s, health) in said.servers.items():
             if (peer := self._peers.get(name)) and at_s - age_s > peer.heard_s:
                 peer.heard_s, peer.health = at_s - age_s, health
-        if said.durable > self._seen_elsewhere and self._roster.counts(server):
-            self._seen_elsewhere = said.durable
+        if said.durable > self.confirmed and self._roster.counts(server):
+            self.confirmed = said.durable
             archive.changed.notify()

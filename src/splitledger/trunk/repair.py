@@ -3,10 +3,13 @@
 Nobody hands out copies. The log says which blobs matter, the ring says which three servers should
 hold each, and every server fetches what it finds itself short of. That one rule refills an empty
 disk, replaces a damaged file, and makes up for a server that is gone.
+
+A blob that the log can no longer need is deleted, but only once that much of the log is witnessed.
 """
 
 import asyncio
 import contextlib
+from dataclasses import dataclass
 
 from splitledger.concurrency import Waits, race
 from splitledger.protocol.ports import Blobs
@@ -15,33 +18,38 @@ from splitledger.protocol.steps import Blob
 from splitledger.trunk.archive import Archive
 from splitledger.trunk.copies import COPIES, Copies
 from splitledger.trunk.peers import Peers
+from splitledger.trunk.witnesses import Witnesses
 
 REPAIR_S = 0.5
 SCRUB_S = 3600.0
 
 
+@dataclass
 class Repair:
-    def __init__(
-        self, archive: Archive, peers: Peers, copies: Copies, blobs: Blobs, waits: Waits
-    ) -> None:
-        self._archive = archive
-        self._state = archive.state
-        self._peers = peers
-        self._copies = copies
-        self._blobs = blobs
-        self._waits = waits
-        self._present: list[str] = []
-        self._looked_through = 0  # rounds
+    _archive: Archive
+    _peers: Peers
+    _witnesses: Witnesses
+    _copies: Copies
+    _blobs: Blobs
+    _waits: Waits
+
+    def __post_init__(self) -> None:
+        self._state = self._archive.state
+        self._present: list[str] = []  # the servers among which the duties were shared out
+        self._looked_through = 0  # the last round whose blobs have been shared out
         self._first_kept = 0  # the checkpoint before which all is pruned
         self._duties: dict[Blob, None] = {}  # sums and checkpoints that belong on this disk
         self._logged: set[Blob] = set()  # every sum and checkpoint, wherever it belongs
         self._scrubbed = False
 
     async def run(self) -> None:
-        await race(self._refill_rounds(), self._refill_steps(), self._collect(), self._scrub())
+        await race(
+            self._refill_rounds(), self._refill_steps(), self._collect_garbage(), self._scrub()
+        )
 
     @property
     def settled(self) -> bool:
+        """Whether this disk has been checked for damage, and holds all that it should."""
         return (
             self._scrubbed
             and (self._looked_through, self._present) == (self._state.version, self._present_now())
@@ -66,19 +74,19 @@ class Repair:
             self._present, self._first_kept = outlook
             self._looked_through, self._duties, self._logged = 0, {}, set()
         for version in range(self._looked_through + 1, self._state.version + 1):
-            closing = self._archive.closed(version).round
+            entry = self._archive.closed(version).round
             if version > self._first_kept:
-                self._note(closing.sum_blob)
-            if version >= self._first_kept and closing.state_blob:
-                self._note(closing.state_blob)
+                self._share_out(entry.sum_blob)
+            if version >= self._first_kept and entry.state_blob:
+                self._share_out(entry.state_blob)
             self._looked_through = version
             if version % 100 == 0:
                 await asyncio.sleep(0)
         for snapshot in self._state.snapshots:  # which, once pruned, nothing else could make again
             if snapshot.trunk_blob:
-                self._note(snapshot.trunk_blob)
+                self._share_out(snapshot.trunk_blob)
 
-    def _note(self, blob: Blob) -> None:
+    def _share_out(self, blob: Blob) -> None:
         self._logged.add(blob)
         ring = self._peers.ring(int(blob.label))
         if self._peers.name in [server for server in ring if server in self._present][:COPIES]:
@@ -101,7 +109,7 @@ class Repair:
             with contextlib.suppress(OSError):  # the next pass tries again
                 await self._blobs.write(blob, data)
 
-    async def _collect(self) -> None:
+    async def _collect_garbage(self) -> None:
         while True:
             await asyncio.sleep(REPAIR_S / 2)
             unapplied = {saved.save.blob for saved in self._state.unapplied}
@@ -112,9 +120,9 @@ class Repair:
 
     async def _until_witnessed(self, position: int) -> None:
         """Heartbeats soon show that it is. Asking would cost two servers a write each."""
-        peers = self._peers
-        if not await self._archive.changed.until(lambda: peers.witnessed >= position, 2 * REPAIR_S):
-            await peers.until_witnessed(position)
+        witnesses, changed = self._witnesses, self._archive.changed
+        if not await changed.until(lambda: witnesses.witnessed >= position, 2 * REPAIR_S):
+            await witnesses.until_witnessed(position)
 
     def _is_over(self, blob: Blob) -> bool:
         """Of a blob that the log does not name: whether it never will."""

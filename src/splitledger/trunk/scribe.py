@@ -12,6 +12,7 @@ import asyncio
 import collections
 import contextlib
 import math
+from dataclasses import dataclass
 from typing import NamedTuple
 
 from splitledger.concurrency import Signal, now_s, race
@@ -28,7 +29,7 @@ LONGEST_EVERY_S = 0.05
 PATIENCE_S = 0.4
 MOST_SAVES = 256  # in a bundle
 _AVOID_S = 3.0  # by then a scribe that has failed is no longer listed as ready
-_IN_LINE = 2
+_IN_LINE = 2  # how many servers are tried as scribe before a server writes its own bundles
 _AWAKE_EVERY_S = 0.1
 
 
@@ -37,24 +38,24 @@ class _Handed(NamedTuple):
     expires_s: float
 
 
+@dataclass
 class Scribe:
-    def __init__(
-        self, archive: Archive, peers: Peers, follower: Follower, network: Network
-    ) -> None:
-        self._state = archive.state
-        self._changed = archive.changed
-        self._peers = peers
-        self._follower = follower
-        self._network = network
+    _archive: Archive
+    _peers: Peers
+    _follower: Follower
+    _network: Network
+
+    def __post_init__(self) -> None:
+        self._state = self._archive.state
         self._handed: dict[str, _Handed] = {}  # by hospital, which has one step at its cursor
         self._given = Signal()
-        self._failed_s: dict[str, float] = {}
+        self._failed_s: dict[str, float] = {}  # when each server last let this one down as scribe
         self._awake_s = collections.deque([now_s()], maxlen=3)  # the last few times that it ran
 
     async def run(self) -> None:
-        await race(self._keep_writing(), self._stay_awake())
+        await race(self._keep_writing(), self._note_being_awake())
 
-    async def _stay_awake(self) -> None:
+    async def _note_being_awake(self) -> None:
         while True:
             self._awake_s.append(now_s())
             await asyncio.sleep(_AWAKE_EVERY_S)
@@ -68,14 +69,14 @@ class Scribe:
             await asyncio.sleep(began_s + every_s - now_s())
 
     @property
-    def current(self) -> str:
+    def _current(self) -> str:
         line = self._peers.ready[-_IN_LINE:]
         trusted = [s for s in line if now_s() - self._failed_s.get(s, -math.inf) > _AVOID_S]
         return trusted[-1] if trusted else self._peers.name
 
     async def propose(self, save: Save, expires_s: float) -> None:
         """One attempt, of which the state says how it went. It may also land at any later time."""
-        scribe = self.current
+        scribe = self._current
         try:
             async with asyncio.timeout(PATIENCE_S):
                 if scribe == self._peers.name:
@@ -86,14 +87,15 @@ class Scribe:
                             return
                         await channel.send(HandIn(save, left_s))
                 reach("trunk.proposed")
-                await self._changed.until(lambda: self._state.is_over(save.step.id))
+                await self._archive.changed.until(lambda: self._state.is_over(save.step.id))
         except (LinkError, TimeoutError):
             self._failed_s[scribe] = now_s()
 
     def take(self, granter: str, handed: HandIn) -> None:
         if handed.save.server != granter:
             raise DeclinedError("forbidden")
-        # Not from now: if this server was paused, the Save has lain in its socket meanwhile.
+        # The time left is counted from a moment when this server was last running, not from now:
+        # if it was paused, the Save has lain in its socket meanwhile.
         self._keep(handed.save, self._awake_s[0] + handed.lease_left_s)
 
     def _keep(self, save: Save, expires_s: float) -> None:

@@ -8,10 +8,9 @@ from splitledger.config.job import Job
 from splitledger.config.node import role_of
 from splitledger.protocol import messages
 from splitledger.protocol.entries import Begin, Retire
-from splitledger.protocol.messages import Done, Follow, Health, Message, News, Propose, Status
+from splitledger.protocol.messages import Done, Health, Message, Propose
 from splitledger.protocol.models import TrunkModel
 from splitledger.protocol.ports import (
-    TICK_S,
     Blobs,
     Channel,
     DeclinedError,
@@ -22,27 +21,28 @@ from splitledger.protocol.ports import (
     Workers,
 )
 from splitledger.protocol.rights import may_open, may_propose
-from splitledger.protocol.room import Room, bytes_for_passes
 from splitledger.trunk.archive import Archive
 from splitledger.trunk.attendance import Attendance
 from splitledger.trunk.closer import Closer
 from splitledger.trunk.copies import Copies
+from splitledger.trunk.feeds import Feeds
 from splitledger.trunk.follower import Follower
-from splitledger.trunk.grants import Grants
+from splitledger.trunk.grants import Grants, room_of_server
 from splitledger.trunk.lifecycle import Lifecycle
 from splitledger.trunk.passes import Passes
-from splitledger.trunk.peers import LIVE_S, Peers
+from splitledger.trunk.peers import Peers
 from splitledger.trunk.probes import Probes
+from splitledger.trunk.proposals import Proposals
 from splitledger.trunk.repair import Repair
 from splitledger.trunk.scribe import Scribe
 from splitledger.trunk.shares import Shares
 from splitledger.trunk.snapshots import Snapshots
+from splitledger.trunk.status import Inspection
 from splitledger.trunk.sums import Sums
+from splitledger.trunk.testimony import Testimonies
 from splitledger.trunk.turns import Turns
 from splitledger.trunk.versions import Versions
-
-_NEWS_ITEMS = 64
-_NO_NEWS_S = 1.0  # how long a hospital may wait to be told that nothing has happened
+from splitledger.trunk.witnesses import Witnesses
 
 
 @dataclass(frozen=True)
@@ -68,48 +68,51 @@ class TrunkServer:
         slots: int,
         ports: ServerPorts,
     ) -> None:
-        network, waits, rounds = ports.network, ports.waits, ports.rounds
-        self._job = job
-        self._network, self._ledger, self._waits = network, ports.ledger, waits
+        """`slots` is how many passes its processors can usefully work on at once."""
+        network, ledger, blobs = ports.network, ports.ledger, ports.blobs
+        rounds, waits = ports.rounds, ports.waits
+        self._job, self._network, self._ledger = job, network, ledger
         self._tasks = asyncio.TaskGroup()
+
+        # The log, and the other nodes. Each part is given only parts that are made before it.
         self.archive = archive = Archive(job, run, ports.records)
         self._attendance = attendance = Attendance(archive.state)
         self._peers = peers = Peers(name, archive, attendance, network, self._health)
-        self._follower = follower = Follower(terms, archive, peers, ports.ledger, network, waits)
-        self._scribe = scribe = Scribe(archive, peers, follower, network)
-        self._copies = copies = Copies(peers, ports.blobs, network, waits)
-        self._repair = Repair(archive, peers, copies, ports.blobs, waits)
+        self._witnesses = witnesses = Witnesses(archive, peers)
+        self._follower = follower = Follower(terms, archive, peers, ledger, network, waits)
+        self._copies = copies = Copies(peers, blobs, network, waits)
+        self._repair = repair = Repair(archive, peers, witnesses, copies, blobs, waits)
+
+        # Rounds.
         self._versions = versions = Versions(model, archive, peers, copies, network, rounds, waits)
-        self._turns = turns = Turns(archive, peers, follower, versions.weights_bytes)
-        self._snapshots = Snapshots(archive, follower, turns, copies, versions, ports.parts)
-        pass_bytes, weights_bytes = model.held_bytes(job.largest_batch), versions.weights_bytes
-        room_bytes = bytes_for_passes(job.trunk_memory_mib << 20, pass_bytes, weights_bytes)
-        easy_s, site_share = max(0.2, job.lease_s / 50), 0.5 if job.hospitals[1:] else 1.0
-        self.room = Room(room_bytes, slots, easy_s, site_share)
-        self._sums = Sums(model, weights_bytes, peers, copies, ports.blobs, network, rounds, waits)
-        self._grants = grants = Grants(job, self.room, archive, peers, follower, versions)
+        weights_bytes = versions.weights_bytes
+        self._turns = turns = Turns(archive, peers, follower, weights_bytes)
+        self._sums = sums = Sums(model, weights_bytes, peers, copies, blobs, network, rounds, waits)
         self._closer = Closer(
-            name, job, model, archive, follower, turns, copies, versions, self._sums, rounds
+            name, job, model, archive, follower, turns, copies, versions, sums, rounds
+        )
+        self._snapshots = Snapshots(archive, follower, turns, copies, versions, ports.parts)
+
+        # Steps.
+        self._shares = shares = Shares(job.in_flight)
+        self._room = room = room_of_server(
+            job, slots, model.held_bytes(job.largest_batch), weights_bytes
+        )
+        self._grants = grants = Grants(job, room, archive, peers, follower, versions)
+        self._scribe = scribe = Scribe(archive, peers, follower, network)
+        self._proposals = proposals = Proposals(archive, follower, scribe, grants, self._tasks)
+        self._passes = Passes(
+            name, model, archive, grants, versions, copies, proposals, shares, ports.passes
+        )
+        self._feeds = Feeds(archive, peers, witnesses, follower, attendance, shares)
+
+        # The rest.
+        self._lifecycle = Lifecycle(archive, peers, follower, copies, proposals, blobs, waits)
+        self._testimonies = Testimonies(archive, peers, follower, ledger)
+        self._inspection = Inspection(
+            archive, witnesses, follower, room, repair, self._snapshots, waits
         )
         self._probes = Probes(terms)
-        self._shares = shares = Shares(job.in_flight)
-        spawn, workers = self._tasks.create_task, ports.passes
-        self._passes = Passes(
-            model,
-            archive,
-            peers,
-            follower,
-            scribe,
-            copies,
-            versions,
-            grants,
-            shares,
-            workers,
-            spawn,
-        )
-        self._lifecycle = Lifecycle(
-            archive, peers, follower, copies, ports.blobs, self._passes.has_open, waits
-        )
 
     async def run(self) -> None:
         """Serves until it is cancelled, or raises `FatalError` or `DamagedError` in a group."""
@@ -119,6 +122,7 @@ class TrunkServer:
                 self.archive.keep_writing(),
                 self._follower.run(),
                 self._scribe.run(),
+                self._witnesses.run(),
                 self._peers.run(),
                 self._versions.run(),
                 self._grants.run(),
@@ -141,12 +145,14 @@ class TrunkServer:
             case messages.Borrow():
                 await self._passes.lend(channel, opening)
             case messages.Follow():
-                await channel.send(await self._news(channel.peer, opening))
+                await channel.send(await self._feeds.news(channel.peer, opening))
             case messages.AskSnapshots():
-                await channel.send(await self._snapshots_for(channel.peer))
+                await channel.send(await self._feeds.snapshots(channel.peer))
             case messages.Propose():
                 await self._propose_for(channel, opening)
-            case messages.Heartbeat() | messages.Witness():
+            case messages.Witness():
+                await self._witnesses.answer(channel, opening)
+            case messages.Heartbeat():
                 await self._peers.answer(channel, opening)
             case messages.HandIn():
                 self._scribe.take(channel.peer, opening)
@@ -159,15 +165,15 @@ class TrunkServer:
             case messages.FetchLog():
                 await self._follower.send_log(channel, opening)
             case messages.Testify():
-                await channel.send(self._follower.testify(opening))
+                await channel.send(self._testimonies.testify(opening))
             case messages.Locate():
-                await channel.send(await self._follower.locate())
+                await channel.send(await self._testimonies.locate())
             case messages.Probe():
                 await self._probes.answer(channel, opening)
             case messages.Inspect():
-                await channel.send(await self._status(opening))
+                await channel.send(await self._inspection.status(opening))
             case messages.Examine():
-                await channel.send(messages.Examined(self._vitals()))
+                await channel.send(messages.Examined(self._inspection.vitals()))
             case messages.LookAround():
                 members = await self._ledger.offices()
                 await channel.send(messages.Surroundings(self._attendance.lately_seen(), members))
@@ -177,46 +183,9 @@ class TrunkServer:
         accounts = self.archive.state.accounts
         if hospital not in accounts:
             await self._shares.entries.take(hospital)
-            has_read_all = self._follower.ready and await self._follower.propose(None)
+            has_read_all = await self._follower.read_to_the_end()
             if hospital not in accounts:
                 raise DeclinedError("forbidden" if has_read_all else "not-ready")
-
-    async def _news(self, hospital: str, follow: Follow) -> News:
-        """The only way in which a hospital learns an outcome: in log order, and once witnessed."""
-        archive, lengths = self.archive, self.archive.feed_lengths
-        if any(step.id.hospital != hospital for step in follow.memo.open):
-            raise DeclinedError("forbidden")
-        is_settled = self._attendance.is_here(hospital) and self._follower.ready
-        self._attendance.came(hospital, follow.memo)
-        ready = self._peers.ready
-        await archive.changed.until(
-            lambda: lengths[hospital] > follow.heard or self._peers.ready is not ready,
-            _NO_NEWS_S if is_settled else TICK_S,
-        )
-        if not self._follower.ready:
-            raise DeclinedError("not-ready")
-        if archive.state.position < follow.position:  # it takes an entry to see where the log ends
-            await self._shares.entries.take(hospital)
-        if await self._follower.contradicts(follow.position, follow.link):
-            raise DeclinedError("forked")
-        if archive.state.position < follow.position:
-            raise DeclinedError("not-ready")
-        items = archive.feed(hospital, follow.heard, _NEWS_ITEMS)
-        patience_s = TICK_S if self._peers.is_cut_off else LIVE_S
-        if items and not await self._peers.until_witnessed(items[-1].position, patience_s):
-            raise DeclinedError("not-ready")
-        more = lengths[hospital] > follow.heard + len(items)
-        loads = self._peers.loads() | {self._peers.name: self._load()}
-        loads = {name: load for name, load in loads.items() if not self._peers.is_draining(name)}
-        addresses = archive.state.roster.addresses
-        return News(items, more, self._attendance.memo(hospital), loads, addresses)
-
-    async def _snapshots_for(self, hospital: str) -> messages.Snapshots:
-        state = self.archive.state
-        told = [snapshot.as_told_to(hospital) for snapshot in state.snapshots]
-        if not (self._follower.ready and await self._peers.until_witnessed(state.position, LIVE_S)):
-            raise DeclinedError("not-ready")
-        return messages.Snapshots(state.terms, told)
 
     async def _propose_for(self, channel: Channel, request: Propose) -> None:
         entry, state = request.entry, self.archive.state
@@ -225,7 +194,7 @@ class TrunkServer:
         if isinstance(entry, Retire):
             if entry.node not in state.accounts and entry.node not in state.roster.places:
                 raise DeclinedError("not-found")
-            self._follower.given_up[entry.node] = None
+            self._testimonies.give_up(entry.node)
         if self._follower.ready and role_of(channel.peer) == "hospital":
             await self._shares.entries.take(channel.peer)
         if not self._follower.ready or not await self._follower.propose(entry):
@@ -241,58 +210,15 @@ class TrunkServer:
         )
 
     def _load(self) -> float:
-        """All steps wait on the closer and the scribe: the more servers, the fewer they run."""
+        """What hospitals choose a server by.
+
+        Every step waits for the closer and the scribe, so those two overstate their load and are
+        brought fewer steps: the more so, the more servers depend on them.
+        """
         newest, peers = self.archive.state.newest, self._peers
         is_closer = newest is not None and newest.closer == peers.name
         is_scribe = peers.ready[-1:] == [peers.name]
-        return self.room.load + (len(peers.ready) / 8) ** 2 * (is_closer + is_scribe / 16)
+        return self._room.load + (len(peers.ready) / 8) ** 2 * (is_closer + is_scribe / 16)
 
     def _health(self) -> Health:
         return Health(self.archive.durable, self._follower.ready, self._load())
-
-    def _vitals(self) -> messages.Vitals:
-        return messages.Vitals(
-            position=self.archive.state.position,
-            witnessed=self._peers.witnessed,
-            ready=self._follower.ready,
-            load=self.room.load,
-            held_bytes=self.room.held_bytes,
-            peak_held_bytes=self.room.peak_bytes,
-            waiting=self._waits.describe()[: messages.MAX_WAITING_CHARACTERS],
-        )
-
-    async def _status(self, request: messages.Inspect) -> Status:
-        state, link_at = self.archive.state, self.archive.link_at
-        was_ready = self._follower.ready  # and so able to tell that a log ends too soon
-        if request.seen and await self._follower.contradicts(*request.seen):
-            raise DeclinedError("forked")
-        finished = state.finished and await self._peers.until_witnessed(state.position, 1.0)
-        holds_all = self._repair.settled and self._snapshots.held == len(state.snapshots)
-        return Status(
-            position=state.position,
-            witnessed=(self._peers.witnessed, link_at(self._peers.witnessed)),
-            ready=was_ready and self._follower.ready,
-            saved=state.saved,
-            refused=state.refused,
-            steps_left=state.steps_left,
-            version=state.version,
-            saved_by_hospital={name: each.batches.saved for name, each in state.accounts.items()},
-            snapshots=state.snapshots,
-            retired=state.retired,
-            finished=finished,
-            settled=finished and holds_all,
-            held_bytes=self.room.held_bytes,
-            peak_held_bytes=self.room.peak_bytes,
-            studies_by_hospital={name: each.studies for name, each in state.accounts.items()},
-            roster=state.roster,
-            moves=state.moves,
-            pauses=state.pauses,
-            paused=state.paused,
-            pruned=state.pruned,
-            durable=self.archive.durable,
-            auroc_by_hospital={
-                name: account.score.auroc_thousandths / 1000
-                for name, account in state.accounts.items()
-                if account.score
-            },
-        )

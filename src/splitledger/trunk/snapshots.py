@@ -1,5 +1,7 @@
 """The trunk's part of each snapshot. One server files it, and then every server keeps it."""
 
+from dataclasses import dataclass
+
 from splitledger.concurrency import race
 from splitledger.errors import FatalError
 from splitledger.protocol.entries import TRUNK, Part
@@ -14,23 +16,17 @@ from splitledger.trunk.turns import Turns
 from splitledger.trunk.versions import Versions
 
 
+@dataclass
 class Snapshots:
-    def __init__(
-        self,
-        archive: Archive,
-        follower: Follower,
-        turns: Turns,
-        copies: Copies,
-        versions: Versions,
-        parts: Parts,
-    ) -> None:
-        self.held = 0
-        self._archive = archive
-        self._follower = follower
-        self._turns = turns
-        self._copies = copies
-        self._versions = versions
-        self._parts = parts
+    _archive: Archive
+    _follower: Follower
+    _turns: Turns
+    _copies: Copies
+    _versions: Versions
+    _parts: Parts
+
+    def __post_init__(self) -> None:
+        self.held = 0  # how many snapshots' parts are on this server's disk
 
     async def run(self) -> None:
         snapshots = self._archive.state.snapshots
@@ -44,7 +40,7 @@ class Snapshots:
 
     async def _file(self, number: int, snapshot: Snapshot) -> None:
         assert snapshot.version is not None
-        if snapshot.trunk_blob or not await self._turns.mine(lambda: snapshot.trunk_blob):
+        if snapshot.trunk_blob or not await self._turns.until_mine(lambda: snapshot.trunk_blob):
             return
         trunk = await self._versions.state_at(snapshot.version)
         await self._copies.keep_for_good(Blob("state", str(snapshot.version), digest(trunk)), trunk)
@@ -58,7 +54,7 @@ class Snapshots:
         if digest(await self._parts.read(number) or b"") == blob.digest:
             return
         trunk = await self._copies.fetch(blob) or await race(
-            self._versions.state_at(snapshot.version), self._versions.record(blob)
+            self._versions.state_at(snapshot.version), self._copies.until_fetched(blob)
         )
         if digest(trunk) != blob.digest:
             raise FatalError(

@@ -12,6 +12,7 @@ If a summer fails, the closer fetches the other copies and comes to the same bit
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
 
 from splitledger.concurrency import Waits, every, race
 from splitledger.protocol.entries import Saved
@@ -28,27 +29,16 @@ _BATCH_BYTES = 24 << 20
 _GRADIENTS_AT_ONCE = 4  # at least
 
 
+@dataclass
 class Sums:
-    def __init__(
-        self,
-        model: TrunkModel,
-        gradient_bytes: int,
-        peers: Peers,
-        copies: Copies,
-        blobs: Blobs,
-        network: Network,
-        workers: Workers,
-        waits: Waits,
-    ) -> None:
-        self._model = model
-        self._gradient_bytes = gradient_bytes
-        self._batch_steps = max(_GRADIENTS_AT_ONCE, _BATCH_BYTES // gradient_bytes)
-        self._peers = peers
-        self._copies = copies
-        self._blobs = blobs
-        self._network = network
-        self._workers = workers
-        self._waits = waits
+    _model: TrunkModel
+    _gradient_bytes: int
+    _peers: Peers
+    _copies: Copies
+    _blobs: Blobs
+    _network: Network
+    _workers: Workers
+    _waits: Waits
 
     async def total(self, steps: list[Saved]) -> bytes:
         total, shares = None, by_summer(steps)
@@ -68,7 +58,7 @@ class Sums:
         if summer == self._peers.name or not self._peers.is_live(summer):
             return await self._add_up(steps, self._fetch)
 
-        async def stand_in() -> bytes:
+        async def fetch_instead() -> bytes:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(patience_s(len(steps) * self._gradient_bytes // 2)):
                     await has_failed.wait()
@@ -81,16 +71,16 @@ class Sums:
                     await channel.receive(Content)
                     return bytes(await channel.receive_payload())
             has_failed.set()
-            return await asyncio.Future()
+            return await asyncio.Future()  # never: the race is left to `fetch_instead`
 
-        return await race(ask(), stand_in())
+        return await race(ask(), fetch_instead())
 
     async def _add_up(
         self, steps: list[Saved], gradient_of: Callable[[Saved], Awaitable[bytes]]
     ) -> bytes:
-        total = None
-        for start in range(0, len(steps), self._batch_steps):
-            some = steps[start : start + self._batch_steps]
+        total, at_once = None, max(_GRADIENTS_AT_ONCE, _BATCH_BYTES // self._gradient_bytes)
+        for start in range(0, len(steps), at_once):
+            some = steps[start : start + at_once]
             gradients = await every(map(gradient_of, some))
             terms = [(saved.weight, each) for saved, each in zip(some, gradients, strict=True)]
             total = await self._workers.run(self._model.add, total, terms)

@@ -8,6 +8,7 @@ line, so a turn need only outlast one that is alive and at work, however large t
 """
 
 from collections.abc import Callable
+from dataclasses import dataclass
 
 from splitledger.concurrency import now_s
 from splitledger.trunk.archive import Archive
@@ -18,24 +19,26 @@ from splitledger.trunk.peers import SLOW_S, Peers
 TURN_S = 1.5
 
 
+@dataclass
 class Turns:
-    def __init__(
-        self, archive: Archive, peers: Peers, follower: Follower, weights_bytes: int
-    ) -> None:
-        self._archive = archive
-        self._peers = peers
-        self._follower = follower
-        self._shortest_s = TURN_S * patience_s(2 * weights_bytes) / SLOW_S
-        self._took_s = 0.0  # another server, the last time
+    _archive: Archive
+    _peers: Peers
+    _follower: Follower
+    _weights_bytes: int
+
+    def __post_init__(self) -> None:
+        self._shortest_s = TURN_S * patience_s(2 * self._weights_bytes) / SLOW_S
+        self._took_s = 0.0  # how long another server took over the work, the last time
 
     def place(self) -> int:
+        """How many servers are ahead of this one in the line."""
         newest = self._archive.state.newest
         ready = {self._peers.name, *self._peers.loads()}
         line = [name for name in self._peers.ring(newest.closer if newest else 0) if name in ready]
         return line.index(self._peers.name)
 
-    async def mine(self, done_by_another: Callable[[], object]) -> bool:
-        """Waits until the work falls to this server, or is done."""
+    async def until_mine(self, done_by_another: Callable[[], object]) -> bool:
+        """Returns True when the work falls to this server, or False once another has done it."""
         since_s, turn_s = now_s(), max(self._shortest_s, 2 * self._took_s)
         while not (self._follower.ready and now_s() - since_s >= turn_s * self.place()):
             if await self._archive.changed.until(done_by_another, 0.1):

@@ -8,7 +8,8 @@ log, so all servers serve the same bits.
 
 import asyncio
 import contextlib
-from typing import NamedTuple
+from dataclasses import dataclass
+from typing import NamedTuple, NoReturn
 
 from splitledger.concurrency import Waits, now_s, race
 from splitledger.errors import FatalError
@@ -16,7 +17,7 @@ from splitledger.protocol.messages import FetchVersion, Version
 from splitledger.protocol.models import TrunkModel
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Network, Workers
 from splitledger.protocol.rounds import checkpoint_of
-from splitledger.protocol.steps import Blob, digest
+from splitledger.protocol.steps import digest
 from splitledger.trunk.archive import Archive
 from splitledger.trunk.copies import Copies, patience_s
 from splitledger.trunk.peers import Peers
@@ -27,8 +28,10 @@ _AWAITED_S = 10.0  # how long a request for the next version is held, if no roun
 
 
 class Served(NamedTuple):
+    """The weights that passes are run on. A *state* holds the optimiser's as well."""
+
     version: int
-    steps: int
+    steps: int  # how many saved steps it contains
     weights: bytes
 
 
@@ -39,39 +42,35 @@ class _Offer(NamedTuple):
     weights: bytes
 
 
+@dataclass
 class Versions:
-    def __init__(
-        self,
-        model: TrunkModel,
-        archive: Archive,
-        peers: Peers,
-        copies: Copies,
-        network: Network,
-        workers: Workers,
-        waits: Waits,
-    ) -> None:
-        self._model = model
-        self._archive = archive
-        self._state = archive.state
-        self._peers = peers
-        self._copies = copies
-        self._network = network
-        self._workers = workers
-        self._waits = waits
-        self._initial = model.initial_state()
-        self._states: dict[int, bytes] = {}  # the latest used last
-        self._offered = _Offer(0, b"")
-        self._seeking_since_s: float | None = None
-        self.newest = Served(0, 0, model.served(self._initial))
+    _model: TrunkModel
+    _archive: Archive
+    _peers: Peers
+    _copies: Copies
+    _network: Network
+    _workers: Workers
+    _waits: Waits
+
+    def __post_init__(self) -> None:
+        self._state = self._archive.state
+        self._initial = self._model.initial_state()
+        self.newest = Served(0, 0, self._model.served(self._initial))
         self.weights_bytes = len(self.newest.weights)
         self._patience_s = patience_s(FAN_OUT * self.weights_bytes)  # for one level of the tree
+        self._offered = _Offer(0, b"")
+        self._seeking_since_s: float | None = None  # since the log has had a newer version than it
+        self._states: dict[int, bytes] = {}  # of a few versions, the latest used last
+
+    # The newest version.
 
     async def run(self) -> None:
+        """The parent is asked ahead of time, so that the weights are here when the round lands."""
         while True:
             parent = self._parent()
             await self._ask(parent)
             had_its_chance = self._state.version > self.newest.version
-            await self._until_due()
+            await self._until_behind()
             with (
                 self._waits.on("the newest version of the trunk"),
                 contextlib.suppress(DeclinedError),  # this server was behind, and it is pruned
@@ -89,42 +88,6 @@ class Versions:
         self._offered = _Offer(version, weights)
         self._archive.changed.notify()
 
-    def remember(self, version: int, state: bytes) -> None:
-        self._states.pop(version, None)
-        self._states[version] = state
-        if len(self._states) > _STATES_KEPT:
-            del self._states[next(iter(self._states))]
-
-    async def served_at(self, version: int) -> Served:
-        if version == self.newest.version:
-            return self.newest
-        if version < self._archive.state.pruned:
-            raise DeclinedError("pruned")
-        state = await race(self.state_at(version), self._until_pruned(version))
-        weights = await self._workers.run(self._model.served, state)
-        return Served(version, self._archive.closed(version).round.steps if version else 0, weights)
-
-    async def _until_pruned(self, version: int) -> bytes:
-        await self._archive.changed.until(lambda: version < self._archive.state.pruned)
-        raise DeclinedError("pruned")
-
-    async def state_at(self, version: int) -> bytes:
-        checkpoint = checkpoint_of(version)
-        start = max((each for each in self._states if checkpoint <= each <= version), default=None)
-        if start is not None:
-            state = self._states[start]
-        elif checkpoint:
-            blob = self._archive.closed(checkpoint).round.state_blob
-            assert blob is not None
-            start, state = checkpoint, await self.record(blob)
-        else:
-            start, state = 0, self._initial
-        self.remember(start, state)
-        for number in range(start + 1, version + 1):
-            state = await self._remake(number, state)
-            self.remember(number, state)
-        return state
-
     async def send_newest(self, channel: Channel, request: FetchVersion) -> None:
         def at_hand() -> Served | _Offer | None:
             both = self.newest, self._offered
@@ -137,8 +100,8 @@ class Versions:
 
     def _tree(self) -> list[str]:
         """Level by level, from the closer of the last round."""
-        closing = self._state.newest
-        return list(filter(self._peers.is_live, self._peers.ring(closing.closer if closing else 0)))
+        last = self._state.newest
+        return list(filter(self._peers.is_live, self._peers.ring(last.closer if last else 0)))
 
     def _root(self) -> str:
         return self._tree()[0]
@@ -147,12 +110,13 @@ class Versions:
         tree = self._tree()
         return tree[max(0, tree.index(self._peers.name) - 1) // FAN_OUT]
 
-    async def _until_due(self) -> None:
+    async def _until_behind(self) -> None:
         await self._archive.changed.until(lambda: self._state.version > self.newest.version)
         if self._seeking_since_s is None:
             self._seeking_since_s = now_s()
 
     async def _obtain(self, but_from: str | None) -> Served:
+        """What has been offered, else from the parent, else from the closer, else computed here."""
         for choose in (self._parent, self._root):
             if served := await self._accept():
                 return served
@@ -166,9 +130,9 @@ class Versions:
         if version <= self.newest.version:
             return None
         if await self._archive.changed.until(lambda: state.version >= version, self._patience_s):
-            closing = self._archive.closed(version).round
-            if digest(weights) == closing.served_digest:
-                return Served(version, closing.steps, weights)
+            entry = self._archive.closed(version).round
+            if digest(weights) == entry.served_digest:
+                return Served(version, entry.steps, weights)
         if self._offered.weights is weights:
             self._offered = _Offer(0, b"")
         return None
@@ -185,9 +149,9 @@ class Versions:
             async with asyncio.timeout(5 * self._patience_s):
                 self.offer(answer.version, bytes(await channel.receive_payload()))
 
-    async def _time_out(self, server: str) -> Version:
-        """After a parent comes the closer, but after that only computing it all again."""
-        await self._until_due()
+    async def _time_out(self, server: str) -> NoReturn:
+        """A parent gets little time, as the closer can be asked next. The closer gets much."""
+        await self._until_behind()
         if server == self._root():
             await asyncio.sleep(5 * self._patience_s)
         elif server == self._parent():  # or else another server has closed the round
@@ -196,13 +160,51 @@ class Versions:
 
     async def _until_gone(self, server: str) -> None:
         """Heartbeats show a dead server sooner than its silence does, and all steps are waiting."""
-        await self._until_due()
+        await self._until_behind()
         while self._peers.is_live(server):
             await asyncio.sleep(0.1)
 
+    # Any version, from a checkpoint and the sums since.
+
+    def remember(self, version: int, state: bytes) -> None:
+        self._states.pop(version, None)
+        self._states[version] = state
+        if len(self._states) > _STATES_KEPT:
+            del self._states[next(iter(self._states))]
+
+    async def served_at(self, version: int) -> Served:
+        if version == self.newest.version:
+            return self.newest
+        if version < self._archive.state.pruned:
+            raise DeclinedError("pruned")
+        state = await race(self.state_at(version), self._until_pruned(version))
+        weights = await self._workers.run(self._model.served, state)
+        return Served(version, self._archive.closed(version).round.steps if version else 0, weights)
+
+    async def _until_pruned(self, version: int) -> NoReturn:
+        await self._archive.changed.until(lambda: version < self._archive.state.pruned)
+        raise DeclinedError("pruned")
+
+    async def state_at(self, version: int) -> bytes:
+        checkpoint = checkpoint_of(version)
+        start = max((each for each in self._states if checkpoint <= each <= version), default=None)
+        if start is not None:
+            state = self._states[start]
+        elif checkpoint:
+            blob = self._archive.closed(checkpoint).round.state_blob
+            assert blob is not None
+            start, state = checkpoint, await self._copies.until_fetched(blob)
+        else:
+            start, state = 0, self._initial
+        self.remember(start, state)
+        for number in range(start + 1, version + 1):
+            state = await self._remake(number, state)
+            self.remember(number, state)
+        return state
+
     async def _remake(self, version: int, before: bytes) -> bytes:
         closed = self._archive.closed(version)
-        total = await self.record(closed.round.sum_blob)
+        total = await self._copies.until_fetched(closed.round.sum_blob)
         state = await self._workers.run(self._model.advance, before, total, closed.facts)
         if digest(await self._workers.run(self._model.served, state)) != closed.round.served_digest:
             raise FatalError(
@@ -210,9 +212,3 @@ class Versions:
                 f"{closed.round.closer}. Check its memory and processor, and its PyTorch."
             )
         return state
-
-    async def record(self, blob: Blob) -> bytes:
-        with self._waits.on(f"a trunk server that holds the {blob.kind} of round {blob.label}"):
-            while not (data := await self._copies.fetch(blob)):
-                await asyncio.sleep(0.25)
-        return data
