@@ -106,7 +106,7 @@ async def train(folder: RunFolder, name: str, rate: float) -> None:
         network=TlsNetwork(credentials, config.servers),
         records=SqliteRecords(state, waits),
         parts=PartFiles(state, waits),
-        diary=DiaryFiles(state, folder.history(name)),
+        diary=DiaryFiles(state, folder.history(name), waits),
         egress=EgressFile(config.egress_path, credentials.secret(), waits),
         passes=workers,
         updates=workers,

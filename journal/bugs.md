@@ -272,3 +272,11 @@ the code of its day, since any change to the nodes moves every later random draw
 - **Cause.** The kit's checks were written apart from the folder's. One took an empty file for no file, and
   the other reported the damage as a note.
 - **Fix.** Kit and folder check parts and checkpoints with the same functions, and the damage fails the replay.
+
+## A full disk cost a hospital lines of its history for good
+
+- **Symptom.** Found by reading. With the history's disk full for a moment, the run ended well, but `verify`
+  failed: outcomes had never been told (`test_a_full_disk_costs_no_line_of_a_history`).
+- **Cause.** A line that the disk refused was dropped, and the memo still said that it had been written. The
+  test of full disks filled only the state folder, and the history lies beside it.
+- **Fix.** Such lines are held, the memo follows them, and the hospital asks for no news until they are written.

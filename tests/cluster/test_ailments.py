@@ -9,7 +9,7 @@ import contextlib
 import resource
 import struct
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
@@ -23,7 +23,10 @@ DAY_S = 86_400
 
 
 class Machines:
-    def __init__(self, home: Path) -> None:
+    def __init__(
+        self, home: Path, disk_of: Callable[[RunFolder, str], Path] = RunFolder.state
+    ) -> None:
+        self._disk_of = disk_of
         self.folder = RunFolder(home / "run")
         self._home = home
         self._library = home / "ailments.so"
@@ -34,7 +37,7 @@ class Machines:
         if not self._ailments(name).exists():
             self._ailments(name).write_bytes(bytes(32))
         preload = [f"LD_PRELOAD={self._library}", f"AILMENTS={self._ailments(name)}"]
-        disk = f"AILING_DISK={self.folder.state(name)}/"
+        disk = f"AILING_DISK={self._disk_of(self.folder, name)}/"
         return ["env", *preload, disk, *node_command(name, node_file)]
 
     @contextlib.contextmanager
@@ -99,4 +102,20 @@ def test_ailing_machines(tmp_path: Path, studies: int, for_s: float) -> None:
     for name in pair:
         assert "disk is full" in run.said_by(name) or "No space left" in run.said_by(name)
         assert "I/O error" in run.said_by(name) or "Input/output error" in run.said_by(name)
+    run.assert_promises_kept()
+
+
+def test_a_full_disk_costs_no_line_of_a_history(tmp_path: Path) -> None:
+    machines = Machines(tmp_path, lambda folder, name: folder.history(name).parent)
+    job_file = write_job(tmp_path, "studies = [1280]", "trunk_servers = 1")
+    run = Run(machines.folder)
+
+    async def train() -> None:
+        async with launch(job_file, machines.folder.root, machines.command) as cluster:
+            await cluster.until_saved(2)
+            with machines.ailing(["hospital-0"], disk_full=1):
+                await asyncio.to_thread(wait_until, lambda: "No space" in run.said_by("hospital-0"))
+            await cluster.finish()
+
+    asyncio.run(train())
     run.assert_promises_kept()

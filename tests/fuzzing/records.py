@@ -72,7 +72,7 @@ async def blobs(folder: Path, chance: random.Random, count: int) -> None:
 
 
 async def memos(folder: Path, chance: random.Random, count: int) -> None:
-    with contextlib.closing(DiaryFiles(folder, folder / "history")) as diary:
+    with contextlib.closing(DiaryFiles(folder, folder / "history", Waits())) as diary:
         reports = History(RUN, diary)
         for sequence in range(40):
             reports.submitted(Step(StepId("hospital-0", 1, sequence), sequence))

@@ -1,7 +1,13 @@
-"""The files in which a hospital tells its own people how it is doing."""
+"""The files in which a hospital tells its own people how it is doing: history, metrics and curves.
+
+The history must have every line. Those that a full disk refuses are held, and `sync` waits until
+the disk has taken them. The hospital asks for no news meanwhile, so few are ever held. A loss or a
+score that the disk refuses is dropped, with a warning.
+"""
 
 import asyncio
 import collections
+import contextlib
 import logging
 import os
 import time
@@ -10,9 +16,11 @@ from typing import Literal
 
 import msgspec
 
+from splitledger.concurrency import Waits
 from splitledger.monitoring.curves import Curves
 from splitledger.protocol.models import Scores
 from splitledger.protocol.steps import digest
+from splitledger.storage.files import insist
 
 log = logging.getLogger(__name__)
 
@@ -20,14 +28,17 @@ _MEMO_BYTES = 4096  # written over in place, so that it takes one call and no ne
 
 
 class DiaryFiles:
-    """A full disk costs lines here, and nothing else."""
+    """Implements `Diary`."""
 
-    def __init__(self, state: Path, history: Path) -> None:
+    def __init__(self, state: Path, history: Path, waits: Waits) -> None:
+        self._waits = waits
         history.parent.mkdir(parents=True, exist_ok=True)
         self._history = _open_lines(history)
         self._metrics = _open_lines(metrics_path(state))
         self._memo = os.open(state / "memo", os.O_RDWR | os.O_CREAT, 0o644)
         self._curves = Curves(state / "tensorboard")
+        self._unwritten = b""  # of the history
+        self._newest_memo = b""
         self.told: collections.Counter[str] = collections.Counter()
         self.loss: float | None = None
         self.auroc: float | None = None
@@ -36,14 +47,17 @@ class DiaryFiles:
         self, step_id: str, event: Literal["submitted", "saved", "refused"], memo: bytes
     ) -> None:
         self.told[event] += 1
-        sealed = digest(memo) + len(memo).to_bytes(2) + memo
-        _append(self._history, {"time": time.time(), "step_id": step_id, "event": event})
-        try:
-            os.pwrite(self._memo, sealed.ljust(_MEMO_BYTES, b"\0"), 0)
-        except OSError as error:
-            log.warning("could not keep the memo: %s", error)
+        self._unwritten += _line({"time": time.time(), "step_id": step_id, "event": event})
+        self._newest_memo = memo
+        with contextlib.suppress(OSError):  # `sync` tries again
+            self._write_history()
 
     async def sync(self) -> None:
+        async def write() -> None:
+            self._write_history()
+
+        if self._unwritten:
+            await insist(write, self._waits)
         try:
             await asyncio.to_thread(os.fdatasync, self._history)
         except OSError as error:
@@ -75,6 +89,17 @@ class DiaryFiles:
         for descriptor in (self._history, self._metrics, self._memo):
             os.close(descriptor)
 
+    def _write_history(self) -> None:
+        """The memo last, since after a restart nothing that it covers is told again."""
+        while self._unwritten:
+            self._unwritten = self._unwritten[os.write(self._history, self._unwritten) :]
+        memo = self._newest_memo
+        sealed = digest(memo) + len(memo).to_bytes(2) + memo
+        try:
+            os.pwrite(self._memo, sealed.ljust(_MEMO_BYTES, b"\0"), 0)
+        except OSError as error:
+            log.warning("could not keep the memo: %s", error)
+
 
 def metrics_path(state: Path) -> Path:
     return state / "metrics.jsonl"
@@ -91,8 +116,12 @@ def _open_lines(path: Path) -> int:
     return descriptor
 
 
-def _append(descriptor: int, line: dict[str, object]) -> None:
+def _line(fields: dict[str, object]) -> bytes:
+    return msgspec.json.encode(fields) + b"\n"
+
+
+def _append(descriptor: int, fields: dict[str, object]) -> None:
     try:
-        os.write(descriptor, msgspec.json.encode(line) + b"\n")
+        os.write(descriptor, _line(fields))
     except OSError as error:
         log.warning("could not write a line: %s", error)

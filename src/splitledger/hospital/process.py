@@ -51,7 +51,7 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
         with (
             closing(SqliteRecords(state, waits)) as records,
             closing(TlsNetwork(credentials, config.servers, proxy=config.proxy)) as network,
-            closing(DiaryFiles(state, history)) as diary,
+            closing(DiaryFiles(state, history, waits)) as diary,
             closing(EgressFile(config.egress_path, secret, waits)) as egress,
         ):
             parts, chance = PartFiles(state, waits), random.Random()

@@ -193,7 +193,7 @@ class Diary(Protocol):
         """Adds to the history, and at once keeps `memo`, which may not survive a loss of power."""
 
     async def sync(self) -> None:
-        """What has been added to the history so far will survive one."""
+        """What has been added to the history so far will survive one. It waits out a full disk."""
 
     def memo(self) -> bytes | None: ...
 
