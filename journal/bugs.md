@@ -280,3 +280,10 @@ the code of its day, since any change to the nodes moves every later random draw
 - **Cause.** A line that the disk refused was dropped, and the memo still said that it had been written. The
   test of full disks filled only the state folder, and the history lies beside it.
 - **Fix.** Such lines are held, the memo follows them, and the hospital asks for no news until they are written.
+
+## The oldest pyOpenSSL that we allowed could not start a node
+
+- **Symptom.** With each dependency at the lowest version that `pyproject.toml` allowed, the demo stopped:
+  `'Context' object has no attribute 'set_tls13_ciphersuites'`.
+- **Cause.** The bounds had never been tried. A fresh installation takes the newest of everything.
+- **Fix.** pyOpenSSL 25.2 and cryptography 45.0.7 are the least. With those, and all others at their lowest, the demo passes.
