@@ -13,7 +13,7 @@ import pytest
 import typer
 from msgspec import inspect
 
-from splitledger.cli import app
+from splitledger.cli.app import app
 from splitledger.config.alliance import Alliance
 from splitledger.config.job import Action, Job
 from splitledger.config.network import STAND_IN

@@ -5,10 +5,13 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from splitledger.config.node import NodeConfig
+from splitledger.audit.log import hospitals_in, read_facts
+from splitledger.config.folder import RunFolder
+from splitledger.config.node import NodeConfig, load_node, role_of
+from splitledger.errors import BadInputError
 from splitledger.hospital.egress import Line, read_record
 from splitledger.identity.credentials import Credentials
-from splitledger.protocol.entries import Save
+from splitledger.protocol.entries import Save, Saved
 from splitledger.protocol.ports import DamagedError
 
 
@@ -33,6 +36,23 @@ class Summary:
         for total in (self.by_type[line.departure.kind], self.by_peer[line.departure.peer]):
             total.messages += 1
             total.size_bytes += line.departure.size_bytes
+
+
+def summarise_all(place: Path, seal: str | None) -> dict[str, Summary]:
+    """Of a hospital's kit or node file, or of every hospital in a run's folder."""
+    files, saves = [place], []
+    if place.is_dir():
+        folder = RunFolder(place)
+        files = [path for name in hospitals_in(folder) if (path := folder.node_file(name)).exists()]
+        if any(folder.state(server).exists() for server in folder.job().servers):
+            saves = [saved.save for saved in read_facts(folder).facts(Saved)]
+    nodes = [node for node in map(load_node, files) if role_of(node.name) == "hospital"]
+    if not nodes or (seal and len(nodes) > 1):
+        raise BadInputError(f"{place} is not one hospital's. Name a hospital's node file.")
+    return {
+        node.name: summarise(node, (s for s in saves if s.step.id.hospital == node.name), seal)
+        for node in nodes
+    }
 
 
 def summarise(node: NodeConfig, saves: Iterable[Save] = (), seal: str | None = None) -> Summary:

@@ -1,61 +1,63 @@
-"""The `splitledger` command.
+"""The `splitledger` command. It only parses arguments, calls the other packages, and prints.
 
-Commands import what they need when they run: a ledger member or `--help` should not wait for
-PyTorch, and the numerics must be pinned before anything imports it.
+`app` gathers the commands, from one module for each group in `--help`. Commands import what they
+need when they run: a ledger member or `--help` should not wait for PyTorch, and the numerics must
+be pinned before anything imports it.
+
+However a command fails, `main` ends it with one line and no traceback: with status 2 if the user
+has something to mend, and 1 otherwise.
 """
 
+import errno
+import os
+import signal
 import sys
-from typing import Annotated
+from typing import NoReturn
 
-import typer
-
-from splitledger.cli import (
-    alliance,
-    audit,
-    change,
-    console,
-    egress,
-    leakage,
-    nodes,
-    operate,
-    results,
-    run,
-)
 from splitledger.errors import BadInputError, FatalError
-from splitledger.protocol.release import RELEASE
 
-app = typer.Typer(
-    help="U-shaped split learning in which every step is a transaction.",
-    no_args_is_help=True,
-    add_completion=False,
-    pretty_exceptions_enable=False,
-)
-app.add_typer(audit.app)
-app.add_typer(leakage.app)
-app.add_typer(egress.app)
-app.add_typer(run.app)
-app.add_typer(alliance.app)
-app.add_typer(operate.app)
-app.add_typer(console.app)
-app.add_typer(change.app)
-app.add_typer(results.app)
-app.add_typer(nodes.app)
-
-
-@app.callback(invoke_without_command=True)
-def _options(
-    version: Annotated[
-        bool, typer.Option("--version", help="Say which release this is. All nodes need the same.")
-    ] = False,
-) -> None:
-    if version:
-        print(RELEASE)
-        raise typer.Exit
+_FAILING_DISK = (errno.ENOSPC, errno.EDQUOT, errno.EIO)
 
 
 def main() -> None:
     try:
+        _run_command()
+    except BadInputError as error:
+        _fail(2, str(error))
+    except FatalError as error:
+        _fail(1, str(error))
+    except KeyboardInterrupt:
+        _fail(1, "Stopped.")
+    except BrokenPipeError:  # as after `| head`, which needs no message
+        _discard_output()
+        sys.exit(1)
+    except OSError as error:
+        if error.errno in _FAILING_DISK:
+            _discard_output()
+            _fail(1, f"{error.filename or 'A disk'}: {error.strerror}. Make room, or use another.")
+        if error.filename:
+            _fail(2, f"{error.filename}: {error.strerror}. Check the path.")
+        raise
+
+
+def _run_command() -> None:
+    from splitledger.cli.app import app  # here, so that Ctrl-C is caught while it loads
+
+    try:
         app(prog_name="splitledger")
-    except (BadInputError, FatalError) as error:
-        print(f"error: {error}", file=sys.stderr)
-        sys.exit(2 if isinstance(error, BadInputError) else 1)
+    except SystemExit as end:
+        if end.code == 128 + signal.SIGINT:  # what Typer makes of Ctrl-C
+            raise KeyboardInterrupt from None
+        raise
+    finally:
+        print(end="", flush=True)  # now, while a failure to write can still be caught
+
+
+def _discard_output() -> None:
+    """Or Python would try to write it once more as it exits, and complain."""
+    os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+
+
+def _fail(status: int, words: str) -> NoReturn:
+    print(f"error: {words}", file=sys.stderr)
+    sys.exit(status)

@@ -1,13 +1,14 @@
 """The commands that set an alliance up on separate machines, and look after its certificates."""
 
+import asyncio
+import contextlib
 import json
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from splitledger.cli.nodes import Kit
-from splitledger.cli.operate import as_operator
+from splitledger.cli.arguments import AsJson, Kit
 from splitledger.config.folder import OPERATOR, RunFolder, load_kit
 from splitledger.config.node import split_address
 from splitledger.errors import BadInputError, FatalError
@@ -48,9 +49,7 @@ def provision(
 
 
 @app.command(rich_help_panel=_PANEL)
-def preflight(
-    kit: Kit, as_json: Annotated[bool, typer.Option("--json", help="Print JSON.")] = False
-) -> None:
+def preflight(kit: Kit, as_json: AsJson = False) -> None:
     """Check on a node's machine all that it will need, and say how to mend what is lacking."""
     numerics.pin()
     from splitledger.operations.preflight import preflight
@@ -72,12 +71,12 @@ def request(kit: Kit, out: Out = None) -> None:
 
     config = load_kit(kit)
     out = out or Path(f"{config.name}.csr")
-    try:
-        out.write_bytes(content := Credentials(Path(config.credentials)).request(config.name))
-    except OSError as error:
-        raise BadInputError(f"{error.filename}: {error.strerror}. Check the path.") from None
+    content = Credentials(Path(config.credentials)).request(config.name)
+    out.write_bytes(content)
     print(f"Send {out} to the operator. It holds nothing secret.")
-    print(f"Tell them its fingerprint by another way, such as the telephone: {_spoken(content)}")
+    print(
+        f"Tell them its fingerprint by another way, such as the telephone: {_fingerprint(content)}"
+    )
 
 
 @certificate.command()
@@ -91,13 +90,11 @@ def sign(
     """At the operator's: sign the request that a node has sent."""
     authorities, out = _authorities(RunFolder(root), node), out or Path(f"{node}.pem")
     hosts = [host for newest in authorities.issued(node)[-1:] for host in newest.hosts]
-    try:
-        signed = authorities.sign(node, content := request_file.read_bytes(), hosts, days)
-        out.write_bytes(signed.pem)
-    except OSError as error:
-        raise BadInputError(f"{error.filename}: {error.strerror}. Check the path.") from None
+    content = request_file.read_bytes()
+    signed = authorities.sign(node, content, hosts, days)
+    out.write_bytes(signed.pem)
     print(f"Signed for {node}, until {signed.expiry}.")
-    print(f"If {node} confirms the fingerprint {_spoken(content)}, send it {out}.")
+    print(f"If {node} confirms the fingerprint {_fingerprint(content)}, send it {out}.")
 
 
 @certificate.command()
@@ -124,6 +121,13 @@ def revoke(
     ] = False,
 ) -> None:
     """At the operator's: revoke a node's certificates, and end its connections. The run goes on."""
+    from splitledger.operations.operator import Operator
+
+    async def tell_servers() -> dict[str, bool]:
+        with contextlib.closing(Operator(folder.node(OPERATOR))) as operator:
+            await operator.finds_a_server()  # and so learns of the servers that were added
+            return await operator.revoke(authorities.revoked())
+
     folder = RunFolder(root)
     authorities = _authorities(folder, node)
     if node == folder.node(OPERATOR).name and not keep_newest:
@@ -132,10 +136,11 @@ def revoke(
     if not doomed:
         raise BadInputError(f"{node} has no such certificate. See `splitledger certificate list`.")
     authorities.revoke(node, doomed)
-    has_heard = as_operator(folder, lambda operator: operator.revoke(authorities.revoked()))
+    has_heard = asyncio.run(tell_servers())
     if not any(has_heard.values()):
         raise FatalError(
-            "No trunk server answers, so none knows yet. Run this again when one does."
+            f"It is noted in {folder.authorities}, but no trunk server answers, so {node} is not "
+            "shut out yet. Run this again when one does."
         )
     print(f"Revoked {len(doomed)} certificate(s) of {node}.")
     if absent := [server for server, has in has_heard.items() if not has and server != node]:
@@ -165,7 +170,7 @@ def _authorities(folder: RunFolder, node: str) -> "Authorities":
     return authorities
 
 
-def _spoken(request: bytes) -> str:
+def _fingerprint(request: bytes) -> str:
     """Of the text alone, since mail may change the ends of lines."""
     from splitledger.protocol.steps import digest
 

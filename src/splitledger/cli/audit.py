@@ -3,14 +3,15 @@
 import contextlib
 import json
 import os
-import signal
 import sys
 import time
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
+from splitledger.cli.arguments import AsJson, JobFile
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import load_job
 from splitledger.errors import BadInputError
@@ -18,7 +19,6 @@ from splitledger.learning import numerics
 
 app = typer.Typer()
 Folder = Annotated[Path, typer.Argument(help="The run's folder, or a kit.", metavar="DIR")]
-AsJson = Annotated[bool, typer.Option("--json", help="Print JSON, for scripts.")]
 _PANEL = "Check a run"
 _MOST_SHOWN = 20
 
@@ -35,7 +35,6 @@ def log(folder: Folder, as_json: AsJson = False) -> None:
         facts = read_log(run)
     else:
         facts = read_facts(run)
-    signal.signal(signal.SIGPIPE, signal.SIG_DFL)  # `| head` is no error
     for step in decided_steps(facts):
         if as_json:
             print(json.dumps(step))
@@ -85,29 +84,15 @@ def replay(
 ) -> None:
     """Train again from the seed and the log, and compare every party's weights bit for bit."""
     numerics.pin()
-    from rich.console import Console
-    from rich.progress import MofNCompleteColumn, Progress
-
     from splitledger.audit.kits.checks import replay_kit
     from splitledger.audit.replay.folder import replay
 
-    began_s, columns = time.monotonic(), (*Progress.get_default_columns(), MofNCompleteColumn())
-    # No thread refreshes the bar, because workers are forked while it is up.
-    bar = Progress(*columns, console=Console(stderr=True), auto_refresh=False, transient=True)
-    steps = bar.add_task("replaying", total=None)
-
-    def show(done: int, total: int) -> None:
-        if sys.stderr.isatty() and done % (1 + total // 500) == 0:
-            bar.start()
-            bar.update(steps, completed=done, total=total, refresh=True)
-
-    try:
-        if is_kit := (run := RunFolder(folder)).lone_node():
+    run, began_s = RunFolder(folder), time.monotonic()
+    with _progress_bar("replaying") as show:
+        if is_kit := run.lone_node():
             result = replay_kit(run, show)
         else:
             result = replay(run, workers or len(os.sched_getaffinity(0)), show)
-    finally:
-        bar.live.stop()
     if as_json:
         print(json.dumps(result.parties))
     else:
@@ -126,7 +111,7 @@ def replay(
 
 @app.command(rich_help_panel=_PANEL)
 def baseline(
-    job_file: Annotated[Path, typer.Argument(help="The job file.", metavar="JOB.toml")],
+    job_file: JobFile,
     pooled: Annotated[bool, typer.Option("--pooled", help="Train on everyone's studies.")] = False,
     alone: Annotated[str | None, typer.Option(help="Train on this hospital's studies.")] = None,
     as_json: AsJson = False,
@@ -142,12 +127,31 @@ def baseline(
     if as_json:
         print(json.dumps({"auroc": auroc}))
         return
-    for name, score in {
-        **auroc["hospitals"],
-        "worst": auroc["worst"],
-        "mean": auroc["mean"],
-    }.items():
+    scores = auroc["hospitals"] | {"worst": auroc["worst"], "mean": auroc["mean"]}
+    for name, score in scores.items():
         print(f"{name:<13} AUROC", "undefined" if score is None else f"{score:.3f}")
+
+
+@contextlib.contextmanager
+def _progress_bar(label: str) -> Iterator[Callable[[int, int], None]]:
+    """Yields a function to call with how much is done, and of how much."""
+    from rich.console import Console
+    from rich.progress import MofNCompleteColumn, Progress
+
+    columns = (*Progress.get_default_columns(), MofNCompleteColumn())
+    # No thread refreshes the bar, because workers are forked while it is up.
+    bar = Progress(*columns, console=Console(stderr=True), auto_refresh=False, transient=True)
+    task = bar.add_task(label, total=None)
+
+    def show(done: int, total: int) -> None:
+        if sys.stderr.isatty() and done % (1 + total // 500) == 0:
+            bar.start()
+            bar.update(task, completed=done, total=total, refresh=True)
+
+    try:
+        yield show
+    finally:
+        bar.live.stop()
 
 
 def _list(label: str, lines: list[str]) -> None:

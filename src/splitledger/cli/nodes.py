@@ -9,6 +9,7 @@ from typing import Annotated
 
 import typer
 
+from splitledger.cli.arguments import Kit
 from splitledger.config.folder import load_kit
 from splitledger.config.node import NodeConfig, role_of
 from splitledger.errors import BadInputError, FatalError
@@ -16,7 +17,6 @@ from splitledger.learning import numerics
 from splitledger.monitoring.logs import LogFormat, start_logging
 
 app = typer.Typer()
-Kit = Annotated[Path, typer.Argument(help="The node's kit, or its node file.", metavar="KIT")]
 Format = Annotated[
     LogFormat,
     typer.Option("--log-format", envvar="SPLITLEDGER_LOG_FORMAT", help="Of the node's log."),
@@ -32,14 +32,16 @@ _PANEL = "Run one node"
 def start(kit: Kit, form: Format = "text", metrics_file: MetricsFile = None) -> None:
     """Run the node that a kit is for, whatever its role."""
     role = role_of(load_kit(kit).name)
+    if role not in ("hospital", "trunk", "ledger"):
+        raise BadInputError(f"{kit} is an operator's, and runs no node. Try `splitledger status`.")
     if role == "hospital":
         hospital(kit, form, metrics_file)
-    elif role not in (commands := {"trunk": trunk, "ledger": ledger}):
-        raise BadInputError(f"{kit} is an operator's, and runs no node. Try `splitledger status`.")
     elif metrics_file:
         raise BadInputError("`--metrics-file` is a hospital's. `splitledger console` has the rest.")
+    elif role == "trunk":
+        trunk(kit, form)
     else:
-        commands[role](kit, form)
+        ledger(kit, form)
 
 
 @app.command(rich_help_panel=_PANEL)
@@ -73,6 +75,7 @@ def ledger(kit: Kit, form: Format = "text") -> None:
 
 @contextlib.contextmanager
 def _started(role: str, kit: Path, form: LogFormat) -> Iterator[NodeConfig]:
+    """Checks the kit and starts the node's log. A log in JSON also gets the error that ends it."""
     config = load_kit(kit)
     if role_of(config.name) != role:
         raise BadInputError(f"{kit}: `name` is {config.name}. Use `splitledger start`.")

@@ -6,13 +6,13 @@ import csv
 import os
 import re
 import sys
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 from typing import IO, TYPE_CHECKING, Annotated, Any
 
 import typer
 
-from splitledger.config.folder import RunFolder, load_kit
+from splitledger.config.folder import RunFolder
 from splitledger.config.node import NodeConfig, role_of
 from splitledger.errors import BadInputError
 from splitledger.learning import numerics
@@ -41,16 +41,18 @@ def predict(
     out: Annotated[Path | None, typer.Option(help="Write here, not to the screen.")] = None,
 ) -> None:
     """Score new scans through the trunk, and write each finding's probability as CSV."""
-    config = _node(place, hospital)
     numerics.pin()
+    from splitledger.results import places
     from splitledger.results import predict as scoring
 
+    folder, config = RunFolder(place), places.hospital_in(place, hospital)
+    from_disks = places.has_stopped(folder)
     is_dataset = len(scans) == 1 and bool(re.fullmatch(r"[\w.]+:\w+", str(scans[0])))
     if config.scans and config.scans.dataset and not is_dataset:
         _say("It was trained from a Dataset. Files are read as -2 to 2: is that scaled alike?")
 
     async def score() -> int:
-        async with _holder(place, config, snapshot, is_local=_has_stopped(place)) as holder:
+        async with places.open_snapshot(folder, config, snapshot, from_disks) as holder:
             new = (
                 scoring.in_dataset(str(scans[0]), holder)
                 if is_dataset
@@ -81,18 +83,20 @@ def export(
     out: Annotated[Path | None, typer.Option(help="By default, named after the snapshot.")] = None,
 ) -> None:
     """Write a plain PyTorch model. From an operator's kit, write the trunk's part for hospitals."""
+    numerics.pin()
+    from splitledger.results import places
+    from splitledger.results.export import export as joined
+
     folder = RunFolder(place)
     if (own := folder.lone_node()) and role_of(own.name) == "operator" and not hospital:
         _hand_out_trunk(own, snapshot, out)
         return
     if out and out.suffix != ".pt2":
         raise BadInputError(f"PyTorch wants a model's name to end in .pt2. Change `--out {out}`.")
-    config = _node(place, hospital)
-    numerics.pin()
-    from splitledger.results.export import export as joined
+    config, from_disks = places.hospital_in(place, hospital), places.has_several_nodes(folder)
 
     async def write() -> None:
-        async with _holder(place, config, snapshot, len(folder.node_files()) > 1) as holder:
+        async with places.open_snapshot(folder, config, snapshot, from_disks) as holder:
             model = joined(holder, holder.trunk_part(trunk))
             path = out or Path(f"{config.name}-snapshot-{holder.number}.pt2")
             with _writing(path, "wb") as file:
@@ -104,72 +108,20 @@ def export(
     asyncio.run(write())
 
 
-def _hand_out_trunk(config: NodeConfig, number: int | None, out: Path | None) -> None:
-    numerics.pin()
-    from splitledger.audit.kits.servers import TrunkServers
-    from splitledger.results.holders import choose
+def _hand_out_trunk(operator: NodeConfig, number: int | None, out: Path | None) -> None:
+    from splitledger.results.places import fetch_trunk_part
 
-    async def fetch() -> tuple[int, bytes]:
-        with contextlib.closing(TrunkServers(config.own_job(), config)) as servers:
-            chosen, snapshot = choose((await servers.read_log()).state.snapshots, number)
-            assert snapshot.trunk_blob is not None
-            return chosen, await servers.fetch(snapshot.trunk_blob)
-
-    number, part = asyncio.run(fetch())
+    number, part = asyncio.run(fetch_trunk_part(operator, number))
     with _writing(path := out or Path(f"trunk-snapshot-{number}.safetensors"), "wb") as file:
         file.write(part)
     print("Wrote the trunk's part. A hospital that is sent it joins it to its own with")
     print(f"  splitledger export KIT --snapshot {number} --trunk {path.name}")
 
 
-def _node(place: Path, hospital: str | None) -> NodeConfig:
-    folder = RunFolder(place)
-    files = folder.node_files()
-    if len(files) > 1:
-        names = [path.stem for path in files if role_of(path.stem) == "hospital"]
-        if (hospital := hospital or (names[0] if len(names) == 1 else "")) not in names:
-            raise BadInputError(
-                f"Each hospital in {place} has a model of its own. "
-                "Name one that is there, as in `--hospital hospital-0`."
-            )
-        return folder.node(hospital)
-    config = load_kit(place)
-    if role_of(config.name) != "hospital" or hospital not in (None, config.name):
-        raise BadInputError(f"{place} is the kit of {config.name}. Name the hospital's own.")
-    return config
-
-
-def _has_stopped(place: Path) -> bool:
-    """Whether this is a run's folder, or kits copied over each other, with no launcher at work."""
-    from splitledger.storage.files import exclusive
-
-    folder = RunFolder(place)
-    if not folder.launcher.exists():
-        return len(folder.node_files()) > 1
-    try:
-        with exclusive(folder.launcher):
-            return True
-    except BadInputError:
-        return False
-    except OSError:  # a folder that cannot be written to has no launcher
-        return True
-
-
-@contextlib.asynccontextmanager
-async def _holder(
-    place: Path, config: NodeConfig, number: int | None, is_local: bool
-) -> AsyncIterator["Holder"]:
-    from splitledger.results.holders import FromTheDisks, OverTheWire
-
-    with FromTheDisks(config, RunFolder(place)) if is_local else OverTheWire(config) as holder:
-        await holder.open(number)
-        yield holder
-
-
 @contextlib.contextmanager
 def _writing(path: Path, mode: str) -> Iterator[IO[Any]]:
     """What is cut short does not take the file's name."""
-    draft = path.with_name(f"{path.name}.{os.getpid()}.draft")
+    draft = path.parent / f"{path.name}.{os.getpid()}.draft"
     try:
         with draft.open(mode) as file:
             yield file
@@ -177,7 +129,8 @@ def _writing(path: Path, mode: str) -> Iterator[IO[Any]]:
     except OSError as error:
         raise BadInputError(f"{path}: {error.strerror}. Give `--out` another place.") from None
     finally:
-        draft.unlink(missing_ok=True)
+        with contextlib.suppress(OSError):
+            draft.unlink()
 
 
 def _described(holder: "Holder") -> str:

@@ -8,16 +8,17 @@ from typing import Annotated
 
 import typer
 
+from splitledger.cli.arguments import JobFile
 from splitledger.concurrency import race
 from splitledger.config.files import write_toml
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job, load_job
-from splitledger.errors import BadInputError, FatalError
+from splitledger.errors import FatalError
 from splitledger.learning import numerics
 
 app = typer.Typer()
-JobFile = Annotated[Path, typer.Argument(help="The job file.", metavar="JOB.toml")]
 _PANEL = "Run an alliance on this machine"
+_STOPS = (signal.SIGTERM, signal.SIGINT)  # a shell's `&` leaves SIGINT ignored
 
 
 @app.command(rich_help_panel=_PANEL)
@@ -56,10 +57,7 @@ def drill(
     from splitledger.cluster.random_faults import with_random_faults
 
     job = with_random_faults(load_job(job_file), seed, faults)
-    try:
-        write_toml(out, job)
-    except OSError as error:
-        raise BadInputError(f"{out}: {error.strerror}. Give `--out` another path.") from None
+    write_toml(out, job)
     print(f"Wrote {len(job.event)} events. Now: splitledger run {out} --dir DIR")
 
 
@@ -69,10 +67,14 @@ async def _train(job_file: Path, root: Path, console: str | None) -> None:
     from splitledger.console.web.server import serve
     from splitledger.console.web.watch import keep_watch
 
-    if task := asyncio.current_task():
-        for number in (signal.SIGTERM, signal.SIGINT):  # a shell's `&` leaves SIGINT ignored
-            asyncio.get_running_loop().add_signal_handler(number, task.cancel)
+    # Preparing the folder never awaits, and can take minutes, so only an exception can stop it.
+    # Once nodes run, a signal cancels this task instead, which stops them in good order.
+    for number in _STOPS:
+        signal.signal(number, signal.default_int_handler)
     async with launch(job_file, root) as cluster:
+        if task := asyncio.current_task():
+            for number in _STOPS:
+                asyncio.get_running_loop().add_signal_handler(number, task.cancel)
         if cluster.logbook.is_over:
             print(f"The run in {root} is finished already.")
             return

@@ -70,6 +70,12 @@ def free_addresses(count: int) -> Iterator[list[str]]:
         yield [f"{HOST}:{port}" for port in ports[:count]]
 
 
+def free_address() -> str:
+    """One that is free now. Unlike those of `free_addresses`, it is not kept for us."""
+    with free_addresses(1) as [address]:
+        return address
+
+
 def _outgoing_blocks() -> range:
     """The last resort: while a node is dead, an outgoing call could take its port."""
     low, high = 32_768, 60_999

@@ -9,6 +9,7 @@ from splitledger.cluster.logbook import Logbook
 from splitledger.cluster.preparation import write_node_files
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
+from splitledger.data.hospital import check_data, open_studies
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import Credentials, write_private
 from splitledger.protocol.messages import Status
@@ -19,6 +20,15 @@ def grown(job: Job, status: Status) -> Job:
     admitted = tuple(status.studies_by_hospital.values())[len(job.studies) :]
     added_servers = max(job.added_servers, len(status.roster.places) - job.trunk_servers)
     return job.grown(max(job.admitted, admitted), added_servers)
+
+
+def check_hospital(job: Job, status: Status, hospital: str, studies: int) -> None:
+    """Before it is admitted, since a hospital that cannot start would stop the whole run."""
+    everyone = status.studies_by_hospital | {hospital: studies}
+    job = job.grown([*everyone.values()][len(job.studies) :])
+    check_data(job)
+    if job.scans and hospital in job.hospitals:
+        open_studies(job, hospital)
 
 
 def set_up(job: Job, status: Status, folder: RunFolder, logbook: Logbook, links: Links) -> None:

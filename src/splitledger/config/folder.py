@@ -42,6 +42,11 @@ class RunFolder:
         return self.root / "launcher"
 
     @property
+    def is_on_one_machine(self) -> bool:
+        """Made by `run`, which starts every node, and not by `provision`."""
+        return self.launcher.exists()
+
+    @property
     def report(self) -> Path:
         return self.root / "report.json"
 

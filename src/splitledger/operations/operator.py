@@ -1,11 +1,16 @@
-"""What an operator can ask of a live run. Any trunk server that is ready will do."""
+"""An operator's connection to a live run: it asks the trunk servers, and proposes log entries.
+
+Any server that is ready will do, so a question goes to all at once and the first good answer
+counts. Nothing here gives up: while no server answers it keeps asking, and the caller sets a limit.
+"""
 
 import asyncio
 import contextlib
 from collections.abc import Callable
 from pathlib import Path
 
-from splitledger.concurrency import now_s, race, stop
+from splitledger.concurrency import race, stop
+from splitledger.config.folder import RunFolder
 from splitledger.config.node import NodeConfig
 from splitledger.errors import FatalError
 from splitledger.identity.credentials import Credentials
@@ -60,6 +65,7 @@ class Operator:
         return dict(zip(servers, await asyncio.gather(*map(hand, servers)), strict=True))
 
     async def inspect(self, server: str, seen: tuple[int, bytes] | None = None) -> Status | None:
+        """None if it does not answer. Raises if its log lacks `seen`, a position and its link."""
         try:
             async with self.network.dial(server) as channel:
                 await channel.send(Inspect(seen))
@@ -75,14 +81,14 @@ class Operator:
         return status
 
     async def survey(self) -> dict[str, Status | None]:
-        """Of every server in the node file, and of those that they know of."""
+        """The status of every server in the node file, and of the later ones that they know."""
         statuses: dict[str, Status | None] = {}
         while unasked := [name for name in self.network.servers if name not in statuses]:
             statuses |= zip(unasked, await asyncio.gather(*map(self.inspect, unasked)), strict=True)
         return statuses
 
     async def offices(self, statuses: dict[str, Status | None]) -> dict[str, Office] | None:
-        """Of the ledger members that answer a server: a ready one, if the survey found any."""
+        """Which ledger members lead or follow. Only a server can ask them, a ready one first."""
         answered = {name: status.ready for name, status in statuses.items() if status}
         for server in sorted(answered, key=answered.__getitem__, reverse=True):
             with contextlib.suppress(LinkError):
@@ -100,7 +106,7 @@ class Operator:
         return ""
 
     async def finds_a_server(self) -> bool:
-        """As soon as one answers: a server that is down costs a timeout."""
+        """Returns as soon as one answers, since waiting for one that is down costs a timeout."""
         asking = [asyncio.create_task(self.inspect(name)) for name in self.network.servers]
         try:
             for answer in asyncio.as_completed(asking):
@@ -110,15 +116,25 @@ class Operator:
         finally:
             await stop(*asking)
 
+    def unanswered(self, folder: RunFolder) -> FatalError:
+        """What to say when no server answers, with the likely cause."""
+        if folder.report.exists():
+            cause = f"It is over: see {folder.report}."
+        elif obstacle := self.network.trust.obstacle:
+            cause = f"Is it running? This needs {obstacle}."
+        else:
+            cause = "Is it running?"
+        return FatalError(f"No trunk server of the run in {folder.root} answers. {cause}")
+
     async def newest(self) -> Status:
-        """Of the ready server that has read the furthest. It waits for one."""
+        """The status of the ready server that has read the most of the log. It waits for one."""
         while True:
             if ready := [each for each in (await self.survey()).values() if each and each.ready]:
                 return max(ready, key=lambda status: status.position)
             await asyncio.sleep(_RETRY_S)
 
     async def until_final(self, condition: Callable[[Status], bool]) -> Status:
-        """A status that meets the condition, once all that it rests on is witnessed."""
+        """A status that meets the condition, once no loss of a disk could undo the log so far."""
         _, status = await self._until(condition)
         await self._until(lambda now: now.witnessed[0] >= status.position and condition(now))
         return status
@@ -146,14 +162,10 @@ class Operator:
             self._marked = number + 1
             return number
 
-    async def until_complete(self, number: int, timeout_s: float) -> Snapshot:
-        """The snapshot as it stands when it is complete, or when time has run out."""
-        deadline_s = now_s() + timeout_s
-        while True:
-            _, status = await self._until(lambda status: len(status.snapshots) > number)
-            if status.snapshots[number].complete or now_s() >= deadline_s:
-                return status.snapshots[number]
-            await asyncio.sleep(_RETRY_S)
+    async def snapshot_numbered(self, number: int) -> Snapshot:
+        """As it stands now, complete or not."""
+        _, status = await self._until(lambda status: len(status.snapshots) > number)
+        return status.snapshots[number]
 
     async def retire(self, node: str) -> None:
         """Servers that are not ready are told too: the ledger may be waiting for `node`."""

@@ -1,20 +1,72 @@
-"""What changes a live run: each order checks that it can count, and waits until it is final.
+"""The orders that change a live run.
 
-Every one may be given again after it was cut short, or has succeeded, and then changes nothing.
+Each checks that it can take effect, proposes its log entry, and waits until that is final.
+`give` runs one from a command, within a time limit.
+
+Every order but `snapshot` may be given again after it was cut short, or has succeeded, and then
+changes nothing.
 """
 
 import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable
+from typing import TypeVar, TypeVarTuple
 
+from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.node import Member
 from splitledger.errors import BadInputError, FatalError
 from splitledger.operations.operator import Operator
 from splitledger.protocol.entries import Add, Admit, Drain, Move, Pause, Prune, Resume
 from splitledger.protocol.messages import Status
 from splitledger.protocol.roster import FEWEST_STAYING
+from splitledger.protocol.snapshots import Snapshot
+
+T = TypeVar("T")
+Args = TypeVarTuple("Args")
+
+PATIENCE_S = 60.0
+_POLL_S = 0.1
+
+
+def give(
+    folder: RunFolder,
+    order: Callable[[Operator, *Args], Awaitable[T]],
+    *arguments: *Args,
+    extra_s: float = 0,
+) -> T:
+    """Connects as the folder's operator and runs the order. One that waits is given `extra_s`."""
+
+    async def run() -> T:
+        with contextlib.closing(Operator(folder.node(OPERATOR))) as operator:
+            if not await operator.finds_a_server():
+                raise operator.unanswered(folder)
+            return await asyncio.wait_for(order(operator, *arguments), PATIENCE_S + extra_s)
+
+    try:
+        return asyncio.run(run())
+    except TimeoutError:
+        raise FatalError(
+            "The ledger did not answer, so this may or may not take effect. "
+            "`splitledger status` says more, and the command can be given again."
+        ) from None
+
+
+async def snapshot(operator: Operator, wait_s: float) -> tuple[int, Snapshot]:
+    """Its number, and how it stands when it is complete or `wait_s` has run out."""
+    number = await operator.snapshot()
+    taken = await operator.snapshot_numbered(number)
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(wait_s):
+            while not taken.complete:
+                await asyncio.sleep(_POLL_S)
+                taken = await operator.snapshot_numbered(number)
+    return number, taken
 
 
 async def pause(operator: Operator) -> Status:
     before = await operator.newest()
+    if before.finished:
+        raise FatalError("The run has finished, so there is nothing to pause.")
     return await operator.propose(
         Pause(before.pauses), lambda now: (now.pauses, now.paused) > (before.pauses, False)
     )
@@ -43,11 +95,24 @@ async def admit(operator: Operator, hospital: str, studies: int) -> None:
         raise BadInputError(f"{hospital} is in the run already, with {logged:,} studies.")
 
 
-async def add_server(operator: Operator, server: str, address: str) -> Status:
+async def retire(operator: Operator, node: str) -> None:
+    """It needs no server that is ready, since the servers may be waiting for this very node."""
+    statuses = await operator.survey()
+    if not any(status for server, status in statuses.items() if server != node):
+        raise FatalError(f"No trunk server but {node} answers, so it is still needed.")
+    known = filter(None, statuses.values())
+    if not any(node in (*each.saved_by_hospital, *each.roster.places) for each in known):
+        raise BadInputError(f"The run has no hospital or trunk server {node}. Check the name.")
+    await operator.retire(node)
+
+
+async def add_server(operator: Operator, server: str, address: str) -> str:
+    """Returns its address, which is the earlier one if it had been added already."""
     roster = (await operator.newest()).roster
     if server not in (*roster.at("added", "serving"), roster.next_name):
         raise BadInputError(f"{server} cannot be added. The next server is {roster.next_name}.")
-    return await operator.propose(Add(server, address), lambda now: server in now.roster.places)
+    after = await operator.propose(Add(server, address), lambda now: server in now.roster.places)
+    return after.roster.addresses.get(server, address)
 
 
 async def drain(operator: Operator, server: str) -> None:
@@ -76,6 +141,19 @@ async def drain(operator: Operator, server: str) -> None:
         raise FatalError(too_few)
 
 
+async def until_drained(operator: Operator, server: str, wait_s: float) -> None:
+    leaving = operator.until_final(lambda now: now.roster.stage_of(server) != "draining")
+    try:
+        after = await asyncio.wait_for(leaving, wait_s)
+    except TimeoutError:
+        raise FatalError(
+            f"{server} is still draining, and will go on. "
+            "`splitledger status` says more, and the command can be given again."
+        ) from None
+    if after.roster.stage_of(server) == "serving":
+        raise FatalError(f"{server} serves again, as too few others are left. Add one first.")
+
+
 async def move(operator: Operator, member: str, to: Member) -> None:
     """Returns once every server has it on disk, so that no later founding can miss it."""
     before, statuses = await operator.newest(), await operator.survey()
@@ -95,11 +173,11 @@ async def move(operator: Operator, member: str, to: Member) -> None:
         raise FatalError(f"Someone has just moved {member} to {after.moves[member].client}.")
     for server in servers:
         while not ((now := await operator.inspect(server)) and now.durable >= after.position):
-            await asyncio.sleep(0.25)
+            await asyncio.sleep(_POLL_S)
 
 
 def snapshot_to_prune_to(status: Status, number: int | None) -> int:
-    """By default the last that can be."""
+    """Checks `number`. By default it is the last that is complete, with all before it."""
     pending = (at for at, snapshot in enumerate(status.snapshots) if not snapshot.complete)
     count = next(pending, len(status.snapshots))
     if not count:

@@ -35,16 +35,24 @@ def provision(alliance_file: Path, folder: RunFolder, is_trial: bool) -> list[st
     grown = job.grown(alliance.admitted)
     names = dict.fromkeys([*grown.nodes, *alliance.hosts, *alliance.others])
     new = [name for name in names if not folder.kit(name).job_file.exists()]
-    try:
-        authorities = Authorities.found(folder.authorities)
-        for name, kit in {OPERATOR: folder, **{name: folder.kit(name) for name in names}}.items():
-            _give_credentials(name, kit, alliance, authorities, is_trial)
-            kit.node_file(name).parent.mkdir(exist_ok=True)
-            write_node_file(kit, _placed(name, authorities.run, alliance), grown, is_trial)
-            _give_job(name, kit, job, is_trial)
-    except OSError as error:
-        raise BadInputError(f"{error.filename}: {error.strerror}. Check the path.") from None
+    authorities = Authorities.found(folder.authorities)
+    for name, kit in {OPERATOR: folder, **{name: folder.kit(name) for name in names}}.items():
+        _give_credentials(name, kit, alliance, authorities, is_trial)
+        kit.node_file(name).parent.mkdir(exist_ok=True)
+        write_node_file(kit, _placed(name, authorities.run, alliance), grown, is_trial)
+        _give_job(name, kit, job, is_trial)
     return new
+
+
+def provisioned_studies(folder: RunFolder, hospital: str, expected: int | None) -> int:
+    """How many studies the kit of a hospital was made for."""
+    job = folder.job().grown(folder.node(OPERATOR).admitted)
+    if hospital not in job.hospitals or expected not in (None, job.studies_of(hospital)):
+        raise BadInputError(
+            f"Put {hospital}'s number of studies in `admitted` in the alliance file, "
+            "and `provision` again."
+        )
+    return job.studies_of(hospital)
 
 
 def node_config(
@@ -99,7 +107,7 @@ def _in_kit(job: Job, hospital: str, root: Path, is_trial: bool) -> Scans:
 
 
 def _check_folder(folder: RunFolder, job: Job, alliance: Alliance) -> None:
-    if folder.launcher.exists():
+    if folder.is_on_one_machine:
         raise BadInputError(f"{folder.root} is `run`'s own. Give `--dir` a new folder.")
     if not folder.authorities.exists():
         if folder.root.is_dir() and any(folder.root.iterdir()):

@@ -10,6 +10,7 @@ import dataclasses
 import math
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -18,13 +19,16 @@ from splitledger.audit import disks
 from splitledger.audit.baseline import THREADS, central_job, check_hospital, mock_secret, train
 from splitledger.audit.log import Log, read_facts
 from splitledger.audit.models import open_hospital, open_trunk, train_step
-from splitledger.config.folder import RunFolder
-from splitledger.config.job import BATCH_STUDIES, Job
+from splitledger.config.folder import RunFolder, load_kit
+from splitledger.config.job import BATCH_STUDIES, Job, load_job
+from splitledger.config.node import role_of
+from splitledger.config.policy import Policy
 from splitledger.data.hospital import open_studies
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.credentials import Credentials
 from splitledger.learning import draws
 from splitledger.learning.hospital import BottomAndHead
+from splitledger.learning.network.user_code import code_digest
 from splitledger.learning.studies import Studies
 from splitledger.learning.terms import own_terms
 from splitledger.learning.trunk import Trunk
@@ -73,6 +77,24 @@ class _Tapped:
 
     def finish(self, activation_gradient: Buffer) -> bytes:
         return self._own.finish(activation_gradient)
+
+
+def victims_in(source: Path, name: str | None, steps: int) -> tuple[str, list[Victim]]:
+    """Overhears a run's folder, or rehearses a job file or a kit. It also says which, in words."""
+    if source.is_dir() and len(RunFolder(source).node_files()) != 1:
+        victims = overhear(RunFolder(source), name, steps)
+        names = ", ".join(victim.name for victim in victims)
+        return f"{names}, each with the digests that the log has for it", victims
+    if source.is_dir():
+        node = load_kit(source)
+        if role_of(node.name) != "hospital" or name not in (None, node.name):
+            raise BadInputError(f"{source} is the kit of {node.name}. Name the hospital's own.")
+        job, name = node.own_job(), node.name
+        (node.policy or Policy()).require(job, code_digest(job.network))
+    else:
+        job = load_job(source)
+    victim = rehearse(job, name, steps)
+    return "a rehearsal on one site's studies, in which nothing left this machine", [victim]
 
 
 def rehearse(job: Job, name: str | None, steps: int) -> Victim:

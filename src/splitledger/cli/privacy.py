@@ -1,21 +1,15 @@
-"""The command that plays a curious trunk."""
+"""The commands that check the boundary: what has left a hospital, and what that gives away."""
 
 import json
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import Annotated
 
+import msgspec
 import typer
 
-from splitledger.cli.audit import AsJson
-from splitledger.config.folder import RunFolder, load_kit
-from splitledger.config.job import load_job
-from splitledger.config.node import role_of
-from splitledger.config.policy import Policy
+from splitledger.cli.arguments import AsJson
 from splitledger.errors import BadInputError
 from splitledger.learning import numerics
-
-if TYPE_CHECKING:
-    from splitledger.audit.leakage.wiretap import Victim
 
 app = typer.Typer()
 Source = Annotated[
@@ -25,9 +19,10 @@ Source = Annotated[
         metavar="DIR",
     ),
 ]
+_PANEL = "Check a run"
 
 
-@app.command(rich_help_panel="Check a run")
+@app.command(rich_help_panel=_PANEL)
 def leakage(
     source: Source,
     as_json: AsJson = False,
@@ -47,10 +42,11 @@ def leakage(
 
     from splitledger.audit.leakage.labels import attack_labels
     from splitledger.audit.leakage.scans import attack_scans
+    from splitledger.audit.leakage.wiretap import victims_in
     from splitledger.console.terminal.leakage import describe, draw, show
 
     with Console(stderr=True).status("computing what a trunk receives") as status:
-        how, victims = _overhear(source, hospital, steps)
+        how, victims = victims_in(source, hospital, steps)
         status.update("attacking the labels")
         labels = attack_labels(victims)
         status.update("attacking the scans")
@@ -68,21 +64,24 @@ def leakage(
         print("To see what is recovered, add `--pictures FILE.png`.")
 
 
-def _overhear(source: Path, name: str | None, steps: int) -> tuple[str, list["Victim"]]:
-    from splitledger.audit.leakage.wiretap import overhear, rehearse
-    from splitledger.learning.network.user_code import code_digest
+@app.command(rich_help_panel=_PANEL)
+def egress(
+    place: Annotated[
+        Path,
+        typer.Argument(help="A hospital's kit or node file, or a run's folder.", metavar="KIT|DIR"),
+    ],
+    seal: Annotated[
+        str | None, typer.Option(help="A seal from an earlier check, which must still be there.")
+    ] = None,
+    as_json: AsJson = False,
+) -> None:
+    """Verify the record of all that has left a hospital, and sum it up."""
+    from splitledger.audit.egress import summarise_all
+    from splitledger.console.terminal.egress import describe
 
-    if source.is_dir() and len(RunFolder(source).node_files()) != 1:
-        victims = overhear(RunFolder(source), name, steps)
-        names = ", ".join(victim.name for victim in victims)
-        return f"{names}, each with the digests that the log has for it", victims
-    if source.is_dir():
-        node = load_kit(source)
-        if role_of(node.name) != "hospital" or name not in (None, node.name):
-            raise BadInputError(f"{source} is the kit of {node.name}. Name the hospital's own.")
-        job, name = node.own_job(), node.name
-        (node.policy or Policy()).require(job, code_digest(job.network))
+    summaries = summarise_all(place, seal)
+    if as_json:
+        print(msgspec.json.encode(summaries).decode())
     else:
-        job = load_job(source)
-    victim = rehearse(job, name, steps)
-    return "a rehearsal on one site's studies, in which nothing left this machine", [victim]
+        print(*(line for each in summaries.items() for line in describe(*each)), sep="\n")
+    raise typer.Exit(1 if any(summary.problems for summary in summaries.values()) else 0)

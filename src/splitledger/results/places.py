@@ -1,0 +1,69 @@
+"""From the folder that a user names, a kit or a run's, to a hospital's part of a snapshot.
+
+A kit has one node's file, and reaches the trunk through the servers. A folder with several is a
+run's, or kits copied over each other: there the user names a hospital, and the disks are at hand.
+"""
+
+import contextlib
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+from splitledger.audit.kits.servers import TrunkServers
+from splitledger.config.folder import RunFolder, load_kit
+from splitledger.config.node import NodeConfig, role_of
+from splitledger.errors import BadInputError
+from splitledger.results.holders import FromTheDisks, Holder, OverTheWire, choose
+from splitledger.storage.files import exclusive
+
+
+def hospital_in(place: Path, name: str | None) -> NodeConfig:
+    """The name can be left out where there is only one."""
+    folder = RunFolder(place)
+    if has_several_nodes(folder):
+        names = [path.stem for path in folder.node_files() if role_of(path.stem) == "hospital"]
+        if name is None and len(names) == 1:
+            name = names[0]
+        if name is None or name not in names:
+            raise BadInputError(
+                f"Each hospital in {place} has a model of its own. "
+                "Name one that is there, as in `--hospital hospital-0`."
+            )
+        return folder.node(name)
+    config = load_kit(place)
+    if role_of(config.name) != "hospital" or name not in (None, config.name):
+        raise BadInputError(f"{place} is the kit of {config.name}. Name the hospital's own.")
+    return config
+
+
+def has_several_nodes(folder: RunFolder) -> bool:
+    return len(folder.node_files()) > 1
+
+
+def has_stopped(folder: RunFolder) -> bool:
+    """Whether all the disks are here, and no launcher is at work on them."""
+    if not folder.is_on_one_machine:
+        return has_several_nodes(folder)
+    try:
+        with exclusive(folder.launcher):
+            return True
+    except BadInputError:
+        return False
+    except OSError:  # a folder that cannot be written to has no launcher
+        return True
+
+
+@contextlib.asynccontextmanager
+async def open_snapshot(
+    folder: RunFolder, config: NodeConfig, number: int | None, from_disks: bool
+) -> AsyncIterator[Holder]:
+    with FromTheDisks(config, folder) if from_disks else OverTheWire(config) as holder:
+        await holder.open(number)
+        yield holder
+
+
+async def fetch_trunk_part(operator: NodeConfig, number: int | None) -> tuple[int, bytes]:
+    """The snapshot's number and the trunk's part of it, which only an operator may ask for."""
+    with contextlib.closing(TrunkServers(operator.own_job(), operator)) as servers:
+        number, snapshot = choose((await servers.read_log()).state.snapshots, number)
+        assert snapshot.trunk_blob is not None
+        return number, await servers.fetch(snapshot.trunk_blob)
