@@ -52,7 +52,8 @@ def noisy_labels(batch: Batch, findings: tuple[str, ...], epsilon: float, secret
     coins = dice[np.arange(len(dice)), 1, passed - 1] < 0.5
     answers = np.where(passed, coins, truth.ravel()).reshape(truth.shape)
     stretched = (answers - (1 - kept) / 2) / kept
-    return np.where(np.isnan(batch.labels), np.nan, stretched).astype(np.float32)
+    labels: Floats = np.where(np.isnan(batch.labels), np.nan, stretched).astype(np.float32)
+    return labels
 
 
 def noisy_scans(scans: Floats, privacy: Privacy, secret: bytes) -> Floats:
