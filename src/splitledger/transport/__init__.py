@@ -6,6 +6,7 @@ A message goes down through these, and comes up through them at the other end:
     channel.py  one connection: frames, and noticing that the peer is gone
     tls.py      TLS on a non-blocking socket
     pump.py     the same for a large payload, on a thread, with its loops in pump.c
+    openssl.py  the direct calls into OpenSSL that those two make
 
 And these decide who may be at the other end, and how it is reached:
 

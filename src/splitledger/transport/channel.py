@@ -33,8 +33,10 @@ _decode = msgspec.msgpack.Decoder(Message).decode
 
 
 class TlsChannel:
+    """`protocol.ports.Channel`. It gives up on a peer that has been silent for `patience_s`."""
+
     def __init__(self, connection: TlsSocket, patience_s: float) -> None:
-        self.peer = ""
+        self.peer = ""  # its name, once the handshake is over
         self.patience_s = patience_s
         self.most_message_bytes = MAX_MESSAGE_BYTES
         self.payload_bytes_sent = 0
@@ -45,7 +47,7 @@ class TlsChannel:
         self._payload_left = 0
         self._in_frame = False  # the peer's marker has been read, but not all of its frame
         self._mid_send = False  # anything else sent now would land inside a frame
-        self._is_tick_due = False  # the connection was with a pump
+        self._is_tick_due = False  # a tick could not be sent, as a pump had the connection
         self._moved: asyncio.Future[None] | None = None
         self._ticker: asyncio.TimerHandle | None = None
 
@@ -62,6 +64,7 @@ class TlsChannel:
 
     @contextlib.contextmanager
     def conversation(self) -> Iterator[None]:
+        """Ticks are sent, and payload bytes counted, for as long as this block lasts."""
         self._heard_s = now_s()
         self.payload_bytes_sent = self.payload_bytes_received = 0
         self._ticker = self._loop.call_later(TICK_S, self._tick)
@@ -81,6 +84,9 @@ class TlsChannel:
     def close(self) -> None:
         self._socket.close()
 
+    def hang_up(self) -> None:
+        self._socket.hang_up()
+
     def silent_s(self) -> float:
         with contextlib.suppress(LinkError, OSError):
             self._skip_ticks()
@@ -99,7 +105,7 @@ class TlsChannel:
             if len(payload) <= _SMALL_BYTES:
                 await self._write(head + payload)
             else:
-                # So that this returns when most has left, and a thin link's next upload waits.
+                # The kernel would take it all at once, and uploads would pile up on a thin link.
                 self._socket.limit_backlog(max(_BACKLOG_BYTES, len(payload) // 6))
                 await self._write(head)
                 await self._write(payload)
@@ -163,14 +169,18 @@ class TlsChannel:
             if count := await self._socket.pump("pump_out", view[done:]):
                 done += count
                 if done < len(view) and self._skip_ticks():
-                    await self.receive(Failure)
+                    await self._raise_interruption()
             elif done < len(view) and (count := self._socket.write(view[done:])):
                 done += count
                 await _take_turns(done, count)
             elif self._skip_ticks():
-                await self.receive(Failure)  # only that may interrupt, and it raises
+                await self._raise_interruption()
             else:
                 await self._wait(write=True)
+
+    async def _raise_interruption(self) -> None:
+        """The peer spoke while we were sending. Only a `Failure` may, and receiving one raises."""
+        await self.receive(Failure)
 
     def _skip_ticks(self) -> bool:
         """Reads what has arrived up to the next frame, and returns whether one has begun."""
@@ -218,11 +228,15 @@ class TlsChannel:
             self._is_tick_due = not self._socket.write(memoryview(_TICK))
 
     def _is_deaf(self) -> bool:
-        """Ticking on, it would keep the peer waiting for an answer to what never arrived."""
+        """Whether nothing reaches us any more. We then stop ticking, so that the peer gives up.
+
+        Otherwise a link that works only one way would keep it waiting for ever.
+        """
         return now_s() - self._heard_s > DEAF_S and self.silent_s() > DEAF_S
 
 
 async def _take_turns(done_bytes: int, last_bytes: int) -> None:
+    """Yields to the event loop each time that another burst is done."""
     if done_bytes % _BURST_BYTES < last_bytes:
         await asyncio.sleep(0)
 

@@ -1,8 +1,8 @@
-"""Who holds a server's connections, so that nobody can take them all.
+"""Limits on a trunk server's incoming connections, so that nobody can take them all.
 
 Until its handshake is over a caller is a *stranger*, known only by its address. When there are too
-many, the address with the most loses its oldest: turning the newcomer away would let anyone shut
-the door. A hospital is known by its certificate, and can only shut itself out.
+many, the address with the most loses its oldest: turning the newcomer away would let a flood keep
+everyone out. After the handshake each hospital has a limit of its own, and can only hinder itself.
 """
 
 import asyncio
@@ -29,7 +29,7 @@ class Crowd:
     async def stranger(self, address: str) -> AsyncIterator[None]:
         """Raises `TimeoutError` if the block takes too long, or its place is needed."""
         if len(self._strangers) >= MOST_STRANGERS:
-            self._put_one_out()
+            self._evict_a_stranger()
         async with asyncio.timeout(HANDSHAKE_S) as deadline:
             self._strangers[deadline] = address
             try:
@@ -39,6 +39,7 @@ class Crowd:
 
     @contextlib.contextmanager
     def known(self, channel: TlsChannel) -> Iterator[None]:
+        """Counts the connection against its peer's limit, for as long as the block lasts."""
         if role_of(channel.peer) == "hospital":
             channel.most_message_bytes = SITE_MESSAGE_BYTES
             if self._connections[channel.peer] >= SITE_CONNECTIONS:
@@ -49,9 +50,9 @@ class Crowd:
         finally:
             self._connections[channel.peer] -= 1
 
-    def _put_one_out(self) -> None:
+    def _evict_a_stranger(self) -> None:
         [(busiest, _)] = collections.Counter(self._strangers.values()).most_common(1)
         oldest = next(each for each, address in self._strangers.items() if address == busiest)
         del self._strangers[oldest]
         if not oldest.expired():
-            oldest.reschedule(0)
+            oldest.reschedule(0)  # its deadline is now

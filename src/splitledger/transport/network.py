@@ -1,4 +1,9 @@
-"""Dials trunk servers, keeping connections for reuse, and answers as one."""
+"""A node's connections: those that it dials to trunk servers and, on a server, those it answers.
+
+Either way a connection begins with a handshake, in which both ends show a certificate and name
+their release. It then carries one conversation after another. One that ends in an error closes
+the connection, so the next never reads what is left of it.
+"""
 
 import asyncio
 import contextlib
@@ -23,7 +28,7 @@ from splitledger.protocol.ports import (
 from splitledger.protocol.release import RELEASE
 from splitledger.transport.channel import TlsChannel
 from splitledger.transport.crowd import Crowd
-from splitledger.transport.routes import Routes, prompt
+from splitledger.transport.routes import Routes, without_delay
 from splitledger.transport.tls import Tls
 from splitledger.transport.trust import Trust, handshake_failure
 
@@ -36,6 +41,8 @@ _LINGER_S = 0.5  # closed at once, a rejected caller's connection would be reset
 
 
 class TlsNetwork:
+    """`protocol.ports.Network`. `servers` has the address of each trunk server, by name."""
+
     def __init__(
         self,
         credentials: Credentials,
@@ -49,8 +56,9 @@ class TlsNetwork:
         self._listen = listen
         self._routes = Routes(proxy)
         self._crowd = Crowd()
-        self._warned_s: dict[str, float] = {}  # of each caller of another release
+        self._warned_s: dict[str, float] = {}  # when we last said that a caller's release differs
         self.trust = Trust(credentials)
+        # The connections that are kept for reuse, each with the time since when it has been idle.
         self._idle: dict[str, list[tuple[TlsChannel, float]]] = {name: [] for name in servers}
 
     @property
@@ -76,7 +84,7 @@ class TlsNetwork:
             if isinstance(error, LinkError) and (why := self.trust.note_rejection(peer, error)):
                 raise LinkError(why) from None
             if type(error) is LinkError:
-                self._forget(peer)  # whatever broke this one has likely broken them all
+                self._close_idle(peer)  # whatever broke this one has likely broken them all
             raise
         self.trust.note_answer()
         if len(self._idle[peer]) < _MAX_IDLE:
@@ -86,9 +94,9 @@ class TlsNetwork:
 
     def close(self) -> None:
         for peer in self._idle:
-            self._forget(peer)
+            self._close_idle(peer)
 
-    def _forget(self, peer: str) -> None:
+    def _close_idle(self, peer: str) -> None:
         while self._idle[peer]:
             self._idle[peer].pop()[0].close()
 
@@ -119,10 +127,10 @@ class TlsNetwork:
             raise handshake_failure(peer, error) from None
         if shown.name != peer:
             raise LinkError(f"name mismatch: {shown.name} answers for {peer}. Check its address")
-        if not self.trust.admit(channel, shown, plain):
+        if not self.trust.admit(channel, shown):
             raise LinkError(f"the certificate shown for {peer} is revoked")
         if channel.peer_release != RELEASE:
-            raise LinkError(_unlike(peer, (await channel.receive(OtherRelease)).own))
+            raise LinkError(_other_release(peer, (await channel.receive(OtherRelease)).own))
         return channel
 
     async def serve(self, handler: Handler) -> None:
@@ -132,46 +140,45 @@ class TlsNetwork:
                 while True:
                     try:
                         plain, caller = await asyncio.get_running_loop().sock_accept(listener)
-                        secure = tls.secure(prompt(plain))
+                        secure = tls.secure(without_delay(plain))
                     except OSError as error:
                         log.warning("could not accept a connection: %s", error)
                         await asyncio.sleep(0.01)
                         continue
                     channel = TlsChannel(secure, SERVER_SILENCE_S)
-                    connections.create_task(self._admit(channel, plain, caller[0], handler))
+                    connections.create_task(self._serve_caller(channel, caller[0], handler))
                     await asyncio.sleep(0)  # a flood of callers must not hold the event loop
 
     def _open_listener(self) -> socket.socket:
         try:
             listener = socket.create_server(split_address(self._listen or ""), backlog=1024)
-        except (OSError, ValueError) as error:
+        except (OSError, ValueError, OverflowError) as error:
             raise BadInputError(
                 f"cannot listen on {self._listen}: {error}. Set `listen` to a free local address."
             ) from None
         listener.setblocking(False)
         return listener
 
-    async def _admit(
-        self, channel: TlsChannel, plain: socket.socket, address: str, handler: Handler
-    ) -> None:
+    async def _serve_caller(self, channel: TlsChannel, address: str, handler: Handler) -> None:
         with contextlib.closing(channel), contextlib.suppress(LinkError, TimeoutError):
             async with self._crowd.stranger(address):
-                await self._identify(channel, plain)
+                await self._identify(channel)
             with self._crowd.known(channel):
                 await self._answer(channel, handler)
 
-    async def _identify(self, channel: TlsChannel, plain: socket.socket) -> None:
+    async def _identify(self, channel: TlsChannel) -> None:
+        """Shakes hands. A caller that is turned away is told why."""
         try:
-            if not self.trust.admit(channel, await channel.shake_hands(), plain):
+            if not self.trust.admit(channel, await channel.shake_hands()):
                 await channel.send(Failure("revoked"))
                 raise LinkError(f"{channel.peer} is revoked")
             if channel.peer_release != RELEASE:
-                unlike = _unlike(channel.peer, channel.peer_release or "an older release")
+                complaint = _other_release(channel.peer, channel.peer_release or "an older release")
                 if self._warned_s.get(channel.peer, -math.inf) < now_s() - _WARN_EVERY_S:
                     self._warned_s[channel.peer] = now_s()
-                    log.warning("%s", unlike)
+                    log.warning("%s", complaint)
                 await channel.send(OtherRelease(RELEASE))
-                raise LinkError(unlike)
+                raise LinkError(complaint)
         except LinkError:
             await asyncio.sleep(_LINGER_S)
             raise
@@ -194,5 +201,5 @@ class TlsNetwork:
                     return
 
 
-def _unlike(peer: str, release: str) -> str:
+def _other_release(peer: str, release: str) -> str:
     return f"{peer} runs {release}, but this node runs {RELEASE}. Install the run's on both"

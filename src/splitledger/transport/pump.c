@@ -1,4 +1,4 @@
-/* The two inner loops of tls.py, for a thread that does not hold Python's lock: see pump.py.
+/* The two inner loops of TLS, for a thread that does not hold Python's lock: see pump.py.
  *
  * Each moves what it can for `for_ms` at most, and returns how many of the caller's bytes that was.
  * Neither reports a failure. It just stops, and the caller's next attempt meets the same failure.

@@ -8,17 +8,15 @@ It is compiled on installation. Without a compiler, payloads go through the even
 import ctypes
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, Literal
+from typing import Literal
 
-from cryptography.hazmat.bindings._rust import _openssl
+from splitledger.transport.openssl import Cipher, address_of
 
-FEWEST_BYTES = 1 << 21  # less is not worth a thread's waking
-TURN_MS = 50  # then the event loop has the connection back, to tick, or to give up on it
+FEWEST_BYTES = 1 << 21  # less is not worth waking a thread for
+TURN_MS = 50  # then the event loop has the connection back, to send a tick or to give up on it
 
-Direction = Literal["pump_in", "pump_out"]
+Direction = Literal["pump_in", "pump_out"]  # the two functions of pump.c
 
-_ffi = _openssl.ffi
-_FUNCTIONS = ("SSL_read", "SSL_write", "BIO_read", "BIO_write", "BIO_get_mem_data")
 _compiled = next(Path(__file__).parent.glob("_pump*.so"), None)
 
 library = ctypes.CDLL(str(_compiled)) if _compiled else None
@@ -26,20 +24,17 @@ threads = ThreadPoolExecutor(16, "pumps")
 
 
 class _Link(ctypes.Structure):
-    _fields_ = [("pointers", ctypes.c_size_t * (len(_FUNCTIONS) + 3)), ("socket", ctypes.c_int)]
+    """`struct link` of pump.c."""
+
+    _fields_ = [("pointers", ctypes.c_size_t * 8), ("socket", ctypes.c_int)]
 
 
-def run(direction: Direction, tls: tuple[Any, Any, Any], socket: int, buffer: memoryview) -> int:
-    """`tls` is OpenSSL's connection, and its incoming and outgoing memory."""
+def run(direction: Direction, cipher: Cipher, socket: int, buffer: memoryview) -> int:
+    """Blocks for one turn at most, and returns how many of the buffer's bytes it has moved."""
     assert library is not None
-    functions = [_ffi.addressof(_openssl.lib, name) for name in _FUNCTIONS]
-    link = _Link(tuple(map(_address, [*functions, *tls])), socket)
+    link = _Link(cipher.addresses(), socket)
     loop = library[direction]
     loop.restype = ctypes.c_long
-    start = ctypes.c_void_p(_address(_ffi.from_buffer(buffer)))
+    start = ctypes.c_void_p(address_of(buffer))
     count: int = loop(ctypes.byref(link), start, ctypes.c_long(buffer.nbytes), TURN_MS)
     return count
-
-
-def _address(pointer: Any) -> int:
-    return int(_ffi.cast("size_t", pointer))

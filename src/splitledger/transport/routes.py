@@ -26,12 +26,13 @@ _LOOK_UPS = ThreadPoolExecutor(4, "names")
 class Routes:
     def __init__(self, proxy: str | None) -> None:
         self._proxy = urlsplit(proxy) if proxy else None
-        self._found: dict[str, str] = {}
+        self._found: dict[str, str] = {}  # the IP address of each host
+        # The latest look-up of each host, and when it began.
         self._asked: dict[str, tuple[float, asyncio.Future[None]]] = {}
 
     async def connect(self, address: str) -> socket.socket:
         """Raises `LinkError`, which says what stands in the way and how to mend that."""
-        if not re.fullmatch(r"[\w.-]+:\d+", address, re.ASCII):  # it may have come from a peer
+        if not re.fullmatch(r"[\w.-]+:\d{1,5}", address, re.ASCII):  # it may have come from a peer
             raise LinkError(f"{address!r} is no address. Give it as HOST:PORT")
         if self._proxy is None:
             return await self._connect(*split_address(address))
@@ -47,7 +48,7 @@ class Routes:
         where = f"{'the proxy at ' if self._proxy else ''}{host}:{port}"
         with contextlib.ExitStack() as unless_connected:
             try:
-                plain = unless_connected.enter_context(prompt(socket.socket()))
+                plain = unless_connected.enter_context(without_delay(socket.socket()))
                 async with asyncio.timeout(SILENCE_S):
                     await asyncio.get_running_loop().sock_connect(plain, (number, port))
             except (OSError, OverflowError) as error:
@@ -108,7 +109,8 @@ def _check_tunnel(answer: bytes, address: str) -> None:
         )
 
 
-def prompt(connection: socket.socket) -> socket.socket:
+def without_delay(connection: socket.socket) -> socket.socket:
+    """No call on it blocks, and small writes are sent at once."""
     connection.setblocking(False)
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     return connection

@@ -12,11 +12,9 @@ large payload goes through `pump.py`.
 import contextlib
 import socket
 import threading
-from collections.abc import Iterator
 from typing import Any
 
 from OpenSSL import SSL, crypto
-from OpenSSL._util import ffi, lib  # its own `recv_into` and `bio_read` each copy once more
 
 from splitledger.concurrency import to_the_end
 from splitledger.errors import BadInputError
@@ -24,22 +22,19 @@ from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.release import RELEASE
-from splitledger.transport import pump
+from splitledger.transport import openssl, pump
+from splitledger.transport.openssl import Cipher, TlsError
 from splitledger.transport.pump import Direction
 
 CHUNK_BYTES = 1 << 18
 _RECORD_BYTES = 1 << 14
-_allocate = ffi.new_allocator(should_clear_after_alloc=False)
-
-
-class TlsError(OSError):
-    """The peer's certificate or ours was rejected, or what came is not TLS."""
 
 
 class Tls:
     """Turns plain connections into secure ones, on the side that dials or on the other."""
 
     def __init__(self, credentials: Credentials, is_server: bool) -> None:
+        openssl.check_libraries()
         self._is_server = is_server
         self._credentials = credentials
         self._context = self._load()
@@ -53,7 +48,7 @@ class Tls:
         # No session is resumed, so every connection shows a certificate that is valid now.
         context.set_options(SSL.OP_NO_TICKET)
         context.set_session_cache_mode(SSL.SESS_CACHE_OFF)
-        context.clear_mode(lib.SSL_MODE_ENABLE_PARTIAL_WRITE)
+        openssl.write_whole_chunks(context)
         # Releases are compared within the handshake, which costs no round trip.
         if self._is_server:
             context.set_alpn_select_callback(_choose_release)
@@ -75,6 +70,7 @@ class Tls:
         return context
 
     def secure(self, plain: socket.socket) -> "TlsSocket":
+        """With the certificate that is installed now, so a renewal needs no restart."""
         if self._credentials.stamp() != self._stamp:
             with contextlib.suppress(BadInputError):  # half installed: the next one tries again
                 self._context = self._load()
@@ -84,22 +80,28 @@ class Tls:
 
 
 class TlsSocket:
+    """A socket and its cipher. The event loop drives it, except while a pump has it."""
+
     def __init__(self, plain: socket.socket, connection: SSL.Connection) -> None:
         self._plain = plain
         self._connection = connection
-        self._ssl = connection._ssl
+        self._cipher = Cipher(connection)
         self._unsent: Buffer = b""  # records that the socket has not taken yet
         self._is_pumping = False  # the connection is then another thread's, and takes no call
         self._pump_lock = threading.Lock()
-        self._attach_buffers()
+        self._has_grown = False  # the cipher's buffers have held a chunk: see `shrink`
 
     def fileno(self) -> int:
         return self._plain.fileno()
 
+    def hang_up(self) -> None:
+        """Whoever is using the connection, at either end, finds that it has ended."""
+        with contextlib.suppress(OSError):
+            self._plain.shutdown(socket.SHUT_RDWR)
+
     def close(self) -> None:
         if self._is_pumping:
-            with contextlib.suppress(OSError):
-                self._plain.shutdown(socket.SHUT_RDWR)
+            self.hang_up()
         with self._pump_lock:  # or the pump could go on with the next socket to get this number
             self._plain.close()
 
@@ -110,16 +112,18 @@ class TlsSocket:
         return repr(named)[2:-1] if named else None
 
     def shake_hands(self) -> Certificate | None:
-        """Goes as far as it can. Returns what the peer has proved to be its own, once it has."""
+        """Goes as far as it can without waiting. Once done, returns the peer's certificate."""
         while True:
             try:
-                with self._as_tls_error():
-                    self._connection.do_handshake()
-                    peer = self._connection.get_peer_certificate(as_cryptography=True)
-                    assert peer is not None
-                    return Certificate(peer)
+                self._connection.do_handshake()
+                peer = self._connection.get_peer_certificate(as_cryptography=True)
+                assert peer is not None
+                return Certificate(peer)
             except SSL.WantReadError:
                 pass
+            except SSL.Error as error:
+                flaw = self._cipher.certificate_flaw()
+                raise TlsError(f"{_reason(error)}: {flaw}" if flaw else _reason(error)) from None
             finally:
                 with contextlib.suppress(OSError):  # an alert tells the peer why it was rejected
                     self.flush()
@@ -130,24 +134,22 @@ class TlsSocket:
         """Reads what has come, but of the socket no more than a chunk. Returns how much."""
         if self._is_pumping:
             return 0
-        done = self._decrypt_into(buffer)
+        done = self._cipher.decrypt_into(buffer)
         if done < len(buffer) and self._fill(len(buffer) - done):
-            done += self._decrypt_into(buffer[done:])
+            done += self._cipher.decrypt_into(buffer[done:])
         return done
 
     def write(self, data: memoryview) -> int:
-        """Takes a chunk at most, or nothing while the last has not left. `flush` after the last."""
+        """Takes a chunk at most, and none until the one before has left. Returns how much."""
         if self._is_pumping or not self.flush():
             return 0
-        count: int = lib.SSL_write(self._ssl, ffi.from_buffer(data), min(len(data), CHUNK_BYTES))
-        if count <= 0:
-            self._raise_failure(count)
+        count = self._cipher.encrypt(data[:CHUNK_BYTES])
         self._has_grown |= count > 2 * _RECORD_BYTES
         self.flush()
         return count
 
     async def pump(self, direction: Direction, buffer: memoryview) -> int:
-        """Like `read_into` or `write`, but much more at a time. It leaves a little to those."""
+        """Like `read_into` or `write`, on a thread. Returns 0 if too little is left for that."""
         if not pump.library or len(buffer) < pump.FEWEST_BYTES or not self.flush():
             return 0
         self._is_pumping = self._has_grown = True
@@ -163,81 +165,37 @@ class TlsSocket:
     def flush(self) -> bool:
         """Returns whether the socket has taken all that was written."""
         with contextlib.suppress(BlockingIOError):
-            while unsent := self._unsent or _drain(self._outgoing):
-                self._unsent = unsent
+            while unsent := self._unsent or self._cipher.take_outgoing():
+                self._unsent = unsent  # in case `send` would block
                 self._unsent = unsent[self._plain.send(unsent) :] or b""
         return not self._unsent
 
     def shrink(self) -> None:
         """Lets go of the room that a payload's chunks took. Most connections are idle."""
-        if not self._has_grown:
-            return
-        unread = _drain(self._incoming)
-        self._unsent = b"".join([self._unsent, _drain(self._outgoing)])
-        self._attach_buffers()
-        if unread:
-            lib.BIO_write(self._incoming, ffi.from_buffer(unread), len(unread))
+        if self._has_grown:
+            self._has_grown = False
+            self._cipher.shrink()
 
     def _pump(self, direction: Direction, buffer: memoryview) -> int:
         with self._pump_lock:
-            tls = self._ssl, self._incoming, self._outgoing
-            return pump.run(direction, tls, self._plain.fileno(), buffer)
-
-    def _attach_buffers(self) -> None:
-        self._has_grown = False
-        self._incoming, self._outgoing = lib.BIO_new(lib.BIO_s_mem()), lib.BIO_new(lib.BIO_s_mem())
-        lib.SSL_set_bio(self._ssl, self._incoming, self._outgoing)  # it frees them, and the old
+            return pump.run(direction, self._cipher, self._plain.fileno(), buffer)
 
     def _fill(self, wanted_bytes: int) -> bool:
+        """Passes records from the socket to the cipher. Returns whether there were any."""
         try:
             records = self._plain.recv(min(wanted_bytes + _RECORD_BYTES, CHUNK_BYTES))
         except BlockingIOError:
             return False
         if not records:
             raise ConnectionError("the peer hung up")
-        lib.BIO_write(self._incoming, records, len(records))
+        self._cipher.add_incoming(records)
         self._has_grown |= len(records) > 2 * _RECORD_BYTES
         return True
-
-    def _decrypt_into(self, buffer: memoryview) -> int:
-        # One record a call, and a thousand to a payload, so this loop is kept bare.
-        read, ssl = lib.SSL_read, self._ssl
-        start, size, done = ffi.from_buffer(buffer), len(buffer), 0
-        while done < size:
-            if (count := read(ssl, start + done, size - done)) <= 0:
-                if lib.SSL_get_error(ssl, count) != lib.SSL_ERROR_WANT_READ:
-                    self._raise_failure(count)
-                break
-            done += count
-        return done
-
-    def _raise_failure(self, result: int) -> None:
-        with self._as_tls_error():
-            self._connection._raise_ssl_error(self._ssl, result)
-        raise TlsError("TLS has failed")
-
-    @contextlib.contextmanager
-    def _as_tls_error(self) -> Iterator[None]:
-        try:
-            yield
-        except SSL.WantReadError:
-            raise
-        except SSL.Error as error:
-            verdict = lib.SSL_get_verify_result(self._ssl)
-            flaw = ffi.string(lib.X509_verify_cert_error_string(verdict)).decode()
-            raise TlsError(f"{_reason(error)}: {flaw}" if verdict else _reason(error)) from None
 
 
 def _choose_release(connection: SSL.Connection, offered: list[bytes]) -> Any:
     connection.set_app_data(offered[0] if offered else None)
     return RELEASE.encode() if RELEASE.encode() in offered else SSL.NO_OVERLAPPING_PROTOCOLS
-
-
-def _drain(memory: Any) -> memoryview:
-    size = lib.BIO_get_mem_data(memory, ffi.new("char **"))
-    block = _allocate("char[]", size)
-    lib.BIO_read(memory, block, size)
-    return memoryview(ffi.buffer(block))
 
 
 def _reason(error: Exception) -> str:

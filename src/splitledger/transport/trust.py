@@ -6,7 +6,6 @@ is checked again at every conversation, for it may have been revoked or have exp
 
 import contextlib
 import re
-import socket
 import weakref
 
 from splitledger.errors import BadInputError
@@ -24,24 +23,25 @@ class Trust:
         self.revocations = Revocations(credentials, on_news=self._sever_the_revoked)
         self._path = credentials.certificate
         self._own = Certificate.read(self._path)
-        self._peers = weakref.WeakKeyDictionary[TlsChannel, tuple[Certificate, socket.socket]]()
+        self._peers = weakref.WeakKeyDictionary[TlsChannel, Certificate]()
         self._rejected: dict[str, str] = {}  # why each server did not take our certificate,
         self._unreached: dict[str, str] = {}  # or was not reached, since any last answered
 
-    def admit(self, channel: TlsChannel, shown: Certificate, plain: socket.socket) -> bool:
-        self._peers[channel] = shown, plain
+    def admit(self, channel: TlsChannel, shown: Certificate) -> bool:
+        """Notes the certificate that a new connection's peer has shown. Returns `holds`."""
+        self._peers[channel] = shown
         return self.holds(channel)
 
     def holds(self, channel: TlsChannel) -> bool:
-        shown, _ = self._peers[channel]
+        """Whether the peer's certificate is neither revoked nor expired."""
+        shown = self._peers[channel]
         return not (self.revocations.include(shown) or shown.has_expired)
 
     def _sever_the_revoked(self) -> None:
         """Whoever is in the middle of a conversation finds that the peer has hung up."""
-        for channel, (_, plain) in self._peers.items():
+        for channel in self._peers:
             if not self.holds(channel):
-                with contextlib.suppress(OSError):
-                    plain.shutdown(socket.SHUT_RDWR)
+                channel.hang_up()
 
     def note_answer(self) -> None:
         self._rejected.clear()
