@@ -126,6 +126,8 @@ async def test_a_damaged_disk_never_reads_as_other_entries(tmp_path: Path):
 
         database, wal = folder / "member/snap/db", min(folder.glob("member/wal/*.wal"))
         wal.write_bytes(wal.read_bytes().rstrip(b"\0") + bytes(16))
+        content = database.read_bytes()  # etcd 3.5 reserves 16 MiB of zeros after what it uses
+        database.write_bytes(content[: len(content.rstrip(b"\0")) + (1 << 18)])
         shorter = 0
         for path in (database, wal):
             content = path.read_bytes()
