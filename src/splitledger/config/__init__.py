@@ -1,1 +1,8 @@
-"""The files that a user writes: the job, and where each node finds the others."""
+"""The TOML files that a user writes, as typed structs. docs/reference.md describes every key.
+
+job.py       what to train; network.py, training.py and scans.py are tables of it
+alliance.py  on which machines, from which `provision` makes the node files
+node.py      one node's own file; policy.py and scans.py are tables of it
+folder.py    where each thing lies in a run's folder or a kit
+files.py     reading any of them, with errors that name the field and the mend
+"""

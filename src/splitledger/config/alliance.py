@@ -13,7 +13,7 @@ from msgspec import Meta
 from msgspec.structs import replace
 
 from splitledger.config.files import Section, read_toml
-from splitledger.config.job import Count, Job, load_job
+from splitledger.config.job import Count, Job, check_members, load_job
 from splitledger.config.node import Member, role_of
 from splitledger.errors import BadInputError
 
@@ -45,6 +45,7 @@ class Alliance(Section, frozen=True, kw_only=True):
                 raise ValueError(
                     f"`hosts.{name}` cannot be {host!r}. Give a host name or an IPv4 address alone."
                 )
+        check_members("hosts", self.members)
         for name in self.others:
             if not _OTHER.fullmatch(name):
                 raise ValueError(f"`others` cannot hold {name!r}. Use operator-NAME.")

@@ -20,7 +20,7 @@ class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
 
 def read_toml(path: Path, schema: type[T]) -> T:
     try:
-        return msgspec.convert(tomllib.loads(path.read_text()), schema)
+        return msgspec.convert(tomllib.loads(path.read_text("utf-8")), schema)
     except OSError as error:
         raise BadInputError(f"{path}: {error.strerror}. Check the path.") from None
     except (tomllib.TOMLDecodeError, UnicodeDecodeError) as error:
@@ -63,10 +63,14 @@ def _explain(complaint: str, schema: type) -> str:
 
 
 def _type_at(schema: type, place: str) -> Any:
+    """The type of the value at a `place` such as `event[2].action` or `members[...]`."""
     found: Any = inspect.type_info(schema)
     for name in re.findall(r"[a-z_]+", place):
         found = next(field.type for field in found.fields if field.name == name)
         if isinstance(found, inspect.UnionType):
-            found = found.types[0]
-        found = getattr(found, "item_type", found)
+            found = found.types[0]  # the other is None
+        if isinstance(found, inspect.VarTupleType):
+            found = found.item_type
+        elif isinstance(found, inspect.DictType):
+            found = found.value_type
     return found

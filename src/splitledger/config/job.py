@@ -19,9 +19,10 @@ from splitledger.config.training import Training
 from splitledger.errors import BadInputError
 
 BATCH_STUDIES = 32
-LEDGER_MEMBERS = 3
+MEMBERS = ("ledger-0", "ledger-1", "ledger-2")
+LEDGER_MEMBERS = len(MEMBERS)
 
-Count = Annotated[int, Meta(ge=1)]
+Count = Annotated[int, Meta(ge=1, le=10**9)]
 Positive = Annotated[float, Meta(gt=0, le=1e9)]
 NonNegative = Annotated[float, Meta(ge=0, le=1e9)]
 Action = Literal[
@@ -72,7 +73,7 @@ class Job(Section, frozen=True, kw_only=True):
     epochs: Count = 1
     in_flight: Annotated[int, Meta(ge=1, le=64)] = 4
     lease_s: Positive = 10.0
-    trunk_servers: Count = 3
+    trunk_servers: Annotated[int, Meta(ge=1, le=1000)] = 3
     trunk_memory_mib: Count = 512
     retire_after_s: Positive = 86_400.0  # a hospital absent for this long is retired
     start: Start | None = None
@@ -114,7 +115,7 @@ class Job(Section, frozen=True, kw_only=True):
 
     @property
     def members(self) -> list[str]:
-        return [f"ledger-{index}" for index in range(LEDGER_MEMBERS)]
+        return list(MEMBERS)
 
     @property
     def nodes(self) -> list[str]:
@@ -138,6 +139,7 @@ class Job(Section, frozen=True, kw_only=True):
         return training.staleness_steps(self.training, self.round_steps)
 
     def grown(self, admitted: Iterable[int], added_servers: int = 0) -> "Job":
+        """The job with the hospitals and servers that have joined since the run began."""
         return replace(self, admitted=tuple(admitted), added_servers=added_servers)
 
     def targets(self, target: str) -> list[str]:
@@ -171,7 +173,19 @@ class Job(Section, frozen=True, kw_only=True):
 
 
 def batch_size(studies: int, batch: int) -> int:
-    return min(BATCH_STUDIES, studies - batch % math.ceil(studies / BATCH_STUDIES) * BATCH_STUDIES)
+    """The last batch of each epoch may be short."""
+    in_epoch = batch % math.ceil(studies / BATCH_STUDIES)
+    return min(BATCH_STUDIES, studies - in_epoch * BATCH_STUDIES)
+
+
+def check_members(table: str, names: Iterable[str]) -> None:
+    """Any two members may found a ledger, so with a fourth there could be two ledgers at once."""
+    for name in names:
+        if name not in MEMBERS:
+            raise ValueError(
+                f"`{table}.{name}`: the ledger has exactly three members, {', '.join(MEMBERS)}. "
+                "Remove it. To move one to another host, use `splitledger replace`."
+            )
 
 
 def load_job(path: Path) -> Job:
@@ -182,24 +196,25 @@ def load_job(path: Path) -> Job:
             f"{path}: `admitted` and `added_servers` are not for a job file. "
             "Remove them, and use `splitledger admit` or `splitledger add-server` on the live run."
         )
+    folder = path.parent.absolute()
     if job.data.npz is not None:
-        job = replace(job, data=replace(job.data, npz=str((path.parent / job.data.npz).absolute())))
+        job = replace(job, data=replace(job.data, npz=str(folder / job.data.npz)))
     if job.scans is not None:
-        job = replace(job, scans=job.scans.within(path.parent))
+        job = replace(job, scans=job.scans.within(folder))
     if job.network.path is not None:
-        folder = str((path.parent / job.network.path).absolute())
-        job = replace(job, network=replace(job.network, path=folder))
+        job = replace(job, network=replace(job.network, path=str(folder / job.network.path)))
     if job.start is not None:
-        job = replace(
-            job, start=replace(job.start, run=str(path.parent.absolute() / job.start.run))
-        )
+        job = replace(job, start=replace(job.start, run=str(folder / job.start.run)))
     return job
 
 
 def _check_target(place: str, target: str | None, known: list[str]) -> None:
     if target not in known:
         last_of_role = {name.split("-")[0]: name for name in known if name[-1].isdigit()}
-        choices = [f"{role}-0 to {last}" for role, last in last_of_role.items()]
+        choices = [
+            last if last == f"{role}-0" else f"{role}-0 to {last}"
+            for role, last in last_of_role.items()
+        ]
         choices += [name for name in known if not name[-1].isdigit()]
         problem = "is missing" if target is None else f"cannot be {target!r}"
         raise ValueError(f"`{place}.target` {problem}. Use one of: {', '.join(choices)}.")

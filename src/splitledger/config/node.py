@@ -1,5 +1,6 @@
 """The node file: who one node is, where its things are, and how it reaches the others."""
 
+import re
 from pathlib import Path
 from typing import Annotated
 
@@ -7,15 +8,13 @@ import msgspec
 from msgspec import Meta
 
 from splitledger.config.files import Section, read_toml
-from splitledger.config.job import Job, load_job
+from splitledger.config.job import Job, check_members, load_job
 from splitledger.config.policy import Policy
 from splitledger.config.scans import Scans
 from splitledger.errors import BadInputError
 
 Address = Annotated[str, Meta(pattern=r"^.+:[0-9]{1,5}$", max_length=300)]
-Proxy = Annotated[
-    str, Meta(pattern=r"^http://([^@/]+@)?[\w.-]+(:([1-5]?[0-9]{1,4}|6[0-4][0-9]{3}))?/?$")
-]
+_PROXY = re.compile(r"http://([^][@/#?]+@)?[\w.-]+(:([1-5]?[0-9]{1,4}|6[0-4][0-9]{3}))?/?")
 
 
 class Member(Section, frozen=True, kw_only=True):
@@ -38,13 +37,21 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     history: str | None = None  # hospitals only
     egress: str | None = None  # hospitals only: the record of all that leaves
     admitted: tuple[int, ...] = ()  # the studies of the hospitals that the job did not begin with
-    proxy: Proxy | None = None  # through which trunk servers are dialled, by HTTP CONNECT
+    proxy: str | None = None  # through which trunk servers are dialled, by HTTP CONNECT
     threads: Annotated[int, Meta(ge=1)] = 2  # how many passes are computed at once
     policy: Policy | None = None  # hospitals only
     scans: Scans | None = None  # hospitals only
 
+    def __post_init__(self) -> None:
+        check_members("members", self.members)
+        if self.proxy is not None and not _PROXY.fullmatch(self.proxy):
+            raise ValueError(
+                "`proxy` must be http://HOST:PORT or http://NAME:PASSWORD@HOST:PORT. "
+                "Percent-encode punctuation in the password: write # as %23, for example."
+            )
+
     def own_job(self) -> Job:
-        """The job as it is at this node, whose own word alone says where its scans are."""
+        """The job file's job, with `[scans]` taken from this node file and from nowhere else."""
         job = load_job(Path(self.job)).grown(self.admitted)
         if self.scans and not job.data.findings:
             raise BadInputError(

@@ -24,7 +24,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID
 
 from splitledger.config.node import role_of
 from splitledger.errors import BadInputError
-from splitledger.identity.certificates import Certificate, common_name, subject, today
+from splitledger.identity.certificates import Certificate, common_name, subject, utc_now
 from splitledger.identity.credentials import (
     CORE_ROLES,
     Credentials,
@@ -45,7 +45,7 @@ class Authorities:
 
     @classmethod
     def found(cls, folder: Path) -> "Authorities":
-        """New ones, for a new run, unless the folder has them already."""
+        """Creates both authorities for a new run, unless the folder has them already."""
         if not (folder / "edge.pem").exists():
             run = secrets.token_hex(4)
             for kind in ("core", "edge"):
@@ -61,6 +61,7 @@ class Authorities:
         return self._certificate("core").name.split()[0]
 
     def introduce(self, credentials: Credentials) -> None:
+        """Gives a node what is public: the authorities' certificates, and what they revoked."""
         write_private(credentials.core_authority, self._certificate("core").pem)
         write_private(credentials.edge_authority, self._certificate("edge").pem)
         write_private(credentials.core_revoked, (lists := self.revoked()).core)
@@ -69,7 +70,7 @@ class Authorities:
     def issue(
         self, name: str, folder: Path, hosts: Iterable[str] = (), days: float = VALID_DAYS
     ) -> Credentials:
-        """Both sides at once, for a node whose key the operator may see."""
+        """Requests, signs and installs in one go, for a node whose key the operator may see."""
         credentials = Credentials(folder)
         self.introduce(credentials)
         credentials.install(self.sign(name, credentials.request(name), hosts, days))
@@ -78,9 +79,9 @@ class Authorities:
     def sign(
         self, name: str, request: bytes, hosts: Iterable[str] = (), days: float = VALID_DAYS
     ) -> Certificate:
-        """`hosts` are those at which a ledger member is dialled, which etcd checks.
+        """Signs a node's request, and takes nothing from it but its key.
 
-        Nothing is taken from the request but its key.
+        `hosts` are those at which a ledger member is dialled, which etcd checks.
         """
         role, kind, uses = role_of(name), _kind(name), [ExtendedKeyUsageOID.CLIENT_AUTH]
         if kind == "core":
@@ -101,7 +102,7 @@ class Authorities:
         path, key = self._folder / f"{kind}.crl", read_key(self._folder / f"{kind}-key.pem")
         entries = {each.serial_number: each for each in x509.load_der_x509_crl(path.read_bytes())}
         if serials := {each.serial for each in certificates} - entries.keys():
-            new = [x509.RevokedCertificateBuilder(serial, today()).build() for serial in serials]
+            new = [x509.RevokedCertificateBuilder(serial, utc_now()).build() for serial in serials]
             longer = _revoked_list(self._certificate(kind), key, [*entries.values(), *new])
             write_private(path, longer)
 
@@ -144,7 +145,7 @@ def _revoked_list(
 ) -> bytes:
     """It never lapses: a run must not stop because its operator had nothing new to revoke."""
     draft = x509.CertificateRevocationListBuilder(
-        authority.signed.subject, today(), authority.expires, revoked_certificates=entries
+        authority.signed.subject, utc_now(), authority.expires, revoked_certificates=entries
     )
     return draft.sign(key, hashes.SHA256()).public_bytes(serialization.Encoding.DER)
 
@@ -167,7 +168,17 @@ def _requested_key(name: str, content: bytes) -> ec.EllipticCurvePublicKey:
 
 def _self_signed(name: str, key: ec.EllipticCurvePrivateKey) -> Certificate:
     own = subject(name, "splitledger authority")
-    signing = x509.KeyUsage(False, False, False, False, False, True, True, False, False)
+    signing = x509.KeyUsage(
+        key_cert_sign=True,
+        crl_sign=True,
+        digital_signature=False,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        encipher_only=False,
+        decipher_only=False,
+    )
     return Certificate(
         _draft(own, own, key.public_key(), _AUTHORITY_DAYS)
         .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
@@ -185,8 +196,8 @@ def _draft(
         .issuer_name(issuer)
         .public_key(key)
         .serial_number(1 + secrets.randbits(127))
-        .not_valid_before(today() - _BACKDATED)
-        .not_valid_after(today() + datetime.timedelta(days=days))
+        .not_valid_before(utc_now() - _BACKDATED)
+        .not_valid_after(utc_now() + datetime.timedelta(days=days))
     )
 
 

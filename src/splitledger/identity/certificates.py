@@ -66,18 +66,19 @@ class Certificate:
 
     @property
     def has_expired(self) -> bool:
-        return self.expires <= today()
+        return self.expires <= utc_now()
 
     @property
     def expires_soon(self) -> bool:
-        return self.expires <= today() + NOTICE
+        return self.expires <= utc_now() + NOTICE
 
     @property
     def is_early(self) -> bool:
-        return today() < self.signed.not_valid_before_utc
+        """Not valid yet, which means that this machine's clock is behind."""
+        return utc_now() < self.signed.not_valid_before_utc
 
 
-def today() -> datetime.datetime:
+def utc_now() -> datetime.datetime:
     return datetime.datetime.now(datetime.UTC)
 
 

@@ -1,4 +1,4 @@
-"""Who is who: a node's credentials, and how it comes by them.
+"""A node's credentials, and how it gets them.
 
 A certificate carries the node's name, and the name begins with its role. A node makes its own key
 and a *request*, the operator's authorities sign that (see `authorities.py`), and the node installs
@@ -22,7 +22,8 @@ from splitledger.errors import BadInputError
 from splitledger.identity.certificates import PEM, Certificate, subject
 from splitledger.storage.files import make_folder, sync_folder, write_durably
 
-CORE_ROLES = ("trunk", "ledger")
+CORE_ROLES = ("trunk", "ledger")  # those that the core authority signs
+SECRET_BYTES = 32
 RENEW = "Renew it: `splitledger certificate request`, then have it signed, and install it"
 
 
@@ -82,9 +83,12 @@ class Credentials:
         """A hospital's own. Its bottom, its sample order and its digests are keyed by it."""
         path = self.secret_file
         try:
-            return bytes.fromhex(path.read_text())
+            secret = bytes.fromhex(path.read_text())
         except (OSError, ValueError) as error:
             raise BadInputError(f"{path}: {error}. Restore the hospital's secret.") from None
+        if len(secret) < SECRET_BYTES:  # what it keys could then be guessed
+            raise BadInputError(f"{path} is empty or cut short. Restore the hospital's secret.")
+        return secret
 
     def stamp(self) -> tuple[int, int] | None:
         """Changes when another certificate is installed."""
@@ -94,7 +98,7 @@ class Credentials:
         return None
 
     def require_valid(self, name: str) -> Certificate:
-        """The node's certificate, unless there is no use in starting with it."""
+        """The node's certificate. Raises if it is missing, has expired or is another node's."""
         if not self.certificate.exists():
             raise BadInputError(
                 f"{self.folder} has no certificate yet. Run `splitledger certificate request`, "
@@ -108,14 +112,14 @@ class Credentials:
         if own.name != name:
             raise BadInputError(f"{self.certificate} is {own.name}'s. Install {name}'s own.")
         if self.key_of(own) != self.key:
-            self.install(own)  # which was cut short
+            self.install(own)  # an earlier installation was cut short
         return own
 
     def request(self, name: str) -> bytes:
         """What the operator signs. Asked for twice, it is for the same key."""
         is_new_hospital = role_of(name) == "hospital" and not self.certificate.exists()
         if is_new_hospital and not self.secret_file.exists():
-            write_private(self.secret_file, secrets.token_hex(32).encode())
+            write_private(self.secret_file, secrets.token_hex(SECRET_BYTES).encode())
         key = read_key(self.next_key) if self.next_key.exists() else new_key(self.next_key)
         draft = x509.CertificateSigningRequestBuilder().subject_name(subject(name, role_of(name)))
         return draft.sign(key, hashes.SHA256()).public_bytes(PEM)
@@ -128,7 +132,7 @@ class Credentials:
         sync_folder(self.folder)
 
     def key_of(self, certificate: Certificate) -> Path:
-        """Raises unless the certificate is this alliance's, and for a key in this folder."""
+        """The file with the certificate's key. Raises if it is another alliance's or node's."""
         is_core = role_of(certificate.name) in CORE_ROLES
         authority = self.core_authority if is_core else self.edge_authority
         try:
@@ -147,6 +151,7 @@ class Credentials:
         )
 
     def client_context(self) -> ssl.SSLContext:
+        """This and the next are for HTTPS to and between ledger members."""
         return self._context(ssl.PROTOCOL_TLS_CLIENT, [self.core_authority])
 
     def server_context(self) -> ssl.SSLContext:

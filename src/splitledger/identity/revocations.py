@@ -26,11 +26,11 @@ from splitledger.protocol.ports import Channel, DeclinedError
 
 log = logging.getLogger(__name__)
 
-_UNHURRIED_S = 0.1  # so that asking over and over cannot keep a server busy
+_ANSWER_DELAY_S = 0.1  # so that asking over and over cannot keep a server busy
 
 
 class RevokedList:
-    """One authority's."""
+    """The serial numbers that one authority has revoked, and the signed list that says so."""
 
     def __init__(self, authority: Path, path: Path) -> None:
         self._authority = Certificate.read(authority)
@@ -44,7 +44,7 @@ class RevokedList:
             )
 
     def take(self, content: bytes) -> bool:
-        """Returns whether it is genuine, and news."""
+        """Adopts a list if the authority signed it and it revokes more. Returns whether it did."""
         if content == self.content:
             return False
         try:
@@ -66,6 +66,8 @@ class RevokedList:
 
 
 class Revocations:
+    """Both authorities' lists. `on_news` is called whenever one has grown."""
+
     def __init__(self, credentials: Credentials, on_news: Callable[[], None]) -> None:
         self.core = RevokedList(credentials.core_authority, credentials.core_revoked)
         self.edge = RevokedList(credentials.edge_authority, credentials.edge_revoked)
@@ -87,8 +89,9 @@ class Revocations:
                     await asyncio.to_thread(own.save)
 
     async def answer(self, channel: Channel, opening: AskRevoked | Revoked) -> None:
+        """Anyone may ask a trunk server for its lists, and an operator may bring new ones."""
         if isinstance(opening, AskRevoked):
-            await asyncio.sleep(_UNHURRIED_S)
+            await asyncio.sleep(_ANSWER_DELAY_S)
         elif role_of(channel.peer) == "operator":
             await self.take(opening)
         else:
@@ -96,7 +99,7 @@ class Revocations:
         await channel.send(self.lists)
 
     def guard(self, context: ssl.SSLContext) -> ssl.SSLContext:
-        """For asyncio's own connections, to the ledger. Those to a revoked peer read no more."""
+        """Makes the context's connections fail at their next read once the peer is revoked."""
         revocations = self
 
         class Guarded(ssl.SSLObject):
