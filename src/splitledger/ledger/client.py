@@ -33,6 +33,8 @@ _TICK_S = 0.1
 
 
 class _Written(NamedTuple):
+    """A write that has succeeded: through which member, and in which cluster."""
+
     member: Gateway
     cluster_id: int
     founding: Founding
@@ -43,12 +45,14 @@ Write = Callable[[Gateway], Awaitable[Header]]
 
 
 class EtcdLedger:
+    """`protocol.ports.Ledger`. `addresses` are those of the members."""
+
     def __init__(self, addresses: list[str], tls: ssl.SSLContext) -> None:
         self._addresses = list(addresses)  # in the order in which we try them
         self._tls = tls
-        self._foundings: dict[int, Founding] = {}
-        self._fences = 0
-        self._highest = 0  # a position that exists
+        self._foundings: dict[int, Founding] = {}  # by cluster ID
+        self._fences = 0  # how often `fence` has been called
+        self._highest = 0  # the furthest position that a write has shown to exist
 
     async def append(self, proposal: bytes, until_s: float = math.inf) -> int:
         """Returns the proposal's position. `LedgerUnavailableError` means unknown: ask again."""
@@ -80,6 +84,7 @@ class EtcdLedger:
                     if entries:
                         yield entries
         except (MemberError, DamagedError, TimeoutError) as error:
+            # That member is tried last next time.
             self._addresses.sort(key=lambda address: address == source.member.address)
             raise LedgerUnavailableError(str(error) or "a member did not answer") from error
 
@@ -95,6 +100,7 @@ class EtcdLedger:
                 raise LedgerUnavailableError(f"could not trim: {error}") from error
 
     async def offices(self) -> dict[str, Office]:
+        """Whether each member that answers is the leader, a follower and so on, by its name."""
         answers = await asyncio.gather(*map(self._office_at, self._addresses))
         return dict(filter(None, answers))
 
@@ -129,6 +135,7 @@ class EtcdLedger:
         return open_session(self._tls)
 
     async def _write(self, write: Write) -> _Written:
+        """Tries one member after another, without waiting for the earlier ones to fail."""
         loop = asyncio.get_running_loop()
         give_up_at = loop.time() + GIVE_UP_S
         addresses = list(self._addresses)
@@ -169,11 +176,12 @@ class EtcdLedger:
         return _Written(member, header.cluster_id, founding, founding.position_at(header.revision))
 
     def _note(self, written: _Written) -> None:
+        """The member that has answered is tried first next time."""
         self._addresses.sort(key=lambda address: address != written.member.address)
         self._highest = max(self._highest, written.position)
 
     async def _entries(self, source: _Written, position: int) -> AsyncGenerator[list[bytes], None]:
-        """Like `follow`, but unfenced, and yields nothing now and then while it waits."""
+        """Like `follow`. While it waits it yields empty lists, so that a fence is noticed."""
         member, cluster_id, founding, _ = source
         if position < founding.trimmed:
             raise TrimmedError(through=founding.trimmed)
@@ -186,28 +194,28 @@ class EtcdLedger:
             async with asyncio.timeout(QUIET_S):
                 opening = member.watch(founding.revision_of(position + 1))
                 watch = await stack.enter_async_context(opening)
-            patience = _Patience()
+            timer = _WatchTimer()
             while True:
                 changes, waited_s = await _read_briefly(watch)
                 entries = _consecutive(changes, source, position)
                 position += len(entries)
                 yield entries
-                patience.note(waited_s, position, self._highest)
-                if patience.overdue_s > STUCK_S:
+                timer.note(waited_s, position, self._highest)
+                if timer.overdue_s > STUCK_S:
                     raise MemberError(f"{member.address}: stuck at position {position}")
-                if patience.quiet_s > QUIET_S:
+                if timer.quiet_s > QUIET_S:
                     await self._write(Gateway.probe)
-                    patience.quiet_s = 0
+                    timer.quiet_s = 0
 
 
-class _Patience:
+class _WatchTimer:
     """Counts only time spent waiting for the member: our own slowness is not held against it."""
 
     def __init__(self) -> None:
-        self.quiet_s = 0.0
-        self.overdue_s = 0.0
+        self.quiet_s = 0.0  # since the watch last delivered anything
+        self.overdue_s = 0.0  # since it has owed us `_due`
         self._position = 0
-        self._due = 0
+        self._due = 0  # a position that exists
 
     def note(self, waited_s: float, position: int, highest: int) -> None:
         self.quiet_s = self.quiet_s + waited_s if position == self._position else 0
@@ -219,6 +227,7 @@ class _Patience:
 
 
 async def _read_briefly(watch: Watch) -> tuple[list[Changes], float]:
+    """What the watch delivers within one tick, and how long we waited for it."""
     started = asyncio.get_running_loop().time()
     changes: list[Changes] = []
     with contextlib.suppress(TimeoutError):
@@ -228,6 +237,7 @@ async def _read_briefly(watch: Watch) -> tuple[list[Changes], float]:
 
 
 def _consecutive(changes: list[Changes], source: _Written, after: int) -> list[bytes]:
+    """The entries in `changes`. Raises unless they follow on from `after` without a gap."""
     entries: list[bytes] = []
     for change in changes:
         if change.header.cluster_id != source.cluster_id:

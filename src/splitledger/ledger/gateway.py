@@ -1,5 +1,6 @@
 """The few calls that we make to one etcd member, through its JSON gateway.
 
+The structs are etcd's own replies, cut down to the fields that we read.
 Nothing here retries or has a deadline. Every failure is a `MemberError`.
 """
 
@@ -44,6 +45,8 @@ class Changes(Struct):
 
 
 class Peer(Struct, rename={"id": "ID", "urls": "peerURLs", "learner": "isLearner"}):
+    """One etcd's identity in its cluster. A member takes a new one at every start."""
+
     id: int
     urls: list[str]
     name: str = ""  # empty until it has started

@@ -32,7 +32,7 @@ _TRANSFER_S = 20.0
 
 
 class Invitation(msgspec.Struct, frozen=True):
-    """To found a cluster."""
+    """One waiting member asks another to found a cluster with it, from this copy of the log."""
 
     spells: dict[str, str]  # by member
     founding: Founding
@@ -40,19 +40,25 @@ class Invitation(msgspec.Struct, frozen=True):
 
 
 class Desk:
-    def __init__(self, name: str, copies: list[Copy], ailing_s: float = 0) -> None:
+    """This member's own, for one spell. `copies` are what its disk holds of the log.
+
+    For `wary_s` it takes no part in founding a cluster of two: see `may_found_with`.
+    """
+
+    def __init__(self, name: str, copies: list[Copy], wary_s: float = 0) -> None:
         self.spell = secrets.token_hex(8)
         self.copies = copies
         self.invitation: asyncio.Future[Invitation] = asyncio.get_running_loop().create_future()
         self._name = name
-        self._ailing_until_s = now_s() + ailing_s
+        self._wary_until_s = now_s() + wary_s
 
     def may_found_with(self, members: Sized) -> bool:
-        """A cluster of two needs both, so not one with us if our etcd has just failed to start.
+        """Not with only one other member, if our last etcd has just failed to start.
 
-        We would draw the others into such clusters by turns, and they would never be free together.
+        A cluster of two needs both. We would draw the other two into such failing clusters by
+        turns, and they would never be free to found one with each other.
         """
-        return len(members) > 2 or now_s() >= self._ailing_until_s
+        return len(members) > 2 or now_s() >= self._wary_until_s
 
     def accept(self, invitation: Invitation) -> bool:
         """One invitation at most: accepting it ends the spell."""
@@ -73,7 +79,7 @@ class Desk:
             site = web.TCPSite(runner, *split_address(address), ssl_context=tls)
             try:
                 await site.start()
-            except OSError as error:
+            except (OSError, OverflowError) as error:
                 raise BadInputError(
                     f"Cannot listen on {address}: {error}. Set `listen_peer` to a free address."
                 ) from None

@@ -19,14 +19,18 @@ from splitledger.storage.files import make_folder, sync_folder
 
 log = logging.getLogger(__name__)
 
-# Field numbers in etcd's `InternalRaftRequest`.
-_PUT, _TRANSACTION, _HEADER = 4, 6, 100
+# Field numbers in etcd's protocol buffers.
+_PUT, _TRANSACTION, _HEADER = 4, 6, 100  # of `InternalRaftRequest`
+_ON_SUCCESS = 2  # of `TxnRequest`
+_OPERATION_PUT = 2  # of `RequestOp`
+_PUT_KEY, _PUT_VALUE = 1, 2  # of `PutRequest`
+_STORED_KEY, _STORED_REVISION, _STORED_VALUE = 1, 3, 5  # of `KeyValue`
 
 
 class Disk:
     def __init__(self, state_dir: Path) -> None:
         self._state_dir = state_dir
-        self._useful: set[Path] = set()
+        self._useful: set[Path] = set()  # the folders that the last reading found worth keeping
 
     def read_copies(self) -> list[Copy]:
         """The copies of the log that are readable, without those that another one includes."""
@@ -86,7 +90,7 @@ class _Store:
 
     def __init__(self) -> None:
         self.applied = 0  # a Raft index
-        self.constants: dict[bytes, bytes] = {}
+        self.constants: dict[bytes, bytes] = {}  # what the founding wrote
         self._revision = layout.FOUNDING_REVISION
         self._entries: list[bytes] = []
 
@@ -95,7 +99,8 @@ class _Store:
         self.applied = int.from_bytes(dict(meta).get(b"consistent_index", b""))
         for place, encoded in revisions:
             stored = Fields(encoded)
-            key, revision, value = stored.blob(1), stored.number(3), stored.blob(5)
+            key, value = stored.blob(_STORED_KEY), stored.blob(_STORED_VALUE)
+            revision = stored.number(_STORED_REVISION)
             if revision != int.from_bytes(place[:8]):
                 raise DamagedError("a value is filed under the wrong revision")
             if revision == layout.FOUNDING_REVISION:
@@ -112,12 +117,12 @@ class _Store:
         if not request.blobs(_HEADER):
             return  # etcd's own housekeeping, in an older format
         if FOUNDING_KEY not in self.constants:
-            for operation in Fields(request.blob(_TRANSACTION)).blobs(2):
-                put = Fields(Fields(operation).blob(2))
-                self.constants[put.blob(1)] = put.blob(2)
+            for operation in Fields(request.blob(_TRANSACTION)).blobs(_ON_SUCCESS):
+                put = Fields(Fields(operation).blob(_OPERATION_PUT))
+                self.constants[put.blob(_PUT_KEY)] = put.blob(_PUT_VALUE)
         elif request.blobs(_PUT):
             self._revision += 1
-            self._entries.append(layout.unseal(Fields(request.blob(_PUT)).blob(2)))
+            self._entries.append(layout.unseal(Fields(request.blob(_PUT)).blob(_PUT_VALUE)))
 
     def as_copy(self, term: int) -> Copy:
         founding = layout.read_founding(self.constants[FOUNDING_KEY])

@@ -1,7 +1,8 @@
 """Reads the files of a stopped etcd: its bbolt database and its write-ahead log.
 
 etcd has no tool that shows what a disk holds without starting a member on it or dropping the
-entries that it does not yet know to be committed. Both formats are the same from 3.4 to 3.6.
+entries that it does not yet know to be committed. Both formats are the same in 3.4 and 3.5.
+The `protobuf` library would need etcd's schemas compiled, for the few fields that we read.
 """
 
 import struct

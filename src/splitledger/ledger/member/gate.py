@@ -44,7 +44,7 @@ _TURN_S = 2.0  # how long a member leaves the founding to each member whose name
 
 
 class Admission(NamedTuple):
-    """To an existing cluster, as a learner."""
+    """An existing cluster of these members has taken us in as a learner."""
 
     members: list[str]
     peer_id: int
@@ -73,6 +73,8 @@ class Gate:
         return [Gateway(self._session, at.client) for at in self._whereabouts.others.values()]
 
     async def way_in(self, desk: Desk) -> Invitation | Admission:
+        """Waits until we can join a cluster, found one, or are invited to found one."""
+
         async def invited() -> Invitation:
             return await desk.invitation
 
@@ -88,7 +90,7 @@ class Gate:
                 await asyncio.sleep(RETRY_S)
 
     async def _until_committing(self, name: str) -> Gateway:
-        """We have no etcd running, so whatever commits does so without us."""
+        """Waits until that member's cluster commits. It does so without us, who run no etcd."""
         patience_s = _WRITE_S
         while True:
             member = Gateway(self._session, self._whereabouts.others[name].client)
@@ -103,7 +105,9 @@ class Gate:
             await asyncio.sleep(RETRY_S)
 
     async def _be_admitted(self, member: Gateway) -> Admission:
-        """We strike off only identities at our own address, which are dead for certain.
+        """Has the cluster strike off our old identities, and add a new one as a learner.
+
+        We strike off only identities at our own address, which are dead for certain.
 
         We ask where the members are once more before our learner starts, in case we have been
         replaced meanwhile. If that happens later still, the others see our seat and found anew.
@@ -111,22 +115,22 @@ class Gate:
         await self._refresh()
         url = peer_url(self._config, self._config.name)
         async with asyncio.timeout(3 * _WRITE_S):
-            for peer in self._known(await member.peers()).values():
+            for peer in self._by_name(await member.peers()).values():
                 if url in peer.urls:
                     await member.remove(peer.id)
-            peers = self._known(await member.add_learner(url))
+            peers = self._by_name(await member.add_learner(url))
         await self._refresh()
         return Admission(list(peers), peers[self._config.name].id)
 
     def strangers(self, peers: list[Peer]) -> list[Peer]:
-        """Those that are not where any member now is."""
+        """The cluster's identities at an address that is no member's, as after a replacement."""
         urls = {peer_url(self._config, name) for name in self._config.members}
         return [peer for peer in peers if peer.urls[0] not in urls]
 
-    def _known(self, peers: list[Peer]) -> dict[str, Peer]:
-        """By name. Nobody joins a cluster that has a stranger."""
+    def _by_name(self, peers: list[Peer]) -> dict[str, Peer]:
+        """Raises if the cluster has a stranger, for nobody may join such a one."""
         own = self._config.name
-        for stranger in self.strangers(peers):
+        if stranger := next(iter(self.strangers(peers)), None):
             if stranger.name == own and own not in self._whereabouts.moves:
                 raise FatalError(
                     f"The ledger knows {own} at another address. Run `splitledger replace` first."
@@ -142,7 +146,8 @@ class Gate:
             raise TimeoutError("no trunk server is ready to say where the members are") from None
 
     async def _found(self, desk: Desk) -> Invitation:
-        fetched = {desk.spell: desk.copies}
+        """Asks the rules again and again until they allow a founding, and a guest accepts it."""
+        fetched = {desk.spell: desk.copies}  # each waiting member's copies, by its spell
         waited_turns = 0
         while True:
             spells = {**await self.desks.spells(), self._config.name: desk.spell}
@@ -170,6 +175,11 @@ class Gate:
     async def _verdict(
         self, spells: dict[str, str], fetched: dict[str, list[Copy]]
     ) -> Found | Wait | Stop:
+        """Gathers the disks and the testimonies, and asks the rules. The order matters.
+
+        The spells are asked for again after the servers have testified. If they are the same,
+        none of those members ran an etcd in between, so nothing can have been committed.
+        """
         for member, spell in spells.items():
             if spell not in fetched:
                 if (copies := await self.desks.copies(member, spell)) is None:
@@ -191,6 +201,7 @@ class Gate:
         return await asyncio.to_thread(rules.decide, disks, testimonies, self._network.servers)
 
     async def _testimonies(self, disks: dict[str, list[Copy]]) -> dict[str, Testimony]:
+        """Has each trunk server that answers fence itself, and say how far it has read."""
         question = Testify(tuple({copy.trimmed for disk in disks.values() for copy in disk}))
         testimonies = {}
 

@@ -43,12 +43,12 @@ _REVOKING_TURN_S = 8.0  # members start afresh one after another, so that two ar
 async def run_member(config: NodeConfig) -> None:
     credentials = Credentials(Path(config.credentials))
     network = TlsNetwork(credentials, config.servers)
-    far_tls = network.trust.revocations.guard(credentials.client_context())
+    others_tls = network.trust.revocations.guard(credentials.client_context())
     own_tls = credentials.client_context()
     own_tls.check_hostname = False  # we dial our own etcd where it listens, not as others know it
     with exclusive(Path(config.state)), contextlib.closing(network):
-        async with open_session(far_tls) as far, open_session(own_tls) as near:
-            await race(_Member(config, network, far, near).run(), keep_up(network, Waits()))
+        async with open_session(others_tls) as to_others, open_session(own_tls) as to_own:
+            await race(_Member(config, network, to_others, to_own).run(), keep_up(network, Waits()))
 
 
 class _Member:
@@ -56,19 +56,19 @@ class _Member:
         self,
         config: NodeConfig,
         network: TlsNetwork,
-        far: aiohttp.ClientSession,
-        near: aiohttp.ClientSession,
+        to_others: aiohttp.ClientSession,
+        to_own: aiohttp.ClientSession,
     ) -> None:
         self._whereabouts = Whereabouts(config, network)
         self._network = network
         self._program = etcd.find_etcd()
         listen_client, self._listen_peer = etcd.listen_addresses(config)
-        self._own = Gateway(near, listen_client.replace("0.0.0.0:", "127.0.0.1:"))
+        self._own = Gateway(to_own, listen_client.replace("0.0.0.0:", "127.0.0.1:"))
         self._disk = Disk(Path(config.state))
-        self._gate = Gate(self._whereabouts, far, network, self._say_waiting)
+        self._gate = Gate(self._whereabouts, to_others, network, self._say_waiting)
         self._waiting_on: str | None = None
         self._patience_s = PATIENCE_S
-        self._is_ailing = False  # its last etcd failed by itself, before it could vote
+        self._failed_to_start = False  # its last etcd failed by itself, before it could vote
 
     @property
     def _config(self) -> NodeConfig:
@@ -82,14 +82,15 @@ class _Member:
         tls = self._network.trust.revocations.guard(credentials.server_context())
         while True:
             copies = await asyncio.to_thread(self._disk.read_copies)
-            desk = Desk(self._config.name, copies, ailing_s=2 * self._patience_s * self._is_ailing)
+            wary_s = 2 * self._patience_s if self._failed_to_start else 0
+            desk = Desk(self._config.name, copies, wary_s)
             async with desk.open(self._listen_peer, tls):
                 way_in = await self._gate.way_in(desk)
-            self._is_ailing = False
+            self._failed_to_start = False
             try:
                 why = await self._serve(way_in)
             except OSError as error:
-                self._is_ailing = True
+                self._failed_to_start = True
                 why = f"the disk is full or failing ({error})"
             log.warning("giving up this etcd: %s", why)
             if self._patience_s > PATIENCE_S:  # it never came to vote
@@ -113,7 +114,7 @@ class _Member:
 
             async def exited() -> str:
                 status = await child.wait()
-                self._is_ailing = not settling.done()
+                self._failed_to_start = not settling.done()
                 return f"it exited with status {status}"
 
             settling = asyncio.create_task(self._settle(way_in, folder))
@@ -148,7 +149,9 @@ class _Member:
         await self._insist(promote)
 
     async def _until_useless(self, settling: asyncio.Task[None]) -> str:
-        turns_behind = turns_apart = 0
+        """Probes our etcd until one of the reasons to give it up holds, and returns that."""
+        turns_behind = 0  # in a row, in which another member committed and ours did not
+        turns_apart = 0  # in a row, in which nobody committed although another member was running
         while True:
             # Thrice, because a write that went to a leader as it died is never answered.
             for _ in range(3):
@@ -178,6 +181,7 @@ class _Member:
                 return "it cannot commit, although another member is running"
 
     async def _until_revoking(self) -> str:
+        """Waits until a server or a member is revoked, and then for this member's turn."""
         trust = self._network.trust
         known = len(trust.revocations.core.serials)
         while len(trust.revocations.core.serials) == known:
@@ -190,7 +194,10 @@ class _Member:
         return "a certificate has been revoked, whose holder may be connected to it"
 
     async def _has_a_replaced_member(self) -> bool:
-        """It may only be asleep, so striking it off could leave one member to commit alone."""
+        """Then we give our etcd up, and the ledger is founded anew without that member.
+
+        It may only be asleep, so striking it off could leave one member to commit alone.
+        """
         peers = await self._briefly(self._own.peers) if self._whereabouts.moves else None
         return bool(peers and self._gate.strangers(peers))
 
@@ -205,6 +212,7 @@ class _Member:
         return next((header.cluster_id for header in headers if header), None)
 
     async def _insist(self, call: Callable[[], Awaitable[object]]) -> None:
+        """Tries until it succeeds."""
         while True:
             with contextlib.suppress(MemberError, TimeoutError):
                 async with asyncio.timeout(self._patience_s):
@@ -213,7 +221,7 @@ class _Member:
             await asyncio.sleep(RETRY_S)
 
     async def _briefly(self, call: Callable[[], Awaitable[T]]) -> T | None:
-        """Tries for a third of our patience."""
+        """Tries for a third of our patience. None means that it did not succeed."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(self._patience_s / 3):
                 while True:

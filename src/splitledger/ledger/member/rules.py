@@ -47,7 +47,7 @@ class Copy(msgspec.Struct, frozen=True):
         return self.lineage[: len(other.lineage)] == other.lineage
 
     def holds(self, testimonies: Sequence[Testimony]) -> bool:
-        """The very entries that each server has seen, and not merely as many."""
+        """Whether it has the very entries that each server has seen, and not merely as many."""
         # Only what three servers have archived is ever trimmed, so that needs no checking.
         beyond = [seen for seen in testimonies if seen.position > self.trimmed]
         if not beyond:
@@ -80,6 +80,7 @@ def decide(
     if len(disks) < 2:
         return Wait("another ledger member")
     moved = {member for seen in testimonies.values() for member in seen.moves}
+    # Successors that have never had the log, and so may not yet stand for the members they replace.
     untried = [member for member in moved & disks.keys() if not disks[member]]
     if untried and len(disks) < LEDGER_MEMBERS:
         return Wait(f"the third ledger member: the one that {min(untried)} replaces may be voting")
@@ -98,11 +99,11 @@ def decide(
             return Stop(f"No ledger member's disk holds {lacking}.")
         pair = " nor ".join(sorted(disks))
         return Wait(f"the third ledger member: neither {pair} holds {lacking}")
-    if not silent:
+    if not silent:  # the first proof: every trunk server has testified
         return Found(_most_recent(complete))
     newest = _most_recent(copies)
     undisputed = newest in complete and all(newest.descends_from(copy) for copy in copies)
-    if all_here and undisputed and len(heard) >= len(silent):
+    if all_here and undisputed and len(heard) >= len(silent):  # the second: every member is here
         return Found(newest)
     either = "" if all_here else "the third ledger member, or "
     return Wait(f"{either}{', '.join(silent)} to say how far the log had come")

@@ -28,6 +28,7 @@ class Whereabouts:
         self._network = network
 
     def heed(self, said: Located | Testimony) -> None:
+        """Takes in what a trunk server has said of added servers and of moved members."""
         self._network.learn(said.addresses)
         for name, move in said.moves.items():
             if name not in self.moves or move.generation > self.moves[name].generation:
@@ -42,7 +43,7 @@ class Whereabouts:
 
     @property
     def successor(self) -> str | None:
-        """Where the member is that has this one's place, as far as it has heard."""
+        """The address of the member that has replaced this one, if we have heard of one."""
         move = self.moves.get(self.config.name)
         is_elsewhere = move and _place(move) != self.config.members[self.config.name]
         return move.client if move and is_elsewhere else None
