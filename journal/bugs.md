@@ -263,8 +263,6 @@ the code of its day, since any change to the nodes moves every later random draw
   that it had just killed took a second to die, and their last answers still counted.
 - **Fix** (45504ee). They no longer do.
 
-- **Fix.** They no longer do.
-
 ## A hospital's own checks passed damage that a folder's would not
 
 - **Symptom.** Found by reading, and shown by `tests/audit/test_kits.py`: `verify KIT` passed a part of a

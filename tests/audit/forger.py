@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from splitledger.audit import disks
 from splitledger.audit.log import read_facts
 from splitledger.audit.replay import tasks
+from splitledger.audit.verify.folder import verify
 from splitledger.concurrency import Waits, race
 from splitledger.config.folder import RunFolder
 from splitledger.data.hospital import open_hospital
@@ -119,6 +120,10 @@ class Forger:
 
     def line(self, save: Save, event: str) -> Line:
         return {"time": 0.0, "step_id": save.step.id.text(self.log.run), "event": event}
+
+
+def problems(forger: Forger) -> str:
+    return "\n".join(verify(forger.folder)[1].problems)
 
 
 def under_next_id(save: Save) -> Save:

@@ -12,13 +12,9 @@ from splitledger.audit.verify.folder import verify
 from splitledger.errors import BadInputError, FatalError
 from splitledger.protocol.entries import TRUNK, Closed, Refuse, Retire, Saved
 from splitledger.storage.files import part_path
-from tests.audit.forger import Forger, under_next_id, with_flipped_bit
+from tests.audit.forger import Forger, problems, under_next_id, with_flipped_bit
 
 SITE = "hospital-0"
-
-
-def problems(forger: Forger) -> str:
-    return "\n".join(verify(forger.folder)[1].problems)
 
 
 def replayed(forger: Forger) -> Replayed:

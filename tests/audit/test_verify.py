@@ -7,19 +7,14 @@ import pytest
 from msgspec.structs import replace
 
 from splitledger.audit.log import read_facts
-from splitledger.audit.verify.folder import verify
 from splitledger.audit.verify.promises import broken_promises
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.entries import Closed, Join, Refused, Saved, encode
 from splitledger.storage.blobs import blob_path
 from splitledger.storage.records import records_path
-from tests.audit.forger import Forger, under_next_id, with_flipped_bit
+from tests.audit.forger import problems, under_next_id, with_flipped_bit
 
 SITE = "hospital-0"
-
-
-def problems(forger: Forger) -> str:
-    return "\n".join(verify(forger.folder)[1].problems)
 
 
 def test_any_line_of_a_history_doubled_deleted_or_turned_is_found(forger):

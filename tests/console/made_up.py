@@ -9,10 +9,10 @@ import time
 from pathlib import Path
 
 from splitledger.config.job import Job
-from splitledger.console.web.chronicle import Chronicle, Decided
+from splitledger.console.web.chronicle import Chronicle, Decided, Look
 from splitledger.console.web.metrics import exposition
 from splitledger.console.web.notices import notices
-from splitledger.console.web.overview import Overview, Sight, survey, troubles
+from splitledger.console.web.overview import Overview, survey
 from splitledger.console.web.page import page
 from splitledger.console.web.store import Store
 from splitledger.protocol.entries import Begin, Closed, Entry, Join, Refuse, Round, Save, encode
@@ -55,9 +55,7 @@ class MadeUp:
         members = dict.fromkeys(self.job.members, "follower")
         around = Surroundings(dict.fromkeys(self.connected, Memo()), members)
         self.chronicle.note_all_read(self.time)
-        overview = survey(self.job, "run", self.chronicle, Sight(self.time, vitals, around))
-        self.chronicle.note_troubles(troubles(overview), self.time)
-        overview.events = [*self.chronicle.events, *self.chronicle.troubles.values()]
+        overview = survey(self.job, "run", self.chronicle, Look(self.time, vitals, around))
         overview.notices = list(notices(overview, None))
         self.store.write(self.chronicle, overview, self._steps, self._rounds)
         self._steps, self._rounds = [], []

@@ -150,7 +150,7 @@ def revoke(
 @certificate.command("list")
 def list_(root: Home) -> None:
     """At the operator's: until when each node's certificates hold."""
-    from splitledger.console.terminal.certificates import describe_holders
+    from splitledger.console.certificates import describe_holders
 
     print(*describe_holders(_authorities(RunFolder(root), OPERATOR)), sep="\n")
 

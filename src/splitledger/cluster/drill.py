@@ -101,7 +101,7 @@ class Drill:
         self._logbook.fired += firings
         self._logbook.save(self._folder)
         for fired in firings:
-            log.info("%s", describe(fired))
+            log.info("at step %s: %s", f"{fired.saved:,}", describe(fired))
             if fired.event.action == "snapshot":
                 self._tasks.create_task(self._operator.snapshot())
             for name in fired.nodes:
@@ -197,8 +197,7 @@ def describe(fired: Fired) -> str:
     event = fired.event
     target = f"the leader, {fired.nodes[0]}," if event.target == "leader" else event.target
     lasting = f"for {event.for_s:g} s" if event.action not in ("snapshot", "vanish") else None
-    words = " ".join(filter(None, (event.action, target, lasting))).rstrip(",")
-    return f"at step {fired.saved:,}: {words}"
+    return " ".join(filter(None, (event.action, target, lasting))).rstrip(",")
 
 
 async def _on_disk(work: Callable[[], None]) -> None:

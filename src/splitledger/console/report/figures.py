@@ -1,7 +1,4 @@
-"""report.json: what a finished run did, from its log, its histories and the launcher's logbook.
-
-docs/running.md says what each figure means.
-"""
+"""report.json: what a finished run did, by its log, its histories and the launcher's logbook."""
 
 import collections
 import itertools

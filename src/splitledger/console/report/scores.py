@@ -50,7 +50,7 @@ def final_auroc(notes: dict[str, list[Note]]) -> dict[str, Any]:
 
 
 def draw_curves(notes: dict[str, list[Note]], path: Path) -> None:
-    from matplotlib.figure import Figure  # slow to import, and `status` has no need of it
+    from matplotlib.figure import Figure  # slow to import, and not needed until a run ends
 
     figure = Figure(figsize=(11, 4), layout="constrained")
     losses, areas = figure.subplots(1, 2)

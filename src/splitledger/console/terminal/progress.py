@@ -2,10 +2,8 @@
 
 import asyncio
 import collections
-import contextlib
 import datetime
 import logging
-from collections.abc import Iterator
 
 from rich.console import Console, Group
 from rich.live import Live
@@ -14,9 +12,7 @@ from rich.text import Text
 
 from splitledger.cluster.launcher import Cluster
 from splitledger.concurrency import now_s
-from splitledger.config.folder import RunFolder
-from splitledger.process import waiting_path
-from splitledger.protocol.messages import Status
+from splitledger.console.terminal.status import describe_steps, describe_waits, some_of
 
 _REFRESH_S = 0.5
 _PLAIN_EVERY_S = 5.0
@@ -49,6 +45,8 @@ async def show_progress(cluster: Cluster) -> None:
 
 
 class _Meter:
+    """Measures the recent rate of steps, and from that the time that is left."""
+
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
         self._readings: collections.deque[tuple[float, int]] = collections.deque()
@@ -63,38 +61,20 @@ class _Meter:
         since_s, saved_then = readings[0]
         if not status.steps_left:
             awaited = list(self._cluster.awaited()) or ["the drill"]
-            return f"{tally(status)}; {_some(awaited)} yet to finish"
+            return f"{describe_steps(status)}; {some_of(awaited)} yet to finish"
         if status.saved <= saved_then:
-            return tally(status)
+            return describe_steps(status)
         rate = (status.saved - saved_then) / (now_s() - since_s)
         left = datetime.timedelta(seconds=round(status.steps_left / rate))
-        return f"{tally(status)}; {rate:.1f} steps/s, {left} left"
-
-
-def tally(status: Status) -> str:
-    total, paused = status.saved + status.steps_left, ", paused" if status.paused else ""
-    return f"saved {status.saved:,} of {total:,} steps, refused {status.refused:,}{paused}"
-
-
-def waits(folder: RunFolder, names: list[str]) -> Iterator[str]:
-    """What these nodes say that they wait for, with those that say the same on one line."""
-    waiting = collections.defaultdict(list)
-    for name in names:
-        with contextlib.suppress(OSError):
-            if words := waiting_path(folder.state(name)).read_text(errors="replace").strip():
-                waiting[words].append(name)
-    for words, nodes in waiting.items():
-        yield f"{_some(nodes)}: waiting for {words}"
+        return f"{describe_steps(status)}; {rate:.1f} steps/s, {left} left"
 
 
 def _holdups(cluster: Cluster) -> list[str]:
+    """A line for the nodes that are down, for those paused, and for each thing waited for."""
     nodes = [node for node in cluster.nodes.values() if not (node.is_done or node.is_gone)]
     down = [node.name for node in nodes if node.pid is None]
     paused = [node.name for node in nodes if node.pid and node.is_paused]
-    lines = [f"{_some(some)}: {how}" for how, some in (("down", down), ("paused", paused)) if some]
+    stopped = {"down": down, "paused": paused}
+    lines = [f"{some_of(names)}: {how}" for how, names in stopped.items() if names]
     running = [node.name for node in nodes if node.pid and not node.is_paused]
-    return [*lines, *waits(cluster.folder, running)][:_MOST_WAITS]
-
-
-def _some(names: list[str]) -> str:
-    return ", ".join(names) if len(names) <= 3 else f"{names[0]} and {len(names) - 1} others"
+    return [*lines, *describe_waits(cluster.folder, running)][:_MOST_WAITS]

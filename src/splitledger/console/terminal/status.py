@@ -1,11 +1,13 @@
-"""What `splitledger status` prints."""
+"""What `splitledger status` prints, and what other commands say in the same words."""
 
+import collections
+import contextlib
 from collections.abc import Iterator
 
 from splitledger.cluster.new_nodes import grown
 from splitledger.config.folder import RunFolder
-from splitledger.console.terminal.certificates import certificate_warnings
-from splitledger.console.terminal.progress import tally, waits
+from splitledger.console.certificates import certificate_warnings
+from splitledger.process import waiting_path
 from splitledger.protocol.messages import Office, Status
 from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.snapshots import Snapshot
@@ -16,7 +18,7 @@ def describe(
 ) -> Iterator[str]:
     newest = max(filter(None, statuses.values()), key=lambda status: status.position)
     job = grown(folder.job(), newest)
-    yield f"run {folder.run_id()}: {tally(newest)}, trunk version {newest.version:,}"
+    yield f"run {folder.run_id()}: {describe_steps(newest)}, trunk version {newest.version:,}"
     if newest.pruned:
         yield f"history is pruned: the oldest version of the trunk is {newest.pruned:,}"
     for name, saved in newest.saved_by_hospital.items():
@@ -40,8 +42,24 @@ def describe(
         yield f"{name}: {office}{f', replaced, now at {move.client}' if move else ''}"
     for number, snapshot in enumerate(newest.snapshots):
         yield describe_snapshot(number, snapshot)
-    yield from waits(folder, job.nodes)
+    yield from describe_waits(folder, job.nodes)
     yield from certificate_warnings(folder)
+
+
+def describe_steps(status: Status) -> str:
+    total, paused = status.saved + status.steps_left, ", paused" if status.paused else ""
+    return f"saved {status.saved:,} of {total:,} steps, refused {status.refused:,}{paused}"
+
+
+def describe_waits(folder: RunFolder, names: list[str]) -> Iterator[str]:
+    """What these nodes say that they wait for, with those that say the same on one line."""
+    waiting = collections.defaultdict(list)
+    for name in names:
+        with contextlib.suppress(OSError):
+            if words := waiting_path(folder.state(name)).read_text(errors="replace").strip():
+                waiting[words].append(name)
+    for words, nodes in waiting.items():
+        yield f"{some_of(nodes)}: waiting for {words}"
 
 
 def describe_snapshot(number: int, snapshot: Snapshot) -> str:
@@ -70,3 +88,7 @@ def describe_pruning(status: Status, number: int) -> Iterator[str]:
     )
     if retired := [name for name in status.saved_by_hospital if name in status.retired]:
         yield f"- That would need {', '.join(retired)} too, although retired."
+
+
+def some_of(names: list[str]) -> str:
+    return ", ".join(names) if len(names) <= 3 else f"{names[0]} and {len(names) - 1} others"

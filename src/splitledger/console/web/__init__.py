@@ -1,8 +1,10 @@
-"""The operator's web console. It only reads, and knows only the log and what the servers say.
+"""The operator's web console: a page for a browser, and metrics for Prometheus.
 
-watch.py      asks the trunk servers, every two seconds
-chronicle.py  remembers what has happened so far
-overview.py   works out how the run stands now, and notices.py what to do about it
-store.py      keeps both on disk, with every decided step
-server.py     serves the store to a browser (page.py) and to Prometheus (metrics.py)
+It only reads, and knows only what an operator may: the log, and what the servers say.
+
+    watch.py      takes a *look* every two seconds, by asking the trunk servers
+    chronicle.py  remembers what the looks have shown
+    overview.py   works out how the run stands now, and notices.py what to do about it
+    store.py      keeps both on disk, with every decided step
+    server.py     serves the store, as a page (page.py) and as metrics (metrics.py)
 """

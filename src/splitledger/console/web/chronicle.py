@@ -22,6 +22,7 @@ from splitledger.protocol.entries import (
     Retired,
     Saved,
 )
+from splitledger.protocol.messages import Surroundings, Vitals
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import Reason
 
@@ -31,6 +32,14 @@ LATEST_REFUSALS = 50
 RECENT_SAMPLES = 10
 
 Lane = Literal["run", "drill", "ledger", "trunk", "hospital"]
+
+
+class Look(NamedTuple):
+    """What the servers say at one moment, beside the log."""
+
+    time: float
+    vitals: dict[str, Vitals]  # of those that answer
+    surroundings: Surroundings | None  # the hospitals and ledger members, as one server sees them
 
 
 class Decided(NamedTuple):
@@ -66,13 +75,13 @@ class Sample(NamedTuple):
     refused: int
 
 
-class Site(msgspec.Struct):
-    """A hospital's latest doings."""
+class Activity(msgspec.Struct):
+    """The latest that was seen of a hospital."""
 
     last_saved: str | None = None  # a step's ID, without the run
     saved_at: float | None = None
     quiet_since: float | None = None  # the latest time at which it may have saved a step
-    seen_at: float | None = None
+    seen_at: float | None = None  # the latest time at which it may have been connected
     refused: int = 0
     reason: Reason | None = None  # of the last refusal, if no step has been saved since
 
@@ -81,7 +90,7 @@ class Chronicle(msgspec.Struct):
     state: State
     read_at: float | None = None  # when it last had all of the log that was final
     peaks_bytes: dict[str, int] = {}  # the most that each server has held
-    sites: dict[str, Site] = {}
+    sites: dict[str, Activity] = {}
     reasons: dict[Reason, int] = {}
     refusals: list[Decided] = []
     events: list[Event] = []
@@ -91,11 +100,11 @@ class Chronicle(msgspec.Struct):
     sample_s: float = 1.0
     recent: list[Sample] = []
 
-    def site(self, hospital: str) -> Site:
-        return self.sites.setdefault(hospital, Site())
+    def activity(self, hospital: str) -> Activity:
+        return self.sites.setdefault(hospital, Activity())
 
     def read(self, entries: list[bytes], time: float | None) -> tuple[list[Decided], list[Closed]]:
-        """Returns what there is too much of to remember here."""
+        """Reads on in the log. Returns its steps and rounds, which are too many to keep here."""
         steps, rounds = [], []
         for entry in entries:
             for fact in self.state.read(entry):
@@ -110,17 +119,17 @@ class Chronicle(msgspec.Struct):
                     lane: Lane = "hospital" if isinstance(fact, Joined) else "run"
                     self.note(Event(lane, words, self.state.saved, time, time, is_fault))
                 if isinstance(fact, Joined):
-                    self.site(fact.hospital).reason = None  # it was its earlier self's
+                    self.activity(fact.hospital).reason = None  # it was its earlier self's
                 elif isinstance(fact, Paused):
-                    for site in self.sites.values():
-                        site.quiet_since = time
+                    for activity in self.sites.values():
+                        activity.quiet_since = time
         return steps, rounds
 
     def _saved(self, saved: Saved, time: float | None) -> Decided:
         save, step = saved.save, saved.save.step
-        site = self.site(step.id.hospital)
-        site.last_saved, site.reason = step.id.local_text, None
-        site.saved_at = site.quiet_since = time
+        activity = self.activity(step.id.hospital)
+        activity.last_saved, activity.reason = step.id.local_text, None
+        activity.saved_at = activity.quiet_since = time
         where = step.id.hospital, step.id.incarnation, step.id.sequence, step.batch
         return Decided(
             *where,
@@ -137,8 +146,8 @@ class Chronicle(msgspec.Struct):
 
     def _refused(self, refused: Refused, time: float | None) -> Decided:
         step, reason = refused.step, refused.reason
-        site = self.site(step.id.hospital)
-        site.refused, site.reason = site.refused + 1, reason
+        activity = self.activity(step.id.hospital)
+        activity.refused, activity.reason = activity.refused + 1, reason
         self.reasons[reason] = self.reasons.get(reason, 0) + 1
         where = step.id.hospital, step.id.incarnation, step.id.sequence, step.batch
         decided = Decided(*where, self.state.position, time, reason)
@@ -149,20 +158,36 @@ class Chronicle(msgspec.Struct):
         self.events = [*self.events, event][-MOST_EVENTS:]
 
     def note_troubles(self, troubles: dict[str, Event], time: float) -> None:
-        """Given all that are there now, it ends the others."""
+        """Takes all the troubles that there are now, by node. Any other has ended."""
         for node, event in list(self.troubles.items()):
             if node not in troubles or troubles[node].words != event.words:
                 event.end = time
                 self.note(self.troubles.pop(node))
         self.troubles = troubles | self.troubles
 
-    def note_leader(self, member: str, time: float) -> None:
+    def note_look(self, look: Look) -> None:
+        for name, vitals in look.vitals.items():
+            self.peaks_bytes[name] = max(vitals.peak_held_bytes, self.peaks_bytes.get(name, 0))
+        around = look.surroundings
+        for name, account in self.state.accounts.items():
+            # A hospital gets the benefit of the doubt for any time that could not be watched.
+            activity = self.activity(name)
+            if activity.quiet_since is None or not account.incarnation:
+                activity.quiet_since = look.time
+            if activity.seen_at is None or around is None or name in around.hospitals:
+                activity.seen_at = look.time
+        offices = around.members if around else {}
+        if leaders := [member for member, office in offices.items() if office == "leader"]:
+            self._note_leader(min(leaders), look.time)
+
+    def _note_leader(self, member: str, time: float) -> None:
         if self.leader not in (None, member):
             words = f"{member} leads, in place of {self.leader}"
             self.note(Event("ledger", words, self.state.saved, time, time, is_fault=False))
         self.leader = member
 
     def note_all_read(self, time: float) -> None:
+        """It has all of the log that is final, so its counts are a sample for the chart."""
         self.read_at = time
         if not self.state.saved:
             return

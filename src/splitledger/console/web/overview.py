@@ -9,8 +9,8 @@ from typing import Literal
 import msgspec
 
 from splitledger.config.job import Job
-from splitledger.console.web.chronicle import Chronicle, Decided, Event, Sample
-from splitledger.protocol.messages import Office, Surroundings, Vitals
+from splitledger.console.web.chronicle import Chronicle, Decided, Event, Look, Sample
+from splitledger.protocol.messages import Office, Vitals
 from splitledger.protocol.steps import Reason, Step
 
 GRACE_S = 5.0  # for failing over, and for the console's own delay
@@ -32,14 +32,6 @@ UNHEALTHY: dict[Health, str] = {
     "stalled": "connected, but saving nothing",
     "refused": "having steps refused, and saving none",
 }
-
-
-class Sight(msgspec.Struct):
-    """What the servers say at one look, beside the log."""
-
-    time: float
-    vitals: dict[str, Vitals]  # of those that answer
-    surroundings: Surroundings | None
 
 
 class Hospital(msgspec.Struct):
@@ -115,16 +107,24 @@ class Overview(msgspec.Struct):
     notices: list[Notice] = []
 
 
-def survey(job: Job, run: str, chronicle: Chronicle, sight: Sight) -> Overview:
-    """Without its events and notices, which follow from it."""
-    state, around, patience_s = chronicle.state, sight.surroundings, job.lease_s + GRACE_S
+def survey(job: Job, run: str, chronicle: Chronicle, look: Look) -> Overview:
+    """How the run stands at this look, which is noted in the chronicle. It has no notices yet."""
+    chronicle.note_look(look)
+    overview = _overview(job, run, chronicle, look)
+    chronicle.note_troubles(_troubles(overview), look.time)
+    overview.events = [*chronicle.events, *chronicle.troubles.values()]
+    return overview
+
+
+def _overview(job: Job, run: str, chronicle: Chronicle, look: Look) -> Overview:
+    state, around, patience_s = chronicle.state, look.surroundings, job.lease_s + GRACE_S
     snapshots = [
         Snapshot(number, each.steps, each.final, each.awaited)
         for number, each in enumerate(state.snapshots)
     ]
     overview = Overview(
         run=run,
-        time=sight.time,
+        time=look.time,
         phase="training" if state.saved else "starting",
         position=state.position,
         version=state.version,
@@ -133,9 +133,9 @@ def survey(job: Job, run: str, chronicle: Chronicle, sight: Sight) -> Overview:
         steps_per_s=_rate(chronicle.recent),
         budget_bytes=job.trunk_memory_mib << 20,
         patience_s=patience_s,
-        hospitals=[_hospital(name, chronicle, sight, patience_s) for name in state.accounts],
+        hospitals=[_hospital(name, chronicle, look, patience_s) for name in state.accounts],
         servers=[
-            Server(name, place.stage, sight.vitals.get(name), chronicle.peaks_bytes.get(name, 0))
+            Server(name, place.stage, look.vitals.get(name), chronicle.peaks_bytes.get(name, 0))
             for name, place in state.roster.places.items()
         ],
         members=[
@@ -154,8 +154,8 @@ def survey(job: Job, run: str, chronicle: Chronicle, sight: Sight) -> Overview:
     return overview
 
 
-def troubles(overview: Overview) -> dict[str, Event]:
-    """Nodes that are still starting, or have been turned off at the end, are in none."""
+def _troubles(overview: Overview) -> dict[str, Event]:
+    """What ails each node now. Not being up is no trouble before the run begins, or after it."""
     if overview.phase in ("starting", "finished"):
         return {}
     now, saved, found = overview.time, overview.saved, {}
@@ -179,39 +179,43 @@ def _rate(recent: list[Sample]) -> float:
     return (recent[-1].saved - recent[0].saved) / (recent[-1].time - recent[0].time)
 
 
-def _hospital(name: str, chronicle: Chronicle, sight: Sight, patience_s: float) -> Hospital:
-    state, site, account = chronicle.state, chronicle.site(name), chronicle.state.accounts[name]
-    memo = sight.surroundings and sight.surroundings.hospitals.get(name)
-    if site.quiet_since is None or not account.incarnation:
-        site.quiet_since = sight.time
-    if memo or not sight.surroundings or site.seen_at is None:
-        site.seen_at = sight.time
-    quiet_s, unseen_s = sight.time - site.quiet_since, sight.time - site.seen_at
+def _health(name: str, chronicle: Chronicle, look: Look, patience_s: float) -> Health:
+    state, activity = chronicle.state, chronicle.activity(name)
+    if name in state.retired:
+        return "retired"
+    if not state.accounts[name].batches.left:
+        return "done"
+    if state.paused:
+        return "paused"
+    if not state.accounts[name].incarnation:
+        return "awaited"
+    if not look.vitals:
+        return "unknown"
+    assert activity.quiet_since is not None and activity.seen_at is not None  # by `note_look`
+    quiet_s, unseen_s = look.time - activity.quiet_since, look.time - activity.seen_at
+    if min(quiet_s, unseen_s) > GRACE_S:
+        return "absent"
     # Coming back does not end a trouble: only a saved step does.
-    is_troubled = name in chronicle.troubles and chronicle.troubles[name].start == site.quiet_since
-    health: Health
-    if name in state.retired or not account.batches.left:
-        health = "retired" if name in state.retired else "done"
-    elif state.paused or not account.incarnation:
-        health = "paused" if state.paused else "awaited"
-    elif not sight.vitals:
-        health = "unknown"
-    elif min(quiet_s, unseen_s) > GRACE_S:
-        health = "absent"
-    elif quiet_s > patience_s or is_troubled:
-        health = "refused" if site.reason else "stalled"
-    else:
-        health = "saving" if site.saved_at == site.quiet_since else "unknown"
+    trouble = chronicle.troubles.get(name)
+    if quiet_s > patience_s or (trouble and trouble.start == activity.quiet_since):
+        return "refused" if activity.reason else "stalled"
+    return "saving" if activity.saved_at == activity.quiet_since else "unknown"
+
+
+def _hospital(name: str, chronicle: Chronicle, look: Look, patience_s: float) -> Hospital:
+    state, activity = chronicle.state, chronicle.activity(name)
+    account = state.accounts[name]
+    memo = look.surroundings and look.surroundings.hospitals.get(name)
     return Hospital(
         name=name,
-        health=health,
+        health=_health(name, chronicle, look, patience_s),
         saved=account.batches.saved,
         total=account.batches.total,
-        refused=site.refused,
-        reason=site.reason,
-        last_saved=site.last_saved,
-        saved_at=site.saved_at,
-        quiet_since=site.quiet_since,
+        refused=activity.refused,
+        reason=activity.reason,
+        last_saved=activity.last_saved,
+        saved_at=activity.saved_at,
+        quiet_since=activity.quiet_since or look.time,
         auroc=account.score.auroc_thousandths / 1000 if account.score else None,
         cursor=(account.incarnation, account.sequence),
         open=[step for step in memo.open if not state.is_over(step.id)] if memo else [],

@@ -40,7 +40,7 @@ _SHORTEST_TOKEN = 16
 
 async def serve(folder: RunFolder, listen: str, tls: tuple[Path, Path] | None = None) -> None:
     """Until it is cancelled."""
-    if not re.fullmatch(r"[^:]+:[0-9]{1,5}", listen):
+    if not (match := re.fullmatch(r"[^:]+:([0-9]{1,5})", listen)) or int(match[1]) > 65535:
         raise BadInputError(f"The console cannot listen on {listen!r}. Give it HOST:PORT.")
     host, port = split_address(listen)
     if not tls and not _is_loopback(host):
@@ -49,13 +49,13 @@ async def serve(folder: RunFolder, listen: str, tls: tuple[Path, Path] | None = 
             "`splitledger console --tls CERTIFICATE KEY`, or 127.0.0.1 and an SSH tunnel."
         )
     token, context = _token(folder.console / "token"), _context(*tls) if tls else None
-    site = _Site(Store(folder.console), token, is_local=not tls)
-    runner = web.AppRunner(site.application(), access_log=None, shutdown_timeout=0.2)
+    routes = _Routes(Store(folder.console), token, is_local=not tls)
+    runner = web.AppRunner(routes.application(), access_log=None, shutdown_timeout=0.2)
     await runner.setup()
     try:
         try:
             await web.TCPSite(runner, host, port, ssl_context=context).start()
-        except (OSError, OverflowError) as error:
+        except OSError as error:
             raise BadInputError(f"The console cannot listen on {listen}: {error}.") from None
         link = f"{'https' if tls else 'http'}://{host}:{runner.addresses[0][1]}/#token={token}"
         print(f"The console is at {link}", flush=True)
@@ -64,7 +64,7 @@ async def serve(folder: RunFolder, listen: str, tls: tuple[Path, Path] | None = 
         await runner.cleanup()
 
 
-class _Site:
+class _Routes:
     def __init__(self, store: Store, token: str, is_local: bool) -> None:
         self._store = store
         self._expected = f"Bearer {token}".encode()

@@ -22,10 +22,10 @@ from splitledger.cluster.drill import describe
 from splitledger.cluster.logbook import Logbook, logbook_path
 from splitledger.concurrency import Waits, both, now_s, race, stop
 from splitledger.config.folder import OPERATOR, RunFolder
-from splitledger.console.terminal.certificates import certificate_warnings
-from splitledger.console.web.chronicle import Chronicle, Decided, Event
+from splitledger.console.certificates import certificate_warnings
+from splitledger.console.web.chronicle import Chronicle, Decided, Event, Look
 from splitledger.console.web.notices import notices
-from splitledger.console.web.overview import Notice, Overview, Sight, survey, troubles
+from splitledger.console.web.overview import Notice, Overview, survey
 from splitledger.console.web.store import Store
 from splitledger.errors import BadInputError
 from splitledger.operations.operator import Operator
@@ -72,6 +72,7 @@ async def look_once(folder: RunFolder) -> None:
 
 @contextlib.asynccontextmanager
 async def _watching(folder: RunFolder, store: Store) -> AsyncIterator["Watch | None"]:
+    """None if another process is watching."""
     folder.console.mkdir(mode=0o700, exist_ok=True)
     with contextlib.ExitStack() as stack:
         try:
@@ -91,7 +92,7 @@ class Watch:
         self._steps: list[Decided] = []  # with the next, what is yet to be stored
         self._rounds: list[Closed] = []
         self._vitals: dict[str, Vitals] = {}
-        self._forked: set[str] = set()
+        self._forked: set[str] = set()  # servers whose log does not continue what has been read
         self._certificates: list[Notice] = []
         self._looks = 0
 
@@ -110,6 +111,7 @@ class Watch:
         await race(self._keep_looking(), self._mind_certificates(), keep_up(self._network, Waits()))
 
     async def catch_up(self) -> None:
+        """One look, after a time in which nobody may have been watching."""
         chronicle = self._chronicle
         if chronicle.read_at and not self._date(time.time()):
             chronicle.note_troubles({}, chronicle.read_at)
@@ -161,6 +163,7 @@ class Watch:
         return None
 
     async def _read_log(self) -> None:
+        """From the server that has the most of it witnessed or, if that fails, from the next."""
         state, date = self._chronicle.state, self._date(time.time())
         final = {name: vitals.witnessed for name, vitals in self._vitals.items()}
         for server in sorted(final, key=final.__getitem__, reverse=True)[:_TRIES]:
@@ -188,7 +191,7 @@ class Watch:
             self._chronicle.note_all_read(date)
 
     def _date(self, now: float) -> float | None:
-        """The time to give the facts that are new to it."""
+        """The time to give new facts: none, if they may have happened long before this look."""
         read_at = self._chronicle.read_at
         return now if read_at and now - read_at < _ATTENTIVE_S else None
 
@@ -200,18 +203,9 @@ class Watch:
             await self._write(None)
 
     async def _conclude(self, surroundings: Surroundings | None) -> None:
-        chronicle, now = self._chronicle, time.time()
-        sight = Sight(now, dict(self._vitals), surroundings)
-        for name, vitals in sight.vitals.items():
-            peak_bytes = max(vitals.peak_held_bytes, chronicle.peaks_bytes.get(name, 0))
-            chronicle.peaks_bytes[name] = peak_bytes
-        overview = survey(self._job, self._run, chronicle, sight)
-        chronicle.note_troubles(troubles(overview), now)
-        for member in overview.members:
-            if member.office == "leader":
-                chronicle.note_leader(member.name, now)
-                break
-        overview.events = [*chronicle.events, *chronicle.troubles.values(), *self._drill()]
+        look = Look(time.time(), dict(self._vitals), surroundings)
+        overview = survey(self._job, self._run, self._chronicle, look)
+        overview.events += self._drill()
         overview.notices = [*notices(overview, self._network.trust.obstacle), *self._certificates]
         if self._forked:
             words = f"{', '.join(sorted(self._forked))}: another log than the console has read"
@@ -228,7 +222,7 @@ class Watch:
     def _drill(self) -> list[Event]:
         fired = logbook.fired if (logbook := self._launchers_logbook()) else []
         return [
-            Event("drill", describe(it).split(": ")[1], it.saved, it.time, it.time + it.event.for_s)
+            Event("drill", describe(it), it.saved, it.time, it.time + it.event.for_s)
             for it in fired
         ]
 
