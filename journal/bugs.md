@@ -285,3 +285,11 @@ the code of its day, since any change to the nodes moves every later random draw
   `'Context' object has no attribute 'set_tls13_ciphersuites'`.
 - **Cause.** The bounds had never been tried. A fresh installation takes the newest of everything.
 - **Fix.** pyOpenSSL 25.2 and cryptography 45.0.7 are the least. With those, and all others at their lowest, the demo passes.
+
+## A hospital without a score spoilt the report
+
+- **Symptom.** Found by reading, and shown by `tests/console/test_report.py`. In a job of several epochs, if one
+  hospital had no score (a held-out study that is not finite is enough), the AUROC's axis in `curves.png` lost its
+  numbers. If another's AUROC was undefined too, drawing raised an error before `report.json` was written.
+- **Cause.** With no points to draw, Matplotlib took the line's style, `".-"`, for the data.
+- **Fix.** Such a hospital gets no curve.

@@ -153,6 +153,8 @@ def test_other_machines_are_served_only_with_tls(tmp_path: Path) -> None:
         kits.provision("--trial")
         refusal = splitledger("console", kits.root, "--listen", "0.0.0.0:0", status=2)
         assert "--tls" in refusal.stderr
+        refusal = splitledger("console", kits.root, "--listen", "127.0.0.1:65536", status=2)
+        assert "Give it HOST:PORT." in refusal.stderr
         pair, key = tmp_path / "certificate.pem", tmp_path / "key.pem"
         how = "req -x509 -newkey rsa:2048 -nodes -subj /CN=a -addext subjectAltName=IP:127.0.0.1"
         making = ["openssl", *how.split(), "-out", pair, "-keyout", key]

@@ -81,7 +81,7 @@ class _Public(NamedTuple):
     noise: float  # the job file tells the attacker this
 
     def draw(self, count: int) -> tuple[Tensor, Tensor]:
-        """Some scans, and the same as a hospital would veil them."""
+        """Some scans, and the same with the noise that a hospital would add."""
         scans = self.scans[torch.randint(len(self.scans), (count,))]
         return scans, scans + self.noise * torch.randn_like(scans)
 
@@ -161,9 +161,9 @@ def _train_decoder(bottom: Network, public: _Public) -> Network:
         return pictures
 
     def miss() -> Tensor:
-        scans, veiled = public.draw(4)
+        scans, noisy = public.draw(4)
         with torch.no_grad():
-            activations = bottom(veiled)
+            activations = bottom(noisy)
         return functional.mse_loss(decoder(activations), scans)
 
     _descend(layers.parameters(), miss, steps=300, rate=0.005)

@@ -66,7 +66,7 @@ def draw_curves(notes: dict[str, list[Note]], path: Path) -> None:
             areas.plot(int(name.rpartition("-")[2]), area, "o", color=_STRONG)
         areas.set(title="Final held-out AUROC", xlabel="hospital")
     else:
-        for curve in curves:
+        for curve in filter(None, curves):  # a hospital may have been unable to score itself
             areas.plot(*zip(*sorted(curve.items()), strict=True), ".-", color=_STRONG, alpha=0.5)
         areas.set(title="Held-out AUROC at each hospital", xlabel="epochs")
     areas.axhline(0.5, color="grey", linestyle=":")
