@@ -293,3 +293,31 @@ the code of its day, since any change to the nodes moves every later random draw
   numbers. If another's AUROC was undefined too, drawing raised an error before `report.json` was written.
 - **Cause.** With no points to draw, Matplotlib took the line's style, `".-"`, for the data.
 - **Fix.** Such a hospital gets no curve.
+
+## A hospital took another's state folder for its own
+
+- **Symptom.** Found by an independent audit (`python -m tests.independent drill DIR wrong-disks`). On a copy of
+  another hospital's folder it hung, distrusting every server, or stopped and blamed its own code.
+- **Cause.** Nothing tied a checkpoint or a memo to a hospital or a run.
+- **Fix.** The file `owner` does. What others left is moved aside, not deleted, since a part of another run's
+  snapshot may be its only copy (`test_a_hospital_comes_back_with_the_disk_of_another`).
+
+## A rebuild said nothing, however long it took
+
+- **Symptom.** Found by the same audit: 20 s of rebuilding, and no word in the log or in `waiting`.
+- **Cause.** Each step was a wait of its own, and a wait is reported only after 3 s.
+- **Fix.** One wait lasts until the hospital has caught up (`test_a_rebuild_of_many_short_steps_is_reported_as_one_wait`).
+
+## A cache that could not be written stopped a hospital
+
+- **Symptom.** Found by reading. If a scan was lost from the cache during training and could not be put back,
+  the hospital stopped (`test_a_cache_that_can_no_longer_be_written_changes_no_bit`).
+- **Cause.** The error that helps at the start was raised then too, although the scan was at hand.
+- **Fix.** During training it uses the scan and goes on. A write that fails also leaves no draft behind.
+
+## A server's memory was checked against the first hospitals alone
+
+- **Symptom.** Found by reading. If every first site had under 32 studies, a `trunk_memory_mib` was accepted that
+  a later hospital's batch could never fit (`test_a_job_of_small_sites_needs_room_for_a_later_site_s_full_batch`).
+- **Cause.** The largest batch was taken from `studies`, and a server's job does not know who will be admitted.
+- **Fix.** It is always a full batch.

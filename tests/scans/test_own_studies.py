@@ -107,6 +107,14 @@ def test_a_damaged_or_lost_cache_changes_no_bit(tmp_path: Path, place: int | Non
     assert running.training(ALL).scans.tobytes() == before
 
 
+def test_a_cache_that_can_no_longer_be_written_changes_no_bit(tmp_path: Path) -> None:
+    studies = open_studies(small_site(tmp_path), NAME)
+    before = studies.training(ALL).scans.tobytes()
+    shutil.rmtree(tmp_path / "cache")
+    (tmp_path / "cache").touch()  # in the folder's way
+    assert studies.training(ALL).scans.tobytes() == before
+
+
 def test_a_file_that_changes_during_a_run_never_reaches_a_batch(tmp_path: Path) -> None:
     studies = open_studies(small_site(tmp_path), NAME)
     before = numbers(studies.training(ALL).scans)

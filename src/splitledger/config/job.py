@@ -127,10 +127,6 @@ class Job(Section, frozen=True, kw_only=True):
         return sum(map(self.steps_of, self.hospitals[: len(self.studies)]))
 
     @property
-    def largest_batch(self) -> int:
-        return min(BATCH_STUDIES, max(self.studies))
-
-    @property
     def round_steps(self) -> int:
         return training.round_steps(self.training, self.total_steps, self.trunk_servers)
 

@@ -52,9 +52,12 @@ class Cache:
             self._folder.mkdir(0o700, parents=True, exist_ok=True)  # it holds patient data
             path.parent.mkdir(exist_ok=True)
             descriptor, draft = tempfile.mkstemp(dir=path.parent)
-            with os.fdopen(descriptor, "wb") as file:
-                file.write(_header(stamp, digest) + content)
-            Path(draft).replace(path)
+            try:
+                with os.fdopen(descriptor, "wb") as file:
+                    file.write(_header(stamp, digest) + content)
+                Path(draft).replace(path)
+            finally:
+                Path(draft).unlink(missing_ok=True)  # or a full disk would gain a file each try
         except OSError as error:
             raise BadInputError(
                 f"{self._folder}: {error.strerror}. Set `scans.cache` to a folder that this user "

@@ -6,7 +6,6 @@ its header rewritten, and another decoder is noticed if it changes a bit. The di
 the hospital's secret, and lie with its credentials, as they must outlast its state.
 """
 
-import os
 from pathlib import Path
 
 import msgspec
@@ -14,6 +13,7 @@ import msgspec
 from splitledger.data.own import OwnStudies
 from splitledger.errors import BadInputError
 from splitledger.protocol.steps import private_digest
+from splitledger.storage.files import write_durably
 
 _Fingerprint = dict[str, tuple[bytes, bytes]]
 
@@ -45,11 +45,7 @@ def take(path: Path, own: OwnStudies, secret: bytes) -> None:
     if path.exists():
         return
     try:
-        with (draft := path.with_suffix(".draft")).open("wb") as file:
-            file.write(msgspec.msgpack.encode(_fingerprint(own, secret)))
-            file.flush()
-            os.fsync(file.fileno())
-        draft.replace(path)
+        write_durably(path, msgspec.msgpack.encode(_fingerprint(own, secret)))
     except OSError as error:
         raise BadInputError(f"{path}: {error.strerror}. Let this user write there.") from None
 

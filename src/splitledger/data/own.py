@@ -4,6 +4,7 @@ The digest of each decoded scan is held from then on. If the cache fails, the sc
 and must give the same digest. So nothing that happens to the files can change a batch.
 """
 
+import contextlib
 import functools
 import logging
 import time
@@ -109,7 +110,8 @@ class OwnStudies:
             problem = f"can no longer be read ({why(error)})"
         else:
             if digest_of(scan.tobytes()) == digest:
-                self._cache.write(key, stamp, scan)
+                with contextlib.suppress(BadInputError):  # a full disk must cost only time
+                    self._cache.write(key, stamp, scan)
                 return scan
             problem = "has changed since training began"
         raise FatalError(f"{self.origin}: {study.name} {problem}. Restore it, and start again.")

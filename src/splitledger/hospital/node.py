@@ -8,6 +8,7 @@ restart and the rebuilding of a lost disk all go this one way.
 
 import asyncio
 import collections
+import contextlib
 import itertools
 import logging
 import random
@@ -87,6 +88,7 @@ class Hospital:
         self._unheard: collections.deque[Item] = collections.deque()  # of the latest news
         self._is_caught_up = False
         self._has_joined = False
+        self._rebuild_wait: contextlib.ExitStack | None = None
         self._open: dict[StepId, tuple[Attempt, asyncio.Task[None]]] = {}
 
         self._store = store = Store(name, run, job, model, secret, ports.records)
@@ -114,7 +116,8 @@ class Hospital:
         await self._parts.check_files()
         if self.standing.scored:
             return
-        async with self._tasks, self._rebuilder:
+        async with self._tasks, self._rebuilder, contextlib.AsyncExitStack() as ending:
+            ending.callback(self._end_rebuild_wait)
             await race(
                 self._follow(),
                 self._take_part(),
@@ -175,7 +178,9 @@ class Hospital:
             if not self._has_joined:
                 self._history.recall(news.memo)
             await self._hear(news.items)
-            self._is_caught_up |= not news.more
+            if not news.more:
+                self._is_caught_up = True
+                self._end_rebuild_wait()
             self._changed.notify()
             # It yields in any case, so that the steps submitted on this news are in the next memo.
             await asyncio.sleep(max(0, asked_s + _FOLLOW_S - now_s()))
@@ -236,14 +241,25 @@ class Hospital:
     async def _recompute(self, save: Save) -> bytes:
         later = (item.fact.save for item in self._unheard if isinstance(item.fact, Saved))
         lost = (each for each in later if not self._store.gradient(each))
-        with self._ports.waits.on("its weights to be rebuilt from the log"):
-            gradient, _ = await self._rebuilder.recompute(save, lost)
+        self._begin_rebuild_wait()
+        gradient, _ = await self._rebuilder.recompute(save, lost)
         if self._store.digest(gradient) != save.private_digest:
             raise FatalError(
                 f"Step {save.step.id.text(self._run)} (batch {save.step.batch}) no longer gives "
                 "what it gave when it was saved. Restore this hospital's studies and its secret."
             )
         return gradient
+
+    def _begin_rebuild_wait(self) -> None:
+        """One wait spans all the steps, since each alone is too short to be reported."""
+        if not self._rebuild_wait:
+            self._rebuild_wait = wait = contextlib.ExitStack()
+            wait.enter_context(self._ports.waits.on("its weights to be rebuilt from the log"))
+
+    def _end_rebuild_wait(self) -> None:
+        if self._rebuild_wait:
+            self._rebuild_wait.close()
+        self._rebuild_wait = None
 
     def _drop(self, refused: Refused) -> None:
         self._history.refused(self.standing.heard, refused.step, refused.reason)

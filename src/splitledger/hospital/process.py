@@ -12,6 +12,7 @@ from splitledger.data.hospital import open_unchanged
 from splitledger.hospital.diary import DiaryFiles
 from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.node import Hospital, HospitalPorts
+from splitledger.hospital.ownership import take_over
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.check import check_network
@@ -43,11 +44,12 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
     model = BottomAndHead(job, config.name, secret, studies, credentials.starting_weights())
     check_network(job, len(model.findings))
     terms = own_terms(job)
-    step_bytes = job.largest_batch * model.cut.activation_bytes
+    step_bytes = job.batch_studies(config.name, 0) * model.cut.activation_bytes
     passes = PassWorkers(config.threads, _TENSORS_A_STEP * job.in_flight * step_bytes)
     updates = ThreadWorkers(1, "updates")
 
     async def train(waits: Waits) -> None:
+        take_over(state, config.name, config.run)
         with (
             closing(SqliteRecords(state, waits)) as records,
             closing(TlsNetwork(credentials, config.servers, proxy=config.proxy)) as network,

@@ -4,7 +4,7 @@ import asyncio
 from dataclasses import dataclass
 
 from splitledger.concurrency import Waits, race
-from splitledger.config.job import Job
+from splitledger.config.job import BATCH_STUDIES, Job
 from splitledger.config.node import role_of
 from splitledger.protocol import messages
 from splitledger.protocol.entries import Begin, Retire
@@ -96,7 +96,7 @@ class TrunkServer:
         # Steps.
         self._shares = shares = Shares(job.in_flight)
         self._room = room = room_of_server(
-            job, slots, model.held_bytes(job.largest_batch), weights_bytes
+            job, slots, model.held_bytes(BATCH_STUDIES), weights_bytes
         )
         self._grants = grants = Grants(job, room, archive, peers, follower, versions)
         self._scribe = scribe = Scribe(archive, peers, follower, network)
