@@ -321,3 +321,27 @@ the code of its day, since any change to the nodes moves every later random draw
   a later hospital's batch could never fit (`test_a_job_of_small_sites_needs_room_for_a_later_site_s_full_batch`).
 - **Cause.** The largest batch was taken from `studies`, and a server's job does not know who will be admitted.
 - **Fix.** It is always a full batch.
+
+## A server said that it waited for one that had been drained
+
+- **Symptom.** Its `waiting` file named a connection to a server that had left the run.
+- **Cause.** Any failed call counted as an obstacle until the next answer from anybody, and servers call one
+  that is gone twice a second. Looked at twice a second too, that could seem unbroken. For the last server of a
+  run it was unbroken.
+- **Fix.** A failed call counts only if no server has answered for 2 s, and never for a server that the log
+  has retired.
+
+## A hospital was retired for absence while it rebuilt its weights
+
+- **Symptom.** The audit's `slow-rebuild`, with `retire_after_s = 20` on a 200 Mbit/s link: retired for good
+  while servers were running its passes.
+- **Cause.** Only a request for news counted as being there, and a hospital makes none until it has computed
+  a whole page of steps again.
+- **Fix.** It is also there for as long as it borrows the trunk.
+
+## Asking for a negative position made a server discard its log
+
+- **Symptom.** Found by reading, and shown by `tests/simulation/test_callers.py`. No command sends this.
+- **Cause.** `FetchLog.after` was any integer. The server looked for entry -1, took its absence for damage
+  and set its records aside, so an operator's certificate was enough to do that to every server.
+- **Fix.** Such a message is no longer decoded.

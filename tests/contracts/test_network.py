@@ -169,3 +169,22 @@ async def test_a_server_cannot_pass_for_another(bench: RealBench) -> None:
         with pytest.raises(LinkError, match="mismatch"):
             async with TlsNetwork(credentials, {"trunk-1": bench.address}).dial("trunk-1"):
                 pass
+
+
+@on_real
+async def test_one_server_out_of_reach_is_no_obstacle_while_another_answers(bench: Bench) -> None:
+    async with bench.served_by(echo) as network:
+        assert isinstance(network, TlsNetwork)
+        network.learn({"trunk-9": "127.0.0.1:1"})
+
+        async def obstacle_after_calling_it() -> str | None:
+            with pytest.raises(LinkError):
+                async with network.dial("trunk-9"):
+                    pass
+            return network.trust.obstacle
+
+        assert "a connection to trunk-9" in (await obstacle_after_calling_it() or "")
+        await echoed(network)
+        assert await obstacle_after_calling_it() is None
+        await asyncio.sleep(SILENCE_S)
+        assert "a connection to trunk-9" in (await obstacle_after_calling_it() or "")

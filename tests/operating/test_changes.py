@@ -8,10 +8,13 @@ from pathlib import Path
 import pytest
 
 from splitledger.cluster.launcher import Cluster, launch
+from splitledger.concurrency import Waits
 from splitledger.config.folder import RunFolder
 from splitledger.errors import FatalError
 from splitledger.operations import orders
+from splitledger.process import waiting_path
 from splitledger.protocol.messages import Status
+from splitledger.protocol.ports import SILENCE_S
 from tests.clusters import Run, splitledger, wait_until, write_job
 
 QUICK_ROUNDS = "[training]\nround_steps = 1"  # so that there is history to prune
@@ -139,3 +142,19 @@ def test_pruning_says_what_it_costs_and_then_costs_that(tmp_path: Path) -> None:
     splitledger("run", job, "--dir", root)
     Run(folder).assert_promises_kept()
     assert not oldest_sums()
+
+
+def test_no_server_says_that_it_waits_for_one_that_has_left(tmp_path: Path) -> None:
+    job = write_job(tmp_path, "studies = [6400]", "trunk_servers = 3")
+
+    async def operate() -> None:
+        async with launch(job, tmp_path / "run") as cluster:
+            await cluster.until_saved(1)
+            await orders.pause(cluster.operator)
+            await say(cluster, "drain", "trunk-0")
+            await say(cluster, "retire", "trunk-1")
+            await asyncio.sleep(SILENCE_S + 2 * Waits.NOTICE_S)
+            waiting = waiting_path(cluster.folder.state("trunk-2"))
+            assert not waiting.exists(), waiting.read_text()
+
+    asyncio.run(operate())

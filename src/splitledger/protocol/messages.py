@@ -218,7 +218,7 @@ class Version(Tagged, frozen=True):
 
 
 class FetchLog(Tagged, frozen=True):
-    after: int
+    after: Number
 
 
 class Log(Tagged, frozen=True):

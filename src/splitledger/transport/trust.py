@@ -5,14 +5,17 @@ is checked again at every conversation, for it may have been revoked or have exp
 """
 
 import contextlib
+import math
 import re
 import weakref
+from collections.abc import Callable
 
+from splitledger.concurrency import now_s
 from splitledger.errors import BadInputError
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import RENEW, Credentials
 from splitledger.identity.revocations import Revocations
-from splitledger.protocol.ports import DeclinedError, LinkError
+from splitledger.protocol.ports import SILENCE_S, DeclinedError, LinkError
 from splitledger.transport.channel import TlsChannel
 
 _REVOKED = f"the operator has revoked this node's certificate. Ask why. {RENEW}"
@@ -26,6 +29,8 @@ class Trust:
         self._peers = weakref.WeakKeyDictionary[TlsChannel, Certificate]()
         self._rejected: dict[str, str] = {}  # why each server did not take our certificate,
         self._unreached: dict[str, str] = {}  # or was not reached, since any last answered
+        self._answered_s = -math.inf
+        self.has_left: Callable[[str], bool] = lambda _: False  # set by a node that reads the log
 
     def admit(self, channel: TlsChannel, shown: Certificate) -> bool:
         """Notes the certificate that a new connection's peer has shown. Returns `holds`."""
@@ -44,11 +49,16 @@ class Trust:
                 channel.hang_up()
 
     def note_answer(self) -> None:
+        self._answered_s = now_s()
         self._rejected.clear()
         self._unreached.clear()
 
     def note_unreached(self, server: str, error: LinkError) -> None:
-        self._unreached[server] = str(error)
+        """That holds this node up only if no other server answers, and this one is in the run."""
+        if self.has_left(server):
+            self._unreached.pop(server, None)
+        elif now_s() - self._answered_s >= SILENCE_S:
+            self._unreached[server] = str(error)
 
     def note_rejection(self, server: str, error: LinkError) -> str | None:
         """Returns why the server would not take our certificate, if the error means that."""

@@ -1,12 +1,17 @@
 """What the trunk servers know of hospitals apart from the log: who is there, and their memos.
 
 It is hearsay, held in memory and passed on in heartbeats. No step's outcome rests on it.
+
+A hospital is *here* at a server where it asks for news or borrows the trunk. That server *tells*
+the hubs, and the others *hear* of it from them. One that no server has seen for `retire_after_s` is
+retired.
 """
 
 import asyncio
 import collections
+import contextlib
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 
 from splitledger.concurrency import now_s
 from splitledger.protocol.messages import Memo
@@ -20,14 +25,25 @@ class Attendance:
     def __init__(self, state: State) -> None:
         self._state = state
         self._memos: dict[str, Memo] = {}
-        self._seen_s: dict[str, float] = {}  # by any server
+        self._seen_s: dict[str, float] = {}  # when each hospital was last seen by any server
         self._told_s: dict[str, float] = {}  # by this one, or by one that said so itself
         self._here_s: dict[str, float] = {}  # by this one
         self._pages_told: collections.Counter[str] = collections.Counter()  # to each server
+        self._borrowers: list[str] = []  # a hospital for each pass that it has borrowed
 
     def came(self, hospital: str, memo: Memo) -> None:
         self._here_s[hospital] = now_s()
         self.told_of({hospital: memo})
+
+    @contextlib.contextmanager
+    def borrowing(self, hospital: str) -> Iterator[None]:
+        """A hospital that is rebuilding its weights may ask for no news for a long time."""
+        self.came(hospital, Memo())
+        self._borrowers.append(hospital)
+        try:
+            yield
+        finally:
+            self._borrowers.remove(hospital)
 
     def told_of(self, memos: dict[str, Memo]) -> None:
         """At first hand. A hub passes on nothing else, or a rumour could go round for ever."""
@@ -82,6 +98,8 @@ class Attendance:
         while True:
             before_s, left = now_s(), {name: of.batches.left for name, of in accounts.items()}
             await asyncio.sleep(1)
+            for hospital in self._borrowers:
+                self.came(hospital, Memo())
             was_paused = now_s() - before_s > 1 + _LATELY_S
             if was_paused or self._state.paused or not is_watching():
                 since_s = now_s()

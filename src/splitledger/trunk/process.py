@@ -63,6 +63,7 @@ async def run_server(config: NodeConfig) -> None:
             ports = ServerPorts(network, ledger, records, blobs, parts, passes, rounds, waits)
             slots = 2 * config.threads
             server = TrunkServer(config.name, config.run, job, terms, model, slots, ports)
+            network.trust.has_left = lambda name: name in server.archive.state.retired
             await race(server.run(), keep_up(network, waits))
 
     try:

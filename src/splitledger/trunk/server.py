@@ -143,7 +143,8 @@ class TrunkServer:
             case messages.Ask():
                 await self._passes.train(channel, opening)
             case messages.Borrow():
-                await self._passes.lend(channel, opening)
+                with self._attendance.borrowing(channel.peer):
+                    await self._passes.lend(channel, opening)
             case messages.Follow():
                 await channel.send(await self._feeds.news(channel.peer, opening))
             case messages.AskSnapshots():

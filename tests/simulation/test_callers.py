@@ -1,0 +1,66 @@
+"""How servers treat callers that no seed brings, in the simulator's exact time."""
+
+import asyncio
+import contextlib
+from collections.abc import Iterator
+
+from splitledger.config.job import Job
+from splitledger.protocol.messages import Borrow, FetchLog, Grant, Log
+from splitledger.protocol.ports import LinkError
+from tests.simulation.machines import Alliance
+from tests.simulation.network import FakeNetwork
+from tests.simulation.shape import Shape
+from tests.simulation.world import World
+
+JOB = Job(studies=(32, 32), trunk_servers=3, retire_after_s=6.0)
+
+
+@contextlib.contextmanager
+def training_without_hospital_1() -> Iterator[Alliance]:
+    alliance = Alliance(World(seed=0), Shape(JOB, 4, 0.002, 0.002, 0.03, 0, 0, "hospital", {}))
+    for machine in alliance.servers + alliance.hospitals[:1]:
+        machine.start()
+    try:
+        yield alliance
+        assert not alliance.world.failure
+    finally:
+        alliance.end()
+
+
+def test_a_hospital_that_only_borrows_the_trunk_is_not_absent() -> None:
+    """One that is rebuilding its weights asks for no news until it has done a whole page."""
+
+    async def rebuild(network: FakeNetwork) -> None:
+        for hold_s in [0.0] * 5 + [1.4 * JOB.retire_after_s]:
+            with contextlib.suppress(LinkError):
+                async with network.dial("trunk-2") as channel:  # not the server that retires
+                    await channel.send(Borrow(0, 32, backward=True))
+                    await channel.receive(Grant)
+                    await asyncio.sleep(hold_s)
+                    raise LinkError("it hangs up")
+            await asyncio.sleep(JOB.retire_after_s / 3)
+
+    with training_without_hospital_1() as alliance:
+        world, retired = alliance.world, alliance.oracle.replay.retired
+        hospital = alliance.spawn("hospital-1")
+        network = FakeNetwork(alliance.wires, hospital, JOB.servers)
+        world.run(hospital.create_task(rebuild(network)).done)
+        assert not retired
+        gone_s = world.now_s
+        world.run(lambda: world.now_s > gone_s + 2 * JOB.retire_after_s)
+        assert list(retired) == ["hospital-1"]
+
+
+def test_asking_for_entries_before_the_first_does_not_cost_a_server_its_records() -> None:
+    async def ask(network: FakeNetwork) -> None:
+        await asyncio.sleep(1)
+        with contextlib.suppress(LinkError):
+            async with network.dial("trunk-0") as channel:
+                await channel.send(FetchLog(after=-2))
+                await channel.receive(Log)
+
+    with training_without_hospital_1() as alliance:
+        operator = alliance.spawn("operator")
+        asking = operator.create_task(ask(FakeNetwork(alliance.wires, operator, JOB.servers)))
+        alliance.world.run(asking.done)
+        assert alliance.servers[0].process
