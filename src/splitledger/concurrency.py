@@ -69,7 +69,7 @@ async def both(first: Coroutine[Any, Any, T], second: Coroutine[Any, Any, U]) ->
 
 
 async def every(awaitables: Iterable[Awaitable[T]]) -> list[T]:
-    """Like `both`, for any number of one kind."""
+    """Like `both`, for any number whose results are of one type. `both` keeps two types apart."""
     tasks = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
     try:
         return await asyncio.gather(*tasks)

@@ -13,7 +13,7 @@ import asyncio
 import collections
 import itertools
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import NamedTuple, NoReturn
 
 from splitledger.concurrency import race, stop
 from splitledger.config.job import Job
@@ -87,7 +87,7 @@ class Closer:
         finally:
             await stop(*(each.total for each in summing))
 
-    async def _sum_from(self, start: int, summing: collections.deque[_Summing]) -> None:
+    async def _sum_from(self, start: int, summing: collections.deque[_Summing]) -> NoReturn:
         """Begins to add up each round as soon as it is due."""
         state, (fewest, most) = self._state, round_span(self._job.round_steps)
 
@@ -107,6 +107,7 @@ class Closer:
             start += len(steps)
 
     async def _close_from(self, first: int, summing: collections.deque[_Summing]) -> None:
+        """Returns once the log has taken another server's round in place of its own."""
         trunk = await self._versions.state_at(first - 1)
         for version in itertools.count(first):
             await self._archive.changed.until(lambda: summing)

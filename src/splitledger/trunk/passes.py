@@ -54,7 +54,7 @@ class _Kept(NamedTuple):
     version: int
     version_steps: int
     gradient: Blob
-    size: float
+    norm: float
     shard: tuple[str, ...]
 
 
@@ -124,7 +124,7 @@ class Passes:
             heard=vote.heard,
             activation_bytes=channel.payload_bytes_received - features_bytes,
             gradient_bytes=channel.payload_bytes_sent - features_bytes,
-            size=kept.size,
+            size=kept.norm,
         )
 
     async def lend(self, channel: Channel, borrow: Borrow) -> None:
