@@ -4,10 +4,12 @@ CLEAN := build/clean
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 # A test on a real cluster is about ten processes, so a worker wants a few cores to itself.
 WORKERS ?= $(shell n=$$(nproc); echo $$(( n < 4 ? 2 : n > 24 ? 8 : (n + 2) / 3 )))
-# etcd is the ledger. Spin checks the specification, with a C compiler. Tests dial through tinyproxy.
+# etcd is the ledger. Spin checks the specification, with a C compiler. Tests dial through tinyproxy,
+# and make the console a certificate with openssl.
 MISSING = $(strip $(if $(shell command -v etcd),,etcd-server) \
 	$(if $(shell command -v spin),,spin) \
 	$(if $(shell command -v tinyproxy),,tinyproxy-bin) \
+	$(if $(shell command -v openssl),,openssl) \
 	$(if $(shell command -v gcc),,gcc libc6-dev))
 
 apt_install = $(if $(shell command -v apt-get), \

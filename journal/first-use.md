@@ -43,7 +43,7 @@ noticed until a machine was destroyed ten seconds later. That left one server, a
 for five minutes, until trunk-0 was started again. Nothing was lost. Under systemd it would have restarted
 at once, and hidden the bug.
 
-No test had caught a console's look in that second. `tests/console/test_attendance.py` now makes it, and
+No test had caught a console's look in that second. `tests/protocol/test_attendance.py` now makes it, and
 fails without the mend. The admission itself was not repeated on the machines.
 
 Meanwhile `snapshot` said that `status` would say why, and `status` did not: it read what nodes wait for

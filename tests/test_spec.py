@@ -37,14 +37,14 @@ def assert_proved(report: str) -> None:
 
 
 @pytest.mark.parametrize("model", MODELS)
-def test_the_model_holds(tmp_path: Path, model: str):
+def test_the_model_holds(tmp_path: Path, model: str) -> None:
     assert_proved(check(tmp_path, model, optimise=True))
 
 
-def test_raft_needs_no_gate_while_disks_are_sound(tmp_path: Path):
+def test_raft_needs_no_gate_while_disks_are_sound(tmp_path: Path) -> None:
     assert_proved(check(tmp_path, "gate", "BUG_NO_GATE", "SOUND_DISKS"))
 
 
 @pytest.mark.parametrize(("model", "bug"), BUGS)
-def test_a_planted_bug_is_found(tmp_path: Path, model: str, bug: str):
+def test_a_planted_bug_is_found(tmp_path: Path, model: str, bug: str) -> None:
     assert "pan:1: assertion violated" in check(tmp_path, model, bug)

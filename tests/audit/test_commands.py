@@ -7,7 +7,7 @@ from tests.audit.forger import with_flipped_bit
 from tests.clusters import splitledger
 
 
-def test_log_has_every_study_once(folder):
+def test_log_has_every_study_once(folder) -> None:
     steps = map(json.loads, splitledger("log", folder.root, "--json").stdout.splitlines())
     saved = [step for step in steps if step["outcome"] == "saved"]
     own = [(s["epoch"], s["batch"], s["studies"]) for s in saved if s["hospital"] == "hospital-1"]
@@ -15,7 +15,7 @@ def test_log_has_every_study_once(folder):
     assert saved[0]["step_id"] in splitledger("log", folder.root).stdout
 
 
-def test_verify_and_replay_pass_a_real_run_and_fail_a_spoiled_one(folder):
+def test_verify_and_replay_pass_a_real_run_and_fail_a_spoiled_one(folder) -> None:
     splitledger("verify", folder.root)
     passed = splitledger("replay", folder.root, "--json")
     parties, job = json.loads(passed.stdout), folder.job()
@@ -28,12 +28,12 @@ def test_verify_and_replay_pass_a_real_run_and_fail_a_spoiled_one(folder):
         assert str(path) in splitledger(command, folder.root, status=1).stdout
 
 
-def test_baseline_scores_the_site_that_it_trained_on(folder):
+def test_baseline_scores_the_site_that_it_trained_on(folder) -> None:
     done = splitledger("baseline", folder.job_file, "--alone", "hospital-1", "--json")
     assert list(json.loads(done.stdout)["auroc"]["hospitals"]) == ["hospital-1"]
 
 
-def test_bad_input_names_the_mend(folder):
+def test_bad_input_names_the_mend(folder) -> None:
     no_run = splitledger("log", folder.root / "nodes", status=2)
     no_choice = splitledger("baseline", folder.job_file, status=2)
     assert "given to `run` or `provision`" in no_run.stderr

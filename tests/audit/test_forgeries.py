@@ -35,7 +35,7 @@ def refuse_and_retry_last_step(forger: Forger) -> None:
     forger.write_history(SITE, [*forger.history(SITE)[:-1], *itertools.starmap(forger.line, told)])
 
 
-def test_the_forger_is_good_enough_to_pass_with_a_possible_story(forger):
+def test_the_forger_is_good_enough_to_pass_with_a_possible_story(forger) -> None:
     refuse_and_retry_last_step(forger)
     forger.end_with(SITE, forger.weights_after(SITE, forger.saved(SITE)), filed=True)
     assert not problems(forger)
@@ -47,14 +47,16 @@ def test_the_forger_is_good_enough_to_pass_with_a_possible_story(forger):
     [([0, 1, 2, 2, 3, 4, 5, 6], 8), ([0, 1, 3, 4, 5, 6], 6)],
     ids=["doubled", "missing"],
 )
-def test_a_miscounted_step_whose_weights_are_even_filed_in_the_log(forger, applied, updates):
+def test_a_miscounted_step_whose_weights_are_even_filed_in_the_log(
+    forger, applied, updates
+) -> None:
     steps = [forger.saved(SITE)[number] for number in applied]
     forger.end_with(SITE, forger.weights_after(SITE, steps), filed=True)
     assert f"has had {updates} updates, but the log has 7" in problems(forger)
     assert differing(replayed(forger)) == [SITE]
 
 
-def test_a_step_doubled_under_a_new_id(forger):
+def test_a_step_doubled_under_a_new_id(forger) -> None:
     steps = forger.saved(SITE)
     again = under_next_id(steps[-1].save)
     forger.substitute(steps[-1].save, steps[-1].save, again)
@@ -65,7 +67,7 @@ def test_a_step_doubled_under_a_new_id(forger):
     assert differing(replayed(forger)) == [SITE]
 
 
-def test_a_step_missing_from_the_log(forger):
+def test_a_step_missing_from_the_log(forger) -> None:
     missing = forger.saved(SITE)[-1].save
     forger.substitute(missing)
     forger.publish()
@@ -74,14 +76,14 @@ def test_a_step_missing_from_the_log(forger):
     assert SITE in differing(replayed(forger))
 
 
-def test_a_pair_applied_out_of_order(forger):
+def test_a_pair_applied_out_of_order(forger) -> None:
     first, second, *rest = forger.saved(SITE)
     forger.end_with(SITE, forger.weights_after(SITE, [second, first, *rest]), filed=False)
     assert f"snapshot {forger.final} at {SITE}, does not have the digest" in problems(forger)
     assert differing(replayed(forger)) == [SITE]
 
 
-def test_a_pair_reordered_in_the_log(forger):
+def test_a_pair_reordered_in_the_log(forger) -> None:
     *_, first, second = forger.saved(SITE)
     forger.swap(first.save, second.save)
     forger.publish()
@@ -90,7 +92,7 @@ def test_a_pair_reordered_in_the_log(forger):
     assert SITE in differing(replayed(forger))
 
 
-def test_a_refused_step_that_was_applied(forger):
+def test_a_refused_step_that_was_applied(forger) -> None:
     refuse_and_retry_last_step(forger)
     steps = forger.saved(SITE)
     forger.end_with(SITE, forger.weights_after(SITE, [*steps, steps[-1]]), filed=True)
@@ -99,7 +101,7 @@ def test_a_refused_step_that_was_applied(forger):
 
 
 @pytest.mark.parametrize("node", [SITE, "trunk-1"])
-def test_a_mixed_snapshot(forger, node):
+def test_a_mixed_snapshot(forger, node) -> None:
     holders = [node] if node == SITE else forger.log.job.servers
     for state in map(forger.folder.state, holders):
         shutil.copy(part_path(state, 0), part_path(state, forger.final))
@@ -109,35 +111,35 @@ def test_a_mixed_snapshot(forger, node):
         load_snapshot(forger.folder, forger.log, forger.final)
 
 
-def test_a_mixed_snapshot_that_is_even_filed_in_the_log(forger):
+def test_a_mixed_snapshot_that_is_even_filed_in_the_log(forger) -> None:
     forger.end_with(SITE, part_path(forger.folder.state(SITE), 0).read_bytes(), filed=True)
     assert "updates, but the log has 7" in problems(forger)
     assert differing(replayed(forger)) == [SITE]
 
 
 @pytest.mark.parametrize("node", [SITE, "trunk-1"])
-def test_a_flipped_bit_in_a_part(forger, node):
+def test_a_flipped_bit_in_a_part(forger, node) -> None:
     path = part_path(forger.folder.state(node), forger.final)
     path.write_bytes(with_flipped_bit(path.read_bytes()))
     assert str(path) in problems(forger)
     assert differing(replayed(forger)) == [node]
 
 
-def test_a_flipped_bit_in_a_checkpoint_with_a_valid_checksum(forger):
+def test_a_flipped_bit_in_a_checkpoint_with_a_valid_checksum(forger) -> None:
     *older, newest = forger.standing(SITE).states
     forger.amend_standing(SITE, states=[*older, with_flipped_bit(newest)])
     assert f"does not match its part of snapshot {forger.final}" in problems(forger)
     assert differing(replayed(forger)) == [SITE]
 
 
-def test_only_replay_sees_wrong_weights_that_every_record_vouches_for(forger):
+def test_only_replay_sees_wrong_weights_that_every_record_vouches_for(forger) -> None:
     first, second, *rest = forger.saved(SITE)
     forger.end_with(SITE, forger.weights_after(SITE, [second, first, *rest]), filed=True)
     assert not problems(forger)
     assert f"the part of {SITE} differs" in replayed(forger).differences[0]
 
 
-def test_replay_names_the_first_step_that_diverges(forger):
+def test_replay_names_the_first_step_that_diverges(forger) -> None:
     _, _, one, other, *_ = (saved.save for saved in forger.saved(SITE))
     forger.substitute(one, replace(one, step=replace(one.step, batch=other.step.batch)))
     forger.substitute(other, replace(other, step=replace(other.step, batch=one.step.batch)))
@@ -147,7 +149,7 @@ def test_replay_names_the_first_step_that_diverges(forger):
     assert {SITE, *forger.log.job.servers} <= set(differing(result))
 
 
-def test_a_pending_snapshot_is_named_and_cannot_be_loaded(forger):
+def test_a_pending_snapshot_is_named_and_cannot_be_loaded(forger) -> None:
     assert set(load_snapshot(forger.folder, forger.log, 0)) == {TRUNK, *forger.log.job.hospitals}
     forger.substitute(forger.final_part(SITE))
     forger.publish()
@@ -159,7 +161,7 @@ def test_a_pending_snapshot_is_named_and_cannot_be_loaded(forger):
         load_snapshot(forger.folder, log, forger.final)
 
 
-def test_a_retired_hospital_is_named_and_its_rounds_are_taken_from_their_sums(forger):
+def test_a_retired_hospital_is_named_and_its_rounds_are_taken_from_their_sums(forger) -> None:
     gone = "hospital-1"
     shutil.rmtree(forger.folder.credentials(gone))
     with pytest.raises(BadInputError, match="Restore the hospital's secret"):

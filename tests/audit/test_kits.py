@@ -23,14 +23,14 @@ def kit(tmp_path) -> Iterator[RunFolder]:
         yield RunFolder(kits.kit(SITE))
 
 
-def test_verify_finds_a_part_that_has_been_emptied(kit):
+def test_verify_finds_a_part_that_has_been_emptied(kit) -> None:
     splitledger("verify", kit.root)
     path = part_path(kit.state(SITE), 0)
     path.write_bytes(b"")
     assert str(path) in splitledger("verify", kit.root, status=1).stdout
 
 
-def test_replay_fails_on_a_checkpoint_that_is_damaged(kit):
+def test_replay_fails_on_a_checkpoint_that_is_damaged(kit) -> None:
     splitledger("replay", kit.root)
     path = records_path(kit.state(SITE))
     path.write_bytes(b"damaged" * 1000)

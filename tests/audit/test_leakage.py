@@ -23,6 +23,7 @@ from splitledger.learning.tensors import decode, from_wire
 from splitledger.learning.trunk import Trunk
 from tests.alliance.kits import Kits
 from tests.clusters import event, splitledger, train
+from tests.medmnist import write_npz
 from tests.repository import EXAMPLES
 
 SMALL_NETWORK = load_job(EXAMPLES / "small-network.toml").network
@@ -39,15 +40,11 @@ def patches(tmp_path):
     labels = chance.integers(0, 2, (7000, 1), dtype=np.uint8)
     images = chance.integers(60, 160, (7000, 16, 16), dtype=np.uint8)
     images[:, 4:8, 4:8] += 20 * labels[:, :, None]
-    splits = {"train": slice(6500), "test": slice(6500, None)}
-    arrays = {f"{split}_images": images[part] for split, part in splits.items()}
-    np.savez(
-        tmp_path / "scans.npz", **arrays, **{f"{s}_labels": labels[p] for s, p in splits.items()}
-    )
+    write_npz(tmp_path / "scans.npz", images, labels, train=slice(6500), test=slice(6500, None))
     return Job(studies=(6500,), network=SMALL_NETWORK, data=Data(npz=str(tmp_path / "scans.npz")))
 
 
-def test_an_unprotected_run_gives_away_its_labels_and_its_scans(folder, tmp_path):
+def test_an_unprotected_run_gives_away_its_labels_and_its_scans(folder, tmp_path) -> None:
     found = leakage(folder.root, "--pictures", tmp_path / "scans.png")
     assert found["steps"] == folder.job().total_steps
     assert found["label_attack_auroc"]["public_head"] > 0.99
@@ -56,12 +53,12 @@ def test_an_unprotected_run_gives_away_its_labels_and_its_scans(folder, tmp_path
     assert (tmp_path / "scans.png").read_bytes().startswith(b"\x89PNG")
 
 
-def test_what_a_trunk_never_received_is_not_attacked(folder):
+def test_what_a_trunk_never_received_is_not_attacked(folder) -> None:
     Credentials(folder.credentials("hospital-1")).secret_file.write_text("00" * 32)
     assert "no longer gives" in splitledger("leakage", folder.root, status=1).stderr
 
 
-def test_a_protected_run_is_rebuilt_replayed_and_overheard_bit_for_bit(tmp_path):
+def test_a_protected_run_is_rebuilt_replayed_and_overheard_bit_for_bit(tmp_path) -> None:
     privacy = ["[privacy]", "label_epsilon = 1", "scan_noise = 0.5"]
     wipe = event(0.5, "wipe", "hospital-0", for_s=1)
     run = train(tmp_path, "studies = [640]", "trunk_servers = 1", *privacy, wipe)
@@ -71,7 +68,7 @@ def test_a_protected_run_is_rebuilt_replayed_and_overheard_bit_for_bit(tmp_path)
     assert max(found["label_attack_auroc"].values()) < bound(1) + found["auroc_margin"]
 
 
-def test_a_hospital_rehearses_from_its_kit(tmp_path):
+def test_a_hospital_rehearses_from_its_kit(tmp_path) -> None:
     with Kits(tmp_path, "studies = [64, 6400]") as kits:
         kits.provision()
     said = splitledger("leakage", kits.kit("hospital-1"), "--steps", 5, "--labels-only").stdout
@@ -79,13 +76,13 @@ def test_a_hospital_rehearses_from_its_kit(tmp_path):
     assert "kit of trunk-0" in splitledger("leakage", kits.kit("trunk-0"), status=2).stderr
 
 
-def test_the_attacks_that_know_no_head_work_too():
+def test_the_attacks_that_know_no_head_work_too() -> None:
     found = attack_labels([rehearse(Job(studies=(1920,)), None, 60)]).as_sent
     assert found["norm"] > 0.7
     assert min(found[name] for name in ("direction", "clustering", "regression")) > 0.85
 
 
-def test_at_epsilon_1_the_gradients_reach_the_bound_and_only_the_scans_pass_it(patches):
+def test_at_epsilon_1_the_gradients_reach_the_bound_and_only_the_scans_pass_it(patches) -> None:
     found = attack_labels([rehearse(replace(patches, privacy=Privacy(label_epsilon=1)), None, 200)])
     from_gradients = [area for name, area in found.as_sent.items() if name not in FROM_SCANS]
     assert found.margin < 0.025
@@ -94,7 +91,7 @@ def test_at_epsilon_1_the_gradients_reach_the_bound_and_only_the_scans_pass_it(p
     assert found.as_sent["scans_and_gradients"] > bound(1) + found.margin
 
 
-def test_at_epsilon_2_the_smallest_site_still_beats_training_alone(patches):
+def test_at_epsilon_2_the_smallest_site_still_beats_training_alone(patches) -> None:
     job = replace(patches, studies=(96, 6000), epochs=2, privacy=Privacy(label_epsilon=2))
     with ThreadPoolExecutor(1) as threads:
         together = Simulation(job, Timing(pass_ticks=2, round_ticks=2), threads).run()
@@ -102,21 +99,21 @@ def test_at_epsilon_2_the_smallest_site_still_beats_training_alone(patches):
     assert together["auroc"]["hospitals"]["hospital-0"] > alone + 0.05
 
 
-def test_a_secret_bottom_does_not_hide_the_scans():
+def test_a_secret_bottom_does_not_hide_the_scans() -> None:
     """A rehearsal's secret is fixed. The attack does worse against a few others."""
     job = Job(studies=(256,), data=Data(held_out=64))
     recovery = attack_scans(rehearse(job, None, 8)).recoveries["secret_bottom"]
     assert recovery.likeness > 0.9 and recovery.detail > 0.7
 
 
-def test_noise_hides_the_detail_of_a_scan_but_not_whose_it_is():
+def test_noise_hides_the_detail_of_a_scan_but_not_whose_it_is() -> None:
     job = Job(studies=(256,), data=Data(held_out=64), privacy=Privacy(scan_noise=1))
     recoveries = attack_scans(rehearse(job, None, 8)).recoveries
     assert max(each.detail for each in recoveries.values()) < 0.5
     assert recoveries["secret_bottom"].matched > 0.9
 
 
-def test_a_trunk_can_follow_a_head_that_starts_from_the_public_seed():
+def test_a_trunk_can_follow_a_head_that_starts_from_the_public_seed() -> None:
     """So `known_head` is a real attack: solve for the labels, then train a copy on them."""
     job = central_job(Job(studies=(1,)), studies=640)
     victim = Victim(job, "hospital-0", b"secret", open_studies(job, "hospital-0"))

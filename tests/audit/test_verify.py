@@ -17,7 +17,7 @@ from tests.audit.forger import problems, under_next_id, with_flipped_bit
 SITE = "hospital-0"
 
 
-def test_any_line_of_a_history_doubled_deleted_or_turned_is_found(forger):
+def test_any_line_of_a_history_doubled_deleted_or_turned_is_found(forger) -> None:
     lines = forger.history(SITE)
     for at, line in enumerate(lines):
         turned = line | {"event": "refused" if line["event"] == "saved" else "saved"}
@@ -27,7 +27,7 @@ def test_any_line_of_a_history_doubled_deleted_or_turned_is_found(forger):
 
 
 @pytest.mark.parametrize("event", ["submitted", "saved"])
-def test_two_lines_of_a_history_swapped(forger, event):
+def test_two_lines_of_a_history_swapped(forger, event) -> None:
     lines = forger.history(SITE)
     one, other, *_ = (at for at, line in enumerate(lines) if line["event"] == event)
     lines[one], lines[other] = lines[other], lines[one]
@@ -35,7 +35,7 @@ def test_two_lines_of_a_history_swapped(forger, event):
     assert f"line {one + 1}: step {lines[one]['step_id']}" in problems(forger)
 
 
-def test_an_outcome_may_be_told_again_only_after_a_restart(forger):
+def test_an_outcome_may_be_told_again_only_after_a_restart(forger) -> None:
     lines = forger.history(SITE)
     forger.write_history(SITE, [*lines, lines[-1]])
     assert "told twice, with no restart between" in problems(forger)
@@ -45,13 +45,13 @@ def test_an_outcome_may_be_told_again_only_after_a_restart(forger):
     assert not problems(forger)
 
 
-def test_a_step_that_is_never_decided(forger):
+def test_a_step_that_is_never_decided(forger) -> None:
     unheard_of = under_next_id(forger.saved(SITE)[-1].save)
     forger.write_history(SITE, [*forger.history(SITE), forger.line(unheard_of, "submitted")])
     assert "submitted and never decided" in problems(forger)
 
 
-def test_a_server_whose_log_is_well_chained_but_differs(forger):
+def test_a_server_whose_log_is_well_chained_but_differs(forger) -> None:
     save = forger.saved(SITE)[0].save
     forger.publish()
     forger.substitute(save, replace(save, server="trunk-9"))
@@ -59,7 +59,7 @@ def test_a_server_whose_log_is_well_chained_but_differs(forger):
     assert "trunk-2/records.sqlite: record" in problems(forger)
 
 
-def test_a_feed_and_a_round_index_that_do_not_follow_from_the_log(forger):
+def test_a_feed_and_a_round_index_that_do_not_follow_from_the_log(forger) -> None:
     forger.write_record("trunk-1", SITE, 3, forger.log.feeds[SITE][4])
     forger.write_record("trunk-2", "rounds", 1, forger.log.facts(Closed)[1])
     found = problems(forger)
@@ -67,7 +67,7 @@ def test_a_feed_and_a_round_index_that_do_not_follow_from_the_log(forger):
     assert "trunk-2/records.sqlite: record 1 of rounds disagrees" in found
 
 
-def test_the_log_is_read_past_servers_that_are_damaged_or_gone(forger):
+def test_the_log_is_read_past_servers_that_are_damaged_or_gone(forger) -> None:
     forger.publish()
     whole, path = read_facts(forger.folder).items, records_path(forger.folder.state("trunk-0"))
     row = encode(read_facts(forger.folder).rows[5])
@@ -79,7 +79,7 @@ def test_the_log_is_read_past_servers_that_are_damaged_or_gone(forger):
     assert "trunk-1/records.sqlite has 0 of the log's" in found
 
 
-def test_a_disk_that_is_behind_is_no_problem_until_the_run_has_settled(forger):
+def test_a_disk_that_is_behind_is_no_problem_until_the_run_has_settled(forger) -> None:
     for node in ("trunk-1", SITE):
         shutil.rmtree(forger.folder.state(node))
     assert SITE in problems(forger)
@@ -87,7 +87,7 @@ def test_a_disk_that_is_behind_is_no_problem_until_the_run_has_settled(forger):
     assert not problems(forger)
 
 
-def test_a_sum_that_is_damaged_scarce_or_lost(forger):
+def test_a_sum_that_is_damaged_scarce_or_lost(forger) -> None:
     blob = forger.log.facts(Closed)[0].round.sum_blob
     first, *others = (blob_path(forger.folder.state(name), blob) for name in forger.log.job.servers)
     first.write_bytes(with_flipped_bit(first.read_bytes()))
@@ -99,7 +99,7 @@ def test_a_sum_that_is_damaged_scarce_or_lost(forger):
     assert "the sum of round 1 is on no trunk server's disk" in problems(forger)
 
 
-def test_a_step_that_sent_less_than_its_activations(forger):
+def test_a_step_that_sent_less_than_its_activations(forger) -> None:
     save = forger.saved(SITE)[0].save
     forger.substitute(save, replace(save, activation_bytes=save.activation_bytes // 2))
     forger.publish()
@@ -119,7 +119,7 @@ def test_a_step_that_sent_less_than_its_activations(forger):
 )
 def test_the_facts_are_checked_without_trusting_the_rules_that_made_them(
     forger, decided, complaint
-):
+) -> None:
     log, (*_, one, other) = forger.log, forger.saved(SITE)
     items = []
     for item in log.items:

@@ -22,6 +22,7 @@ from splitledger.protocol.ports import Channel, LinkError
 from splitledger.transport import crowd
 from splitledger.transport.network import TlsNetwork
 from tests.clusters import Run, splitledger, write_job
+from tests.medmnist import write_npz
 
 HONEST, POISONER, FLOODER = ["hospital-0", "hospital-1", "hospital-2"], "hospital-3", "hospital-4"
 CLOSING = 3  # one caller is let in each turn of the loop, and putting one out takes so many turns
@@ -34,13 +35,7 @@ def write_studies(path: Path) -> None:
     stripes = 40 * np.sin(np.arange(28) * 1.2 + chance.uniform(0, 7, (8000, 1)))
     images = np.where(labels[:, None], stripes[:, :, None], stripes[:, None, :])
     images = (images + chance.normal(128, 40, (8000, 28, 28))).clip(0, 255).astype(np.uint8)
-    train, test = slice(128, None), slice(128)
-    splits = {"train": train, "test": test}.items()
-    np.savez(
-        path,
-        **{f"{name}_images": images[rows] for name, rows in splits},
-        **{f"{name}_labels": labels[rows] for name, rows in splits},
-    )
+    write_npz(path, images, labels, train=slice(128, None), test=slice(128))
 
 
 def command(name: str, node_file: Path) -> list[str]:

@@ -1,3 +1,5 @@
+"""A site's policy decides what it trains, whose code it runs and whether its score leaves."""
+
 import asyncio
 from pathlib import Path
 

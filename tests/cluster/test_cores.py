@@ -1,3 +1,5 @@
+"""Which of one machine's cores each node may run on."""
+
 import os
 
 import pytest

@@ -1,3 +1,5 @@
+"""The console is tested in a real browser."""
+
 import shutil
 from collections.abc import Iterator
 

@@ -17,6 +17,7 @@ from splitledger.cluster.preparation import prepared
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import load_job
 from tests.docs.examples import shrunk
+from tests.medmnist import write_npz
 from tests.repository import EXAMPLES
 
 JOBS = sorted(str(path.relative_to(EXAMPLES)) for path in EXAMPLES.rglob("*.toml"))
@@ -36,8 +37,7 @@ def test_a_job(tmp_path: Path, name: str) -> None:
     job_file = shutil.copytree(EXAMPLES, tmp_path / "examples") / name
     if npz := load_job(job_file).data.npz:
         images, labels = np.zeros((4708, 28, 28), np.uint8), np.arange(4708)[:, None] % 2
-        tested = {"test_images": images[:4], "test_labels": labels[:4]}
-        np.savez(npz, train_images=images, train_labels=labels, **tested)
+        write_npz(Path(npz), images, labels, train=slice(None), test=slice(4))
     with prepared(job_file, RunFolder(tmp_path / "run")) as (job, _):
         assert baseline(shrunk(job, studies=4))["hospitals"].keys() == {"hospital-0"}
 

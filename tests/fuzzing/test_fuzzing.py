@@ -1,3 +1,5 @@
+"""A short run of the fuzzer, and a long one as a drill."""
+
 import subprocess
 import sys
 

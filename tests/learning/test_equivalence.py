@@ -23,13 +23,13 @@ def optimiser(request, monkeypatch):
     return request.param
 
 
-def assert_same_bits(ours, plain, initial):
+def assert_same_bits(ours, plain, initial) -> None:
     assert ours.keys() == plain.keys()
     assert [name for name in plain if not torch.equal(ours[name], plain[name])] == []
     assert [name for name in plain if torch.equal(initial[name], plain[name])] == []
 
 
-def test_the_parts_train_as_the_unsplit_network_does(tmp_path, optimiser):
+def test_the_parts_train_as_the_unsplit_network_does(tmp_path, optimiser) -> None:
     job = load_job(write_job(tmp_path, standard_job(optimiser)))
     hospital, trunk = open_hospital(job, "hospital-0", b"secret"), Trunk(job)
     private, shared = hospital.initial_state(), trunk.initial_state()
@@ -44,7 +44,7 @@ def test_the_parts_train_as_the_unsplit_network_does(tmp_path, optimiser):
     assert_same_bits(weights_in(private, shared), train_unsplit(job, hospital), initial)
 
 
-def test_a_cluster_trains_as_the_unsplit_network_does(tmp_path, optimiser):
+def test_a_cluster_trains_as_the_unsplit_network_does(tmp_path, optimiser) -> None:
     folder = train(tmp_path, standard_job(optimiser)).folder
     job = folder.job()
     hospital = open_hospital(job, "hospital-0", disks.secret_of(folder, "hospital-0"))

@@ -40,7 +40,7 @@ def step(hospital, trunk, batch=SHORT_BATCH):
     return train_step(hospital, hospital.initial_state(), batch, trunk, served)
 
 
-def test_a_step_moves_16_mib_each_way_without_copying_or_changing_them(hospital, trunk):
+def test_a_step_moves_16_mib_each_way_without_copying_or_changing_them(hospital, trunk) -> None:
     outer = hospital.begin(hospital.initial_state(), 0)
     sent = bytes(outer.activations)
     inner = trunk.forward(trunk.served(trunk.initial_state()), outer.activations)
@@ -53,7 +53,7 @@ def test_a_step_moves_16_mib_each_way_without_copying_or_changing_them(hospital,
     assert outer._bottom.output[0, 0, 0, 0] == 7
 
 
-def test_threads_and_buffers_change_no_bit(hospital, trunk):
+def test_threads_and_buffers_change_no_bit(hospital, trunk) -> None:
     with ThreadPoolExecutor(3) as threads:
         results = {*threads.map(lambda _: step(hospital, trunk), range(6))}
     assert results == {step(hospital, trunk)}
@@ -64,7 +64,7 @@ def test_threads_and_buffers_change_no_bit(hospital, trunk):
     assert len({trunk.forward(served, buffer).features for buffer in buffers}) == 1
 
 
-def test_a_sum_does_not_depend_on_how_it_is_grouped(hospital, trunk):
+def test_a_sum_does_not_depend_on_how_it_is_grouped(hospital, trunk) -> None:
     terms = [(weight, step(hospital, trunk, n)[1]) for n, weight in enumerate([1.0, 0.3, 1.0])]
     whole = trunk.add(None, terms)
     assert whole == trunk.add(trunk.add(None, terms[:1]), terms[1:])
@@ -74,7 +74,9 @@ def test_a_sum_does_not_depend_on_how_it_is_grouped(hospital, trunk):
 
 @pytest.mark.parametrize("poison", [np.nan, np.inf, -np.inf])
 @pytest.mark.parametrize("place", ["activations", "features", "feature gradient", "gradient"])
-def test_a_non_finite_value_is_caught_by_whoever_receives_it(hospital, trunk, place, poison):
+def test_a_non_finite_value_is_caught_by_whoever_receives_it(
+    hospital, trunk, place, poison
+) -> None:
     outer = hospital.begin(hospital.initial_state(), SHORT_BATCH)
     served = trunk.served(trunk.initial_state())
     inner = trunk.forward(served, outer.activations)
@@ -91,7 +93,7 @@ def test_a_non_finite_value_is_caught_by_whoever_receives_it(hospital, trunk, pl
         receive(values.tobytes())
 
 
-def test_the_secret_decides_the_bottom_and_the_order_but_not_the_head(hospital):
+def test_the_secret_decides_the_bottom_and_the_order_but_not_the_head(hospital) -> None:
     other = open_hospital(JOB, "hospital-0", b"another")
     ours, theirs = decode(hospital.initial_state()), decode(other.initial_state())
     assert not torch.equal(ours["bottom.conv.weight"], theirs["bottom.conv.weight"])
@@ -110,25 +112,25 @@ def moved(trunk, gradient, weight=5.0, staleness=0.0):
     ]
 
 
-def test_served_weights_run_ahead_by_the_staleness(hospital, trunk):
+def test_served_weights_run_ahead_by_the_staleness(hospital, trunk) -> None:
     real, served = moved(trunk, step(hospital, trunk)[1], staleness=15)
     assert real.norm() > 0.01
     torch.testing.assert_close(served, 4 * real)
 
 
-def test_a_round_of_late_steps_moves_the_trunk_less(hospital, trunk):
+def test_a_round_of_late_steps_moves_the_trunk_less(hospital, trunk) -> None:
     _, gradient = step(hospital, trunk)
     (full, _), (late, _) = moved(trunk, gradient), moved(trunk, gradient, weight=0.05)
     assert late.norm() / full.norm() == pytest.approx(0.1, rel=0.01)
 
 
-def test_a_rate_of_zero_freezes_the_trunk(hospital, trunk):
+def test_a_rate_of_zero_freezes_the_trunk(hospital, trunk) -> None:
     frozen = Trunk(Job(studies=JOB.studies, training=Training(trunk_rate=0)))
     real, served = moved(frozen, step(hospital, trunk)[1], staleness=15)
     assert not real.any() and not served.any()
 
 
-def test_a_site_that_trains_on_after_the_rest_still_learns(hospital, trunk):
+def test_a_site_that_trains_on_after_the_rest_still_learns(hospital, trunk) -> None:
     before = hospital.initial_state()
     after = hospital.apply(before, step(hospital, trunk)[0], progress=0.9999)
     change = decode(after)["bottom.conv.weight"] - decode(before)["bottom.conv.weight"]
@@ -136,7 +138,7 @@ def test_a_site_that_trains_on_after_the_rest_still_learns(hospital, trunk):
 
 
 @pytest.mark.parametrize("shape", [(32, 25), (128, 1536)])
-def test_orthogonalising_evens_out_the_singular_values(shape):
+def test_orthogonalising_evens_out_the_singular_values(shape) -> None:
     noise = torch.randn(shape, generator=torch.Generator().manual_seed(0))
     left, _, right = torch.linalg.svd(noise, full_matrices=False)
     matrix = left * torch.logspace(-6, -4.5, len(right)) @ right
@@ -146,7 +148,7 @@ def test_orthogonalising_evens_out_the_singular_values(shape):
     assert not optimisers.orthogonalise(torch.zeros(shape)).any()
 
 
-def test_auroc_counts_ties_as_half_and_needs_both_classes():
+def test_auroc_counts_ties_as_half_and_needs_both_classes() -> None:
     values = np.array([0.1, 0.4, 0.4, 0.8], np.float32)
     assert auroc(values, np.array([0, 0, 1, 1], np.float32)) == 3.5 / 4
     assert auroc(values, np.ones(4, np.float32)) is None
@@ -168,7 +170,7 @@ assert not {{"sympy", "torch._dynamo"}} & sys.modules.keys()
     return subprocess.check_output([sys.executable, "-c", script], text=True).strip()
 
 
-def test_the_fingerprint_is_repeatable_and_notices_other_kernels():
+def test_the_fingerprint_is_repeatable_and_notices_other_kernels() -> None:
     assert fingerprint_after("") == fingerprint(NetworkChoice())
     other = fingerprint_after("os.environ['ONEDNN_MAX_CPU_ISA'] = 'SSE41'")
     assert other != fingerprint(NetworkChoice())

@@ -49,7 +49,7 @@ def example(name, *lines):
     return "\n".join(["[network]", f'build = "{name}:build"', f'path = "{NETWORKS}"', *lines])
 
 
-def test_batch_norm_and_torch_optimisers_train_as_in_plain_pytorch(monkeypatch):
+def test_batch_norm_and_torch_optimisers_train_as_in_plain_pytorch(monkeypatch) -> None:
     job = job_of(dropout=0.0)
     hospital, trunk = open_hospital(job, "hospital-0", b"secret"), Trunk(job)
     private, shared = hospital.initial_state(), trunk.initial_state()
@@ -79,7 +79,7 @@ def test_batch_norm_and_torch_optimisers_train_as_in_plain_pytorch(monkeypatch):
         torch.testing.assert_close(weight, whole.state_dict()[name], **exactly)
 
 
-def test_dropout_repeats_in_any_thread_and_differs_from_batch_to_batch():
+def test_dropout_repeats_in_any_thread_and_differs_from_batch_to_batch() -> None:
     job = job_of()
     hospital, trunk = open_hospital(job, "hospital-0", b"secret"), Trunk(job)
     private, served = hospital.initial_state(), trunk.served(trunk.initial_state())
@@ -106,7 +106,7 @@ def test_dropout_repeats_in_any_thread_and_differs_from_batch_to_batch():
         assert (first != second).mean() > 0.15
 
 
-def test_every_way_of_drawing_is_keyed_and_leaves_the_shared_generator_alone():
+def test_every_way_of_drawing_is_keyed_and_leaves_the_shared_generator_alone() -> None:
     def draw(key):
         ones = torch.ones(50)
         with KeyedDraws(key):
@@ -127,7 +127,7 @@ def test_every_way_of_drawing_is_keyed_and_leaves_the_shared_generator_alone():
     assert torch.equal(shared, torch.get_rng_state())
 
 
-def test_scoring_is_without_dropout_and_by_the_running_statistics():
+def test_scoring_is_without_dropout_and_by_the_running_statistics() -> None:
     def scores(dropout):
         job = job_of(dropout=dropout)
         hospital, trunk = open_hospital(job, "hospital-0", b"secret"), Trunk(job)
@@ -141,7 +141,7 @@ def test_scoring_is_without_dropout_and_by_the_running_statistics():
     assert scores(0.5) == scores(0.0)
 
 
-def test_only_the_bottom_depends_on_the_secret():
+def test_only_the_bottom_depends_on_the_secret() -> None:
     ours, theirs = (
         decode(open_hospital(job_of(), "hospital-0", secret).initial_state())
         for secret in (b"a", b"b")
@@ -153,7 +153,7 @@ def test_only_the_bottom_depends_on_the_secret():
     assert drawn.mean() == pytest.approx(0.5, abs=0.02) and len(drawn.unique()) > 9_900
 
 
-def test_missing_labels_count_in_neither_loss_nor_score():
+def test_missing_labels_count_in_neither_loss_nor_score() -> None:
     logits = torch.tensor([[0.5, 9.0], [-1.0, 2.0]], requires_grad=True)
     labels = torch.tensor([[1.0, np.nan], [0.0, np.nan]])
     loss = loss_of_known_labels(logits, labels)
@@ -167,7 +167,7 @@ def the_stand_in(setting):
     return stand_in.build(setting)
 
 
-def test_sound_networks_pass_the_check(caplog):
+def test_sound_networks_pass_the_check(caplog) -> None:
     check_network(job_of(), findings=14)
     check_network(job_of(spoilt="fixed head"))
     check_network(replace(job_of(), network=NetworkChoice(build=f"{__name__}:the_stand_in")))
@@ -201,18 +201,18 @@ def test_sound_networks_pass_the_check(caplog):
         ],
     ],
 )
-def test_the_check_names_what_is_wrong(spoilt, complaint):
+def test_the_check_names_what_is_wrong(spoilt, complaint) -> None:
     with pytest.raises(BadInputError, match=complaint):
         check_network(job_of(spoilt=spoilt), findings=14)
 
 
 @pytest.mark.parametrize("spoilt", [None, "plain loss"])
-def test_the_check_warns_of_a_loss_that_a_missing_label_would_spoil(spoilt, caplog):
+def test_the_check_warns_of_a_loss_that_a_missing_label_would_spoil(spoilt, caplog) -> None:
     check_network(replace(job_of(spoilt=spoilt), data=Data(findings=("mass",))), findings=1)
     assert ("cannot take a missing label" in caplog.text) == bool(spoilt)
 
 
-def test_run_does_not_resume_with_changed_code(tmp_path):
+def test_run_does_not_resume_with_changed_code(tmp_path) -> None:
     code = shutil.copy(NETWORKS / "small.py", tmp_path / "mine.py")
     job = write_job(tmp_path, 'studies = [64]\n[network]\nbuild = "mine:build"\npath = "."')
     with prepared(job, RunFolder(tmp_path / "run")):
@@ -221,7 +221,7 @@ def test_run_does_not_resume_with_changed_code(tmp_path):
     assert "before the code of mine:build changed. Give `--dir` a new folder" in said
 
 
-def test_run_refuses_a_wrong_cut_before_it_writes_anything(tmp_path):
+def test_run_refuses_a_wrong_cut_before_it_writes_anything(tmp_path) -> None:
     network = f'build = "networks:build"\npath = "{Path(__file__).parent}"'
     job = write_job(tmp_path, "studies = [64]\n[network]", network, 'options.spoilt = "narrow cut"')
     said = splitledger("run", job, "--dir", tmp_path / "run", status=2).stderr
@@ -229,7 +229,7 @@ def test_run_refuses_a_wrong_cut_before_it_writes_anything(tmp_path):
     assert not (tmp_path / "run").exists()
 
 
-def test_the_digest_covers_the_whole_package_and_runs_none_of_it(tmp_path):
+def test_the_digest_covers_the_whole_package_and_runs_none_of_it(tmp_path) -> None:
     (tmp_path / "theirs").mkdir()
     (tmp_path / "theirs" / "__init__.py").write_text("raise SystemExit")
     choice = NetworkChoice(build="theirs.models:build", path=str(tmp_path))
@@ -244,14 +244,14 @@ def test_the_digest_covers_the_whole_package_and_runs_none_of_it(tmp_path):
         terms.require(replace(terms, code=before))
 
 
-def test_the_package_imports_no_torch():
+def test_the_package_imports_no_torch() -> None:
     script = "import sys, splitledger; assert not {'torch', 'numpy'} & sys.modules.keys()"
     subprocess.run([sys.executable, "-c", script], check=True)
 
 
 @pytest.mark.parametrize("shape", [(3, 5, 7), (9,), (4, 6)])
 @pytest.mark.parametrize(("cut", "error"), [("float32", 0), ("bfloat16", 2**-8), ("int8", 1 / 250)])
-def test_a_packed_cut_has_its_declared_size_and_small_errors(cut, error, shape):
+def test_a_packed_cut_has_its_declared_size_and_small_errors(cut, error, shape) -> None:
     wire = WIRES[cut](shape)
     sizes = torch.tensor([1e-9, 1e3, 0]).view(3, *[1] * len(shape))  # each study has its own scale
     sent = torch.randn((3, *shape), generator=torch.Generator().manual_seed(0)) * sizes
@@ -264,7 +264,7 @@ def test_a_packed_cut_has_its_declared_size_and_small_errors(cut, error, shape):
         assert not wire.unpack(wire.pack(sent)).isfinite().all()
 
 
-def test_held_bytes_bound_what_a_pass_really_takes():
+def test_held_bytes_bound_what_a_pass_really_takes() -> None:
     job = Job(studies=(32,), network=NetworkChoice(build="small:build", path=str(NETWORKS)))
     hospital, trunk = open_hospital(job, "hospital-0", b"secret"), Trunk(job)
     activations = bytes(hospital.begin(hospital.initial_state(), 0).activations)
@@ -277,7 +277,7 @@ def test_held_bytes_bound_what_a_pass_really_takes():
     assert peak <= trunk.held_bytes(32) <= 2 * peak
 
 
-def test_a_cluster_replays_dropout_and_a_compressed_cut_through_a_lost_disk(tmp_path):
+def test_a_cluster_replays_dropout_and_a_compressed_cut_through_a_lost_disk(tmp_path) -> None:
     run = train(
         tmp_path,
         "studies = [1280, 650]",
@@ -290,7 +290,7 @@ def test_a_cluster_replays_dropout_and_a_compressed_cut_through_a_lost_disk(tmp_
     assert run.report["activation_bytes"] == 1930 * (8 * 32 * 32 + 4 * 32)
 
 
-def test_the_guides_example_passes_the_check(tmp_path):
+def test_the_guides_example_passes_the_check(tmp_path) -> None:
     guide = (ROOT / "docs" / "networks.md").read_text()
     for name, text in re.findall(r"```\w+\n# (\S+)\n(.*?)```", guide, re.DOTALL):
         (tmp_path / name).write_text(text)
@@ -299,6 +299,6 @@ def test_the_guides_example_passes_the_check(tmp_path):
     assert network_of(job).activation_shape == (8, 30, 30)
 
 
-def test_a_cluster_trains_and_replays_densenet(tmp_path):
+def test_a_cluster_trains_and_replays_densenet(tmp_path) -> None:
     job = "studies = [36]\nlease_s = 120\ntrunk_servers = 1"
     train(tmp_path, job, example("densenet", "options.side = 32")).assert_promises_kept()

@@ -27,33 +27,33 @@ def worst_log_odds(seen):
 
 
 @pytest.mark.parametrize("truth", [0, 1])
-def test_randomised_response_flips_as_epsilon_says_and_is_unbiased(truth):
+def test_randomised_response_flips_as_epsilon_says_and_is_unbiased(truth) -> None:
     noisy = answers(truth, 2.0)
     assert noisy.dtype == np.float32
     assert ((noisy > 0.5) != truth).mean() == pytest.approx(1 / (1 + math.exp(2)), abs=0.005)
     assert noisy.mean() == pytest.approx(truth, abs=0.007)
 
 
-def test_two_runs_with_different_epsilons_cost_only_the_larger():
+def test_two_runs_with_different_epsilons_cost_only_the_larger() -> None:
     def both(truth):
         return 2 * (answers(truth, 1.0) > 0.5) + (answers(truth, 2.0) > 0.5)
 
     assert worst_log_odds(both) == pytest.approx(2, abs=0.1)
 
 
-def test_an_answer_that_changes_with_a_corrected_label_is_not_thereby_true():
+def test_an_answer_that_changes_with_a_corrected_label_is_not_thereby_true() -> None:
     def before_and_after(truth):
         return 2 * (answers(1 - truth, 1.0) > 0.5) + (answers(truth, 1.0) > 0.5)
 
     assert worst_log_odds(before_and_after) == pytest.approx(2, abs=0.1)  # 1 for each version
 
 
-def test_a_missing_label_stays_missing_and_an_unsure_one_is_not_passed_on():
+def test_a_missing_label_stays_missing_and_an_unsure_one_is_not_passed_on() -> None:
     assert np.isnan(answers(math.nan, 1.0)).all()
     assert np.array_equal(answers(0.7, 1.0), answers(1, 1.0))
 
 
-def test_noise_follows_the_study_to_another_seed_and_another_number():
+def test_noise_follows_the_study_to_another_seed_and_another_number() -> None:
     privacy = Privacy(label_epsilon=1, scan_noise=0.5)
     studies = open_studies(Job(studies=(32,)), "hospital-0")
     backwards = Studies(studies.findings, lambda at: studies.training(31 - at), studies.held_out, 0)
@@ -67,14 +67,14 @@ def test_noise_follows_the_study_to_another_seed_and_another_number():
     assert not sent(0, studies, b"one") & sent(0, studies, b"two")
 
 
-def test_scan_noise_has_its_spread_and_is_another_at_another_spread():
+def test_scan_noise_has_its_spread_and_is_another_at_another_spread() -> None:
     blank = np.zeros((1, 128, 128), np.float32)
     weak, strong = (noisy_scans(blank, Privacy(scan_noise=s), b"secret").ravel() for s in (0.5, 1))
     assert (weak.std(), strong.std()) == pytest.approx((0.5, 1), rel=0.02)
     assert abs(np.corrcoef(weak, strong)[0, 1]) < 0.05
 
 
-def test_held_out_scans_get_noise_too():
+def test_held_out_scans_get_noise_too() -> None:
     def sent(privacy):
         job = Job(studies=(32,), privacy=privacy)
         hospital = BottomAndHead(job, "hospital-0", b"secret", open_studies(job, "hospital-0"))

@@ -11,20 +11,20 @@ from splitledger.errors import BadInputError
 from tests.repository import EXAMPLES
 
 
-def test_the_main_job_is_the_one_promised():
+def test_the_main_job_is_the_one_promised() -> None:
     job = load_job(EXAMPLES / "alliance.toml")
     assert (len(job.studies), job.trunk_servers, job.in_flight) == (40, 16, 4)
     assert (min(job.studies), max(job.studies), sum(job.studies)) == (20_000, 180_000, 3_200_000)
     assert job.total_steps == 100_000
 
 
-def test_synthetic_studies_have_the_same_bits_on_every_machine():
+def test_synthetic_studies_have_the_same_bits_on_every_machine() -> None:
     scans, labels = open_studies(Job(studies=(64,)), "hospital-0").training(np.arange(64))
     assert scans.dtype == labels.dtype == np.float32
     assert blake3(scans.tobytes() + labels.tobytes()).hexdigest(8) == "2000e5bddf20af0d"
 
 
-def test_a_study_depends_on_its_site_split_and_number_alone():
+def test_a_study_depends_on_its_site_split_and_number_alone() -> None:
     here, there = (open_studies(Job(studies=(9, 9)), f"hospital-{n}") for n in (0, 1))
     seventh = here.training(np.array([7])).scans[0]
     assert np.array_equal(seventh, here.training(np.array([2, 7])).scans[1])
@@ -32,7 +32,7 @@ def test_a_study_depends_on_its_site_split_and_number_alone():
         assert not np.array_equal(seventh, other(np.array([7])).scans[0])
 
 
-def test_findings_are_as_rare_as_in_life():
+def test_findings_are_as_rare_as_in_life() -> None:
     job = Job(studies=(200,) * 40)
     labels = [open_studies(job, name).training(np.arange(200)).labels for name in job.hospitals]
     expected = [finding.prevalence for finding in chest.findings()]
@@ -45,7 +45,7 @@ def epoch_of(hospital, batches):
     return {blake3(scan.tobytes()).digest(): labels.tolist() for scan, labels in read}
 
 
-def test_each_epoch_has_every_study_once_with_the_same_label_noise():
+def test_each_epoch_has_every_study_once_with_the_same_label_noise() -> None:
     job = Job(studies=(70,), epochs=2, privacy=Privacy(label_epsilon=1))
     hospital, other = (open_hospital(job, "hospital-0", secret) for secret in (b"one", b"two"))
     first, second = epoch_of(hospital, [0, 1, 2]), epoch_of(hospital, [3, 4, 5])
@@ -64,7 +64,7 @@ def npz_job(home, studies=(7, 13), **changes):
     return Job(studies=studies, data=Data(npz=str(home / "scans.npz")))
 
 
-def test_a_file_is_dealt_out_with_no_study_twice(tmp_path):
+def test_a_file_is_dealt_out_with_no_study_twice(tmp_path) -> None:
     job, seen = npz_job(tmp_path), []
     for name in job.hospitals:
         studies = open_studies(job, name)
@@ -76,7 +76,7 @@ def test_a_file_is_dealt_out_with_no_study_twice(tmp_path):
     assert sorted(seen) == list(range(20)) != seen
 
 
-def test_each_of_many_classes_becomes_a_finding(tmp_path):
+def test_each_of_many_classes_becomes_a_finding(tmp_path) -> None:
     job = npz_job(tmp_path, test_labels=np.arange(5)[:, None])
     labels = open_studies(job, "hospital-0").held_out(np.arange(5)).labels
     assert np.array_equal(labels, np.eye(5))
@@ -93,13 +93,13 @@ def test_each_of_many_classes_becomes_a_finding(tmp_path):
         ({"train_labels": np.array([{}] * 20)}, "not an npz file"),  # would need unpickling
     ],
 )
-def test_a_bad_file_is_explained(tmp_path, changes, complaint):
+def test_a_bad_file_is_explained(tmp_path, changes, complaint) -> None:
     with pytest.raises(BadInputError, match=f"scans.npz.*{complaint}"):
         check_data(npz_job(tmp_path, **changes))
 
 
 @pytest.mark.parametrize("content", [None, b"", b"<html>", b"PK\x03\x04 and no more"])
-def test_a_missing_or_broken_download_says_where_to_get_it(tmp_path, content):
+def test_a_missing_or_broken_download_says_where_to_get_it(tmp_path, content) -> None:
     if content is not None:
         (tmp_path / "scans.npz").write_bytes(content)
     with pytest.raises(BadInputError, match=r"`data\.npz`.*medmnist\.com"):

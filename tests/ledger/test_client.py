@@ -46,7 +46,7 @@ async def black_out(rig: Rig) -> None:
 
 
 @waited
-async def test_nothing_is_posted_once_its_time_is_up(tmp_path: Path):
+async def test_nothing_is_posted_once_its_time_is_up(tmp_path: Path) -> None:
     async with running_rig(tmp_path) as rig:
         ledger = rig.client()
         await append(ledger, b"first")
@@ -56,7 +56,7 @@ async def test_nothing_is_posted_once_its_time_is_up(tmp_path: Path):
 
 
 @waited
-async def test_positions_and_trimming_carry_over_from_cluster_to_cluster(tmp_path: Path):
+async def test_positions_and_trimming_carry_over_from_cluster_to_cluster(tmp_path: Path) -> None:
     async with running_rig(tmp_path) as rig:
         ledger = rig.client()
         entries = [b"", bytes(100_000), *(b"%d" % number for number in range(40))]
@@ -83,7 +83,7 @@ async def test_positions_and_trimming_carry_over_from_cluster_to_cluster(tmp_pat
 
 
 @waited
-async def test_what_was_on_its_way_is_not_yielded_after_a_fence(tmp_path: Path):
+async def test_what_was_on_its_way_is_not_yielded_after_a_fence(tmp_path: Path) -> None:
     async with running_rig(tmp_path) as rig:
         ledger = rig.client()
         await rig.commit(b"first")
@@ -96,7 +96,7 @@ async def test_what_was_on_its_way_is_not_yielded_after_a_fence(tmp_path: Path):
 
 
 @waited
-async def test_a_reader_that_never_writes_leaves_a_silent_member(tmp_path: Path):
+async def test_a_reader_that_never_writes_leaves_a_silent_member(tmp_path: Path) -> None:
     async with running_rig(tmp_path) as rig:
         for name in MEMBERS:
             rig.signal(signal.SIGSTOP, name)
@@ -106,7 +106,7 @@ async def test_a_reader_that_never_writes_leaves_a_silent_member(tmp_path: Path)
 
 
 @waited
-async def test_a_hospital_cannot_reach_the_ledger(tmp_path: Path):
+async def test_a_hospital_cannot_reach_the_ledger(tmp_path: Path) -> None:
     async with running_rig(tmp_path) as rig, rig.session("hospital-0") as session:
         with pytest.raises(MemberError):
             await Gateway(session, rig.members[A].client).append(layout.seal(b"forged"))
@@ -115,7 +115,7 @@ async def test_a_hospital_cannot_reach_the_ledger(tmp_path: Path):
 
 
 @waited
-async def test_a_damaged_disk_never_reads_as_other_entries(tmp_path: Path):
+async def test_a_damaged_disk_never_reads_as_other_entries(tmp_path: Path) -> None:
     async with running_rig(tmp_path) as rig:
         await rig.commit(*(b"entry %d" % number * 20 for number in range(60)))
         await rig.until_repaired()
@@ -142,7 +142,7 @@ async def test_a_damaged_disk_never_reads_as_other_entries(tmp_path: Path):
 
 
 @pytest.mark.parametrize("version", [None, "3.3.25", "3.5.1", "4.0.0", "unknown"])
-def test_a_missing_or_unsound_etcd_is_refused(tmp_path: Path, monkeypatch, version):
+def test_a_missing_or_unsound_etcd_is_refused(tmp_path: Path, monkeypatch, version) -> None:
     if version:
         (tmp_path / "etcd").write_text(f"#!/bin/sh\necho etcd Version: {version}\n")
         (tmp_path / "etcd").chmod(0o755)

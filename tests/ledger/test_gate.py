@@ -24,7 +24,7 @@ LOSSES = [Rig.wipe, Rig.roll_back, Rig.damage]
 
 @pytest.mark.parametrize("lose_disk", [Rig.wipe, Rig.roll_back])
 @waited
-async def test_plain_etcd_loses_an_acknowledged_commit(tmp_path: Path, lose_disk):
+async def test_plain_etcd_loses_an_acknowledged_commit(tmp_path: Path, lose_disk) -> None:
     async def answered(call):
         while True:
             with contextlib.suppress(MemberError, TimeoutError):
@@ -56,7 +56,7 @@ async def test_plain_etcd_loses_an_acknowledged_commit(tmp_path: Path, lose_disk
 
 @pytest.mark.parametrize("lose_disk", LOSSES)
 @waited
-async def test_the_gate_waits_for_the_disk_that_holds_the_commit(tmp_path: Path, lose_disk):
+async def test_the_gate_waits_for_the_disk_that_holds_the_commit(tmp_path: Path, lose_disk) -> None:
     saved = b"saved" * 256  # long enough that `damage` cannot miss it
     async with running_rig(tmp_path) as rig:
         rig.back_up(B)
@@ -72,7 +72,7 @@ async def test_the_gate_waits_for_the_disk_that_holds_the_commit(tmp_path: Path,
 
 
 @waited
-async def test_each_member_in_turn_loses_its_disk_and_joins_again(tmp_path: Path):
+async def test_each_member_in_turn_loses_its_disk_and_joins_again(tmp_path: Path) -> None:
     async with running_rig(tmp_path) as rig:
         for name, lose_disk in zip(MEMBERS, LOSSES, strict=True):
             rig.back_up(name)
@@ -87,7 +87,7 @@ async def test_each_member_in_turn_loses_its_disk_and_joins_again(tmp_path: Path
 
 
 @waited
-async def test_two_members_carry_on_when_the_third_is_gone_for_good(tmp_path: Path):
+async def test_two_members_carry_on_when_the_third_is_gone_for_good(tmp_path: Path) -> None:
     async with running_rig(tmp_path) as rig:
         rig.kill(C)
         await rig.commit(b"one")
@@ -101,7 +101,7 @@ async def test_two_members_carry_on_when_the_third_is_gone_for_good(tmp_path: Pa
 
 
 @waited
-async def test_a_blackout_with_a_lost_disk_and_a_server_that_stays_away(tmp_path: Path):
+async def test_a_blackout_with_a_lost_disk_and_a_server_that_stays_away(tmp_path: Path) -> None:
     async with running_rig(tmp_path) as rig:
         await rig.commit(b"before")
         await rig.servers[2].stop()
@@ -114,7 +114,7 @@ async def test_a_blackout_with_a_lost_disk_and_a_server_that_stays_away(tmp_path
 
 
 @waited
-async def test_a_paused_leader_wakes_to_find_its_cluster_replaced(tmp_path: Path):
+async def test_a_paused_leader_wakes_to_find_its_cluster_replaced(tmp_path: Path) -> None:
     async with running_rig(tmp_path) as rig:
         await rig.commit(b"before")
         leader = await rig.leader()
@@ -139,7 +139,7 @@ async def test_a_paused_leader_wakes_to_find_its_cluster_replaced(tmp_path: Path
 
 @pytest.mark.parametrize("lose_disk", [Rig.wipe, Rig.roll_back])
 @waited
-async def test_losing_every_disk_stops_the_ledger(tmp_path: Path, lose_disk):
+async def test_losing_every_disk_stops_the_ledger(tmp_path: Path, lose_disk) -> None:
     async with running_rig(tmp_path) as rig:
         for name in MEMBERS:
             rig.back_up(name)
@@ -153,7 +153,7 @@ async def test_losing_every_disk_stops_the_ledger(tmp_path: Path, lose_disk):
 
 
 @waited
-async def test_etcd_dies_with_its_member_and_is_replaced_when_it_dies_alone(tmp_path: Path):
+async def test_etcd_dies_with_its_member_and_is_replaced_when_it_dies_alone(tmp_path: Path) -> None:
     async with running_rig(tmp_path) as rig:
         member = psutil.Process(rig.processes[A].pid)
         member.children()[0].kill()
@@ -221,7 +221,7 @@ async def survive_random_faults(rig: Rig, draw: random.Random, rounds: int) -> N
     [(0, 3), *(pytest.param(s, 25, marks=pytest.mark.drill) for s in (1, 2, 3, 4))],
 )
 @waited
-async def test_random_overlapping_faults(tmp_path: Path, seed: int, rounds: int):
+async def test_random_overlapping_faults(tmp_path: Path, seed: int, rounds: int) -> None:
     async with running_rig(tmp_path) as rig:
         await survive_random_faults(rig, random.Random(seed), rounds)
 
@@ -229,7 +229,7 @@ async def test_random_overlapping_faults(tmp_path: Path, seed: int, rounds: int)
 @pytest.mark.drill
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
 @waited
-async def test_losing_the_leader_costs_three_seconds_at_most(tmp_path: Path, fault):
+async def test_losing_the_leader_costs_three_seconds_at_most(tmp_path: Path, fault) -> None:
     async with running_rig(tmp_path) as rig:
         await rig.commit(b"before")
         rig.signal(fault, await rig.leader())
@@ -240,7 +240,7 @@ async def test_losing_the_leader_costs_three_seconds_at_most(tmp_path: Path, fau
 
 @pytest.mark.drill
 @waited
-async def test_the_ledger_is_back_well_within_15_s_of_a_blackout(tmp_path: Path):
+async def test_the_ledger_is_back_well_within_15_s_of_a_blackout(tmp_path: Path) -> None:
     async with running_rig(tmp_path) as rig:
         await rig.commit(b"before")
         rig.kill(*MEMBERS)
@@ -252,7 +252,7 @@ async def test_the_ledger_is_back_well_within_15_s_of_a_blackout(tmp_path: Path)
 
 @pytest.mark.drill
 @waited
-async def test_a_founding_from_a_member_that_caught_up_by_snapshot(tmp_path: Path):
+async def test_a_founding_from_a_member_that_caught_up_by_snapshot(tmp_path: Path) -> None:
     async with running_rig(tmp_path) as rig:
         rig.kill(A)
         committed: list[bytes] = []
@@ -271,7 +271,9 @@ async def test_a_founding_from_a_member_that_caught_up_by_snapshot(tmp_path: Pat
 
 
 @waited
-async def test_a_member_whose_etcd_cannot_start_does_not_keep_the_others_apart(tmp_path: Path):
+async def test_a_member_whose_etcd_cannot_start_does_not_keep_the_others_apart(
+    tmp_path: Path,
+) -> None:
     async with running_rig(tmp_path) as rig:
         await rig.commit(b"before")
         rig.kill(A, B, C)
@@ -284,7 +286,9 @@ async def test_a_member_whose_etcd_cannot_start_does_not_keep_the_others_apart(t
 
 
 @waited
-async def test_two_members_that_are_left_in_different_clusters_find_each_other(tmp_path: Path):
+async def test_two_members_that_are_left_in_different_clusters_find_each_other(
+    tmp_path: Path,
+) -> None:
     async with running_rig(tmp_path) as rig:
         rig.signal(signal.SIGSTOP, C)
         rig.kill(B)

@@ -1,3 +1,5 @@
+"""A job's `[start]` table, on real processes."""
+
 from pathlib import Path
 
 import numpy

@@ -21,9 +21,8 @@ from splitledger.protocol.entries import (
 from splitledger.protocol.roster import Place, Roster
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import StepId
-from tests.protocol.test_state import DIGEST, A, B, close, kinds, land, save, state, step
+from tests.protocol.scripts import DIGEST, A, B, close, kinds, land, save, step
 
-__all__ = ["state"]
 C = "hospital-2"
 
 

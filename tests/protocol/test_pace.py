@@ -1,3 +1,5 @@
+"""Which hospitals are held back, so that all finish together."""
+
 import pytest
 
 from splitledger.protocol.accounts import Batches

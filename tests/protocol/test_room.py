@@ -1,3 +1,5 @@
+"""Who is given a trunk server's memory and slots, and who loses them."""
+
 from splitledger.protocol.room import RECLAIM_S, SLOT_S, Claim, Room
 
 

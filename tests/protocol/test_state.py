@@ -4,59 +4,23 @@ import msgspec
 import pytest
 
 from splitledger.config.job import Job
-from splitledger.config.training import Training
 from splitledger.protocol.entries import (
     TRUNK,
     Begin,
     Closed,
-    Entry,
-    Fact,
     Join,
     Mark,
     Part,
     Refuse,
     Refused,
     Retire,
-    Round,
-    Save,
     Saved,
     encode,
 )
 from splitledger.protocol.lease import Lease
 from splitledger.protocol.rights import may_propose
 from splitledger.protocol.state import State
-from splitledger.protocol.steps import Step, StepId
-
-A, B = "hospital-0", "hospital-1"
-DIGEST = bytes(16)
-JOB = Job(studies=(128, 64), training=Training(round_steps=2, staleness_steps=2))
-
-
-def step(sequence: int, batch: int | None = None, hospital: str = A, incarnation: int = 1) -> Step:
-    return Step(StepId(hospital, incarnation, sequence), sequence if batch is None else batch)
-
-
-def save(of: Step, private_version: int = 0, version: int = 0) -> Save:
-    return Save(of, "trunk-0", ("trunk-0",), version, 0, private_version, DIGEST, DIGEST, 0, 0, 0)
-
-
-def close(version: int, steps: int) -> Round:
-    return Round(version, steps, "trunk-0", DIGEST, DIGEST, None)
-
-
-def land(state: State, *entries: Entry) -> list[Fact]:
-    return [fact for entry in entries for fact in state.read(encode(entry))]
-
-
-def kinds(state: State, *entries: Entry) -> list[str]:
-    return [type(fact).__name__ for fact in land(state, *entries)]
-
-
-@pytest.fixture
-def state() -> State:
-    state = State.initial(JOB, "run")
-    land(state, Begin("job", "numerics"), Join(A, 1, DIGEST, ()), Join(B, 1, DIGEST, ()))
-    return state
+from tests.protocol.scripts import DIGEST, A, B, close, kinds, land, save, step
 
 
 def test_a_retried_save_counts_once(state: State) -> None:

@@ -1,3 +1,5 @@
+"""How many steps a server lets be open at once, so that none grows too stale."""
+
 import math
 
 from splitledger.config.job import Job

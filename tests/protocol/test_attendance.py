@@ -7,9 +7,7 @@ from splitledger.protocol.entries import Admit
 from splitledger.protocol.messages import Memo
 from splitledger.protocol.state import State
 from splitledger.trunk.attendance import Attendance
-from tests.protocol.test_state import A, land, state
-
-__all__ = ["state"]
+from tests.protocol.scripts import A, land
 
 
 def test_a_hospital_that_only_the_log_has_shown_is_not_among_those_seen(state: State) -> None:
