@@ -345,3 +345,28 @@ the code of its day, since any change to the nodes moves every later random draw
 - **Cause.** `FetchLog.after` was any integer. The server looked for entry -1, took its absence for damage
   and set its records aside, so an operator's certificate was enough to do that to every server.
 - **Fix.** Such a message is no longer decoded.
+
+## `snapshot` could say "complete" on the word of one disk
+
+- **Symptom.** Found by reading, and shown with made-up answers in `tests/cluster/test_commands.py`: the
+  command reported a snapshot as complete though the entry that completed it could still be lost.
+- **Cause.** It waited for the marker to be witnessed, but took the last part's entry from any server.
+- **Fix.** It waits until that entry is witnessed too, and reports what the log says then.
+
+## Provisioning again moved a node's `state` back
+
+- **Symptom.** `preflight` says "Set `state` to a folder on a local disk". Done in a file under `kits/`, the
+  next `provision` undid it, and the node would have started with an empty folder
+  (`test_provisioning_again_leaves_a_node_its_places`).
+- **Cause.** Only `proxy`, `[scans]` and `[policy]` were kept.
+- **Fix.** `credentials`, `state`, `history` and `egress` are kept too. The runbook says to carry over what
+  was changed on the node's own machine.
+
+## Commands that came too late, or were cut short
+
+- **Symptom.** `pause` on a finished run said "Paused". `retire` and `snapshot` could wait for ever for a
+  ledger that was down. Ctrl-C did not stop a `run` that was still checking its job. Output to a closed pipe
+  or a full disk ended in a traceback. Each has a test in `tests/cluster/test_commands.py`.
+- **Cause.** Each command set its own time limit and caught its own errors, or did not.
+- **Fix.** `pause` refuses a finished run. Every order goes through `orders.give`, which has the one time
+  limit, and every failure through `cli.main` (ac103ad).

@@ -3,8 +3,11 @@
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
-from splitledger.config.folder import load_kit
+from splitledger.config.files import read_toml, write_toml
+from splitledger.config.folder import RunFolder, load_kit
+from splitledger.config.node import NodeConfig
 from tests.alliance.kits import Kits
 from tests.clusters import splitledger, wait_until
 
@@ -48,6 +51,18 @@ def test_provisioning_again_adds_kits_and_changes_no_key(tmp_path: Path) -> None
     (tmp_path / "job.toml").write_text("studies = [64]\ntrunk_servers = 1")
     refused = splitledger("provision", kits.file, "--dir", kits.root, status=2)
     assert "provisioned for another job" in refused.stderr
+
+
+def test_provisioning_again_leaves_a_node_its_places(tmp_path: Path) -> None:
+    kits = Kits(tmp_path, "studies = [32]", "trunk_servers = 1")
+    kits.provision()
+    path = RunFolder(kits.root).kit("hospital-0").node_file("hospital-0")
+    places = {key: f"/ssd/{key}" for key in ("credentials", "state", "history", "egress")}
+    write_toml(path, replace(read_toml(path, NodeConfig), **places))
+    kits.hosts["trunk-1"] = kits.hosts["trunk-0"]
+    kits.provision()
+    after = load_kit(path)
+    assert {key: getattr(after, key) for key in places} == places and "trunk-1" in after.servers
 
 
 def test_a_request_is_signed_for_its_own_name_and_fits_its_own_key(tmp_path: Path) -> None:

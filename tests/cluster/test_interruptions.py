@@ -8,11 +8,13 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from splitledger.cluster.launcher import launch
 from splitledger.config.folder import RunFolder
 from splitledger.errors import FatalError
 from splitledger.operations import orders
+from splitledger.protocol.messages import Status
 from tests.clusters import SPLITLEDGER, splitledger, wait_until, write_job
 
 STUCK = """
@@ -76,6 +78,30 @@ def test_commands_after_the_end(tmp_path: Path) -> None:
 
     asyncio.run(while_the_servers_are_still_up())
     assert "Not a directory" in splitledger("export", root, "--out", job / "a.pt2", status=2).stderr
+
+
+def test_a_snapshot_is_not_called_complete_on_the_word_of_one_disk(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    job = write_job(tmp_path, "studies = [32]", "trunk_servers = 1")
+
+    async def operate() -> None:
+        async with launch(job, tmp_path / "run") as cluster:
+            await cluster.finish()
+            final = await cluster.operator.newest()
+        unwitnessed = replace(final, witnessed=(0, b""))
+        pending = replace(final.snapshots[0], awaited=["hospital-0"])
+        # The entry that completed it is lost, with the one disk that held it.
+        answers = [unwitnessed, unwitnessed]
+        without_it = replace(final, snapshots=[pending], witnessed=(final.position, b""))
+
+        async def inspect(_server: str) -> Status:
+            return answers.pop() if answers else without_it
+
+        monkeypatch.setattr(cluster.operator, "inspect", inspect)
+        assert await orders.snapshot(cluster.operator, wait_s=0.5) == (0, pending)
+
+    asyncio.run(operate())
 
 
 def test_orders_end_when_the_ledger_or_the_servers_go_away(

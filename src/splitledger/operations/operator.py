@@ -163,8 +163,13 @@ class Operator:
             return number
 
     async def snapshot_numbered(self, number: int) -> Snapshot:
-        """As it stands now, complete or not."""
-        _, status = await self._until(lambda status: len(status.snapshots) > number)
+        """As it stands now. It is complete only if no loss of a disk could undo that."""
+        _, status = await self._until(lambda now: len(now.snapshots) > number)
+        if status.snapshots[number].complete:
+            position = status.position
+            _, status = await self._until(
+                lambda now: len(now.snapshots) > number and now.witnessed[0] >= position
+            )
         return status.snapshots[number]
 
     async def retire(self, node: str) -> None:

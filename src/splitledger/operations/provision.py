@@ -5,7 +5,7 @@ The operator runs the trunk servers and ledger members, so their kits come with 
 hospital's comes with none, and nor does another operator's: they make theirs on site.
 
 Provisioning again changes no key. It adds the kits that are new, and brings every node file up to
-date with the alliance file.
+date with the alliance file, keeping what a site has said of itself.
 """
 
 import shutil
@@ -26,6 +26,7 @@ from splitledger.identity.credentials import CORE_ROLES, Credentials
 from splitledger.learning.network.user_code import code_digest
 
 _CODE = "network"  # the folder in a kit for the code that `network.path` names
+_PLACES = ("credentials", "state", "history", "egress")  # a site may move these out of its kit
 
 
 def provision(alliance_file: Path, folder: RunFolder, is_trial: bool) -> list[str]:
@@ -89,7 +90,9 @@ def write_node_file(folder: RunFolder, config: NodeConfig, job: Job, is_trial: b
     path = folder.node_file(config.name)
     if path.exists() and path.stat().st_size:
         written = read_toml(path, NodeConfig)
-        config = replace(config, policy=written.policy, proxy=written.proxy)
+        # `run` finds its nodes' things by the folder's layout, so there they cannot be moved.
+        kept = ("policy", "proxy", *(() if folder.is_on_one_machine else _PLACES))
+        config = replace(config, **{key: getattr(written, key) for key in kept})
         config = replace(config, scans=config.scans or written.scans)
     elif is_trial and role_of(config.name) == "hospital":
         config = replace(config, policy=Policy(model_code=(code_digest(job.network),)))
