@@ -13,6 +13,7 @@ import logging
 import random
 import time
 from collections.abc import Callable
+from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
@@ -38,30 +39,25 @@ _LINGER_S = 5.0
 _ROLLBACK_SHARE = 0.15  # how much of the job a rolled-back disk lacks, if that much has been saved
 
 
+@dataclass
 class Drill:
-    def __init__(
-        self,
-        job: Job,
-        folder: RunFolder,
-        logbook: Logbook,
-        nodes: dict[str, NodeProcess],
-        links: Links,
-        operator: Operator,
-        progress: Progress,
-        changed: Signal,
-    ) -> None:
-        self._job, self._folder, self._logbook = job, folder, logbook
-        self._nodes, self._links = nodes, links
-        self._operator, self._progress = operator, progress
-        self._changed = changed
+    _job: Job
+    _folder: RunFolder
+    _logbook: Logbook
+    _nodes: dict[str, NodeProcess]
+    _links: Links
+    _operator: Operator
+    _progress: Progress
+    _changed: Signal
+
+    def __post_init__(self) -> None:
         self._tasks = asyncio.TaskGroup()
-        self._disks = {name: asyncio.Lock() for name in nodes}
-        self._copies: dict[tuple[Event, str], asyncio.Task[None]] = {}
-        self._vanished = [
-            name for each in logbook.fired if each.event.action == "vanish" for name in each.nodes
-        ]
-        for name in self._vanished:
-            nodes[name].vanish()
+        self._disks = {name: asyncio.Lock() for name in self._nodes}
+        self._copies: dict[tuple[Event, str], asyncio.Task[None]] = {}  # for rollbacks to come
+        vanishings = (each for each in self._logbook.fired if each.event.action == "vanish")
+        self._vanished = [name for each in vanishings for name in each.nodes]
+        for name in self._vanished:  # before a resumed run could start them again
+            self._nodes[name].vanish()
 
     async def run(self) -> None:
         """Returns when every event has been fired and every fault is over."""

@@ -48,6 +48,8 @@ async def launch(
 
 
 class Cluster:
+    """The processes of one run, and the tasks that watch them. `changed` fires at any news."""
+
     def __init__(
         self,
         job: Job,
@@ -65,7 +67,7 @@ class Cluster:
         self._drill = Drill(
             job, folder, logbook, self.nodes, links, operator, self.progress, changed
         )
-        self._is_drilled = False
+        self._is_drill_over = False
 
     async def until_saved(self, steps: int) -> None:
         await self.changed.until(lambda: self.progress.saved >= steps)
@@ -81,10 +83,16 @@ class Cluster:
         self.logbook.stretches.append(stretch)
         self.logbook.save(self.folder)
         self._links.start_relays()
-        work = [node.run() for node in self.nodes.values()]
-        work += [self.progress.run(), self._rehearse(), self._keep_books(stretch)]
-        work += [self._links.watch_relays(), self._introduce_members()]
-        work += [self._welcome(), self._note_pauses()]
+        work = [
+            *(node.run() for node in self.nodes.values()),
+            self.progress.run(),
+            self._run_drill(),
+            self._keep_logbook(stretch),
+            self._links.watch_relays(),
+            self._tell_relays_of_members(),
+            self._start_new_nodes(),
+            self._note_pauses(),
+        ]
         try:
             async with asyncio.TaskGroup() as group:
                 tasks = [group.create_task(each) for each in work]
@@ -106,6 +114,7 @@ class Cluster:
                 yield name
 
     def _is_settled(self, node: NodeProcess) -> bool:
+        """It is retired, or a server that holds all it should and has heard every late order."""
         newest, status = self.progress.newest, self.progress.status_of(node)
         if newest is None or node.name in newest.retired:
             return newest is not None
@@ -115,14 +124,18 @@ class Cluster:
         return status.settled and outlook == (newest.retired, newest.roster, newest.pruned)
 
     def _has_settled(self) -> bool:
-        return self._is_drilled and self.logbook.completed is not None and not any(self.awaited())
+        return (
+            self._is_drill_over and self.logbook.completed is not None and not any(self.awaited())
+        )
 
-    async def _rehearse(self) -> None:
+    async def _run_drill(self) -> None:
         await self._drill.run()
-        self._is_drilled = True
+        self._is_drill_over = True
         self.changed.notify()
 
-    async def _welcome(self) -> None:
+    async def _start_new_nodes(self) -> None:
+        """Those that an operator lets in, once the entry that does so is final."""
+
         def has_grown(status: Status | None) -> bool:
             return status is not None and grown(self.job, status) != self.job
 
@@ -153,7 +166,7 @@ class Cluster:
             with self.logbook.outage(EVERY_NODE, restarts=False):
                 await self.changed.until(lambda: not is_paused())
 
-    async def _keep_books(self, stretch: Stretch) -> None:
+    async def _keep_logbook(self, stretch: Stretch) -> None:
         """Saves as it goes, so that little is forgotten if the launcher is killed."""
         while True:
             await asyncio.sleep(1)
@@ -165,7 +178,7 @@ class Cluster:
             except OSError as error:
                 log.warning("cannot write to %s: %s", self.folder.launcher, error.strerror)
 
-    async def _introduce_members(self) -> None:
+    async def _tell_relays_of_members(self) -> None:
         """Relays tell etcd's members apart by their process groups."""
 
         def groups() -> dict[str, int]:

@@ -48,6 +48,7 @@ class Progress:
         await asyncio.gather(*map(self.watch, self._servers))
 
     async def watch(self, server: NodeProcess) -> None:
+        """Each question names the last final entry that we saw, so a lost log is noticed."""
         if server not in self._servers:
             self._servers.append(server)
         while True:
@@ -58,10 +59,10 @@ class Progress:
             if status:
                 if seen == self._logbook.witnessed and status.witnessed[0] > (seen or [0])[0]:
                     self._logbook.witnessed = status.witnessed
-                self._heed(server, status)
+                self._note(server, status)
             await asyncio.sleep(_FRESH_S * len(self._servers) * random.uniform(0.5, 1.5))
 
-    def _heed(self, server: NodeProcess, status: Status) -> None:
+    def _note(self, server: NodeProcess, status: Status) -> None:
         usage = server.usage
         usage.peak_held_bytes = max(usage.peak_held_bytes, status.peak_held_bytes)
         if not usage.peak_held_bytes:
