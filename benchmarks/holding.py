@@ -19,7 +19,7 @@ WAITING = 3
 
 def main(job_file: Path) -> None:
     numerics.pin()
-    from splitledger.data.hospital import open_hospital
+    from splitledger.data.opening import open_hospital
     from splitledger.learning.trunk import Trunk
 
     job, heap = load_job(job_file), Heap(0)

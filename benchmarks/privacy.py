@@ -32,7 +32,7 @@ from splitledger.audit.leakage.scans import attack_scans
 from splitledger.audit.leakage.wiretap import Victim
 from splitledger.config.job import Job, Privacy, load_job
 from splitledger.console.terminal.leakage import describe, draw
-from splitledger.data.hospital import open_studies
+from splitledger.data.opening import open_studies
 
 SMALLEST = "hospital-0"
 SETTINGS = [

@@ -15,7 +15,7 @@ from PIL import Image
 from splitledger.config.job import BATCH_STUDIES, Data, Job
 from splitledger.config.scans import Scans
 from splitledger.data.decoders import DECODERS
-from splitledger.data.own import OwnStudies
+from splitledger.data.own_studies import OwnStudies
 
 
 def timed(what: str, work: Callable[[], object]) -> None:

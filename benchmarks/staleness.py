@@ -25,7 +25,7 @@ numerics.pin()  # before torch is imported
 from splitledger.audit.baseline import THREADS, mock_secret, summarise
 from splitledger.audit.models import evaluate, train_step
 from splitledger.config.job import Job, load_job
-from splitledger.data.hospital import open_hospital
+from splitledger.data.opening import open_hospital
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.models import HospitalModel, RoundFacts
 from splitledger.protocol.rounds import round_span, step_weight

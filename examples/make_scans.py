@@ -16,7 +16,7 @@ import pydicom
 from PIL import Image
 
 from splitledger.config.job import Data, Job
-from splitledger.data.hospital import open_studies
+from splitledger.data.opening import open_studies
 
 
 def write_scan(stem: Path, scan: np.ndarray, number: int) -> str:

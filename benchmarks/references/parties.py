@@ -26,7 +26,7 @@ if "free" in sys.argv:
 from benchmarks.references import History
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig
-from splitledger.data.hospital import open_hospital
+from splitledger.data.opening import open_hospital
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.models import Buffer, RoundFacts, TrunkPass

@@ -16,7 +16,7 @@ import torch
 from torch import nn
 
 from splitledger.config.job import BATCH_STUDIES, Job
-from splitledger.data.hospital import open_studies
+from splitledger.data.opening import open_studies
 
 
 def _block(before: int, after: int, *shape: int) -> list[nn.Module]:

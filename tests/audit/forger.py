@@ -15,7 +15,7 @@ from splitledger.audit.replay import tasks
 from splitledger.audit.verify.folder import verify
 from splitledger.concurrency import Waits, race
 from splitledger.config.folder import RunFolder
-from splitledger.data.hospital import open_hospital
+from splitledger.data.opening import open_hospital
 from splitledger.hospital.standing import Standing
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.entries import Bundle, Entry, Part, Save, Saved, decode_entry, encode

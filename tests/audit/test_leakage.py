@@ -15,7 +15,7 @@ from splitledger.audit.leakage.scans import attack_scans
 from splitledger.audit.leakage.wiretap import Victim, rehearse
 from splitledger.audit.models import train_step
 from splitledger.config.job import Data, Job, Privacy, load_job
-from splitledger.data.hospital import open_hospital, open_studies
+from splitledger.data.opening import open_hospital, open_studies
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.studies import Batch, Studies

@@ -49,7 +49,7 @@ def tap(folder: Path, node: str) -> None:
 
 
 def mark(folder: Path, node: str, is_leaky: bool) -> None:
-    from splitledger.data import hospital as data
+    from splitledger.data import opening as data
     from splitledger.learning.hospital import BottomAndHead
 
     chance, latest = np.random.default_rng(list(node.encode())), {}

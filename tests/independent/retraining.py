@@ -10,7 +10,7 @@ from collections import defaultdict
 import numpy as np
 import safetensors.numpy
 
-from splitledger.data.hospital import open_hospital
+from splitledger.data.opening import open_hospital
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.models import RoundFacts
 from tests.independent.evidence import Evidence, digest, keyed

@@ -7,7 +7,7 @@ import torch
 from splitledger.audit import disks
 from splitledger.audit.models import train_step
 from splitledger.config.job import load_job
-from splitledger.data.hospital import open_hospital
+from splitledger.data.opening import open_hospital
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.models import RoundFacts
 from splitledger.storage.files import part_path

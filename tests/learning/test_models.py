@@ -12,7 +12,7 @@ from splitledger.audit.models import train_step
 from splitledger.config.job import Job
 from splitledger.config.network import NetworkChoice
 from splitledger.config.training import Training
-from splitledger.data.hospital import open_hospital
+from splitledger.data.opening import open_hospital
 from splitledger.learning import optimisers
 from splitledger.learning.scores import auroc
 from splitledger.learning.tensors import decode

@@ -19,7 +19,7 @@ from splitledger.config.folder import RunFolder
 from splitledger.config.job import Data, Job, load_job
 from splitledger.config.network import NetworkChoice
 from splitledger.config.training import Training
-from splitledger.data.hospital import open_hospital
+from splitledger.data.opening import open_hospital
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import stand_in
 from splitledger.learning.network.building import build_network, network_of

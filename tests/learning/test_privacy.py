@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from splitledger.config.job import Job, Privacy
-from splitledger.data.hospital import open_studies
+from splitledger.data.opening import open_studies
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.privacy import noisy_labels, noisy_scans
 from splitledger.learning.studies import Batch, Studies

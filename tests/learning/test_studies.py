@@ -6,7 +6,7 @@ from blake3 import blake3
 
 from splitledger.config.job import Data, Job, Privacy, load_job
 from splitledger.data import chest
-from splitledger.data.hospital import check_data, open_hospital, open_studies
+from splitledger.data.opening import check_data, open_hospital, open_studies
 from splitledger.errors import BadInputError
 from tests.repository import EXAMPLES
 

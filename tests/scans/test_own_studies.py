@@ -13,7 +13,7 @@ from PIL import Image
 from splitledger.config.job import Job
 from splitledger.config.scans import Scans
 from splitledger.data import images
-from splitledger.data.hospital import open_studies, open_unchanged
+from splitledger.data.opening import open_studies, open_unchanged
 from splitledger.errors import BadInputError, FatalError
 from tests.scans.sites import numbers, small_site
 

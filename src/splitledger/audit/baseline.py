@@ -15,7 +15,7 @@ import numpy as np
 from splitledger.audit.models import evaluate, train_step
 from splitledger.config.job import BATCH_STUDIES, Job
 from splitledger.config.training import Training
-from splitledger.data.hospital import open_studies
+from splitledger.data.opening import open_studies
 from splitledger.errors import BadInputError
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.hyperparameters import hospital_rules

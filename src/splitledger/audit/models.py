@@ -5,7 +5,7 @@ from typing import TypeVar
 from splitledger.audit.log import Log
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
-from splitledger.data.hospital import open_unchanged
+from splitledger.data.opening import open_unchanged
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.trunk import Trunk

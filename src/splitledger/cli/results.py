@@ -18,7 +18,7 @@ from splitledger.errors import BadInputError
 from splitledger.learning import numerics
 
 if TYPE_CHECKING:
-    from splitledger.results.holders import Holder
+    from splitledger.results.model import TrainedModel
 
 app = typer.Typer()
 Place = Annotated[
@@ -44,6 +44,7 @@ def predict(
     numerics.pin()
     from splitledger.results import places
     from splitledger.results import predict as scoring
+    from splitledger.results.model import open_model
 
     folder, config = RunFolder(place), places.hospital_in(place, hospital)
     from_disks = places.has_stopped(folder)
@@ -52,23 +53,23 @@ def predict(
         _say("It was trained from a Dataset. Files are read as -2 to 2: is that scaled alike?")
 
     async def score() -> int:
-        async with places.open_snapshot(folder, config, snapshot, from_disks) as holder:
+        async with open_model(folder, config, snapshot, from_disks) as model:
             new = (
-                scoring.in_dataset(str(scans[0]), holder)
+                scoring.in_dataset(str(scans[0]), model)
                 if is_dataset
-                else scoring.in_files(scans, holder.network.input_shape)
+                else scoring.in_files(scans, model.network.input_shape)
             )
             unread = 0
             with _writing(out, "w") if out else contextlib.nullcontext(sys.stdout) as file:
                 table = csv.writer(file, lineterminator="\n")
-                table.writerow(["file", *holder.findings])
-                async for name, found in scoring.predict(holder, new, not is_dataset):
+                table.writerow(["file", *model.findings])
+                async for name, found in scoring.predict(model, new, not is_dataset):
                     if isinstance(found, str):
                         unread += 1
                         _say(f"{name}: cannot be read ({found}). Replace it.")
                     else:
                         table.writerow([name, *(f"{each:.6g}" for each in found)])
-            _say(f"Scored {len(new) - unread:,} of {len(new):,} scans, at {_described(holder)}.")
+            _say(f"Scored {len(new) - unread:,} of {len(new):,} scans, at {_described(model)}.")
             return unread
 
     raise typer.Exit(1 if asyncio.run(score()) else 0)
@@ -86,6 +87,7 @@ def export(
     numerics.pin()
     from splitledger.results import places
     from splitledger.results.export import export as joined
+    from splitledger.results.model import open_model
 
     folder = RunFolder(place)
     if (own := folder.lone_node()) and role_of(own.name) == "operator" and not hospital:
@@ -96,13 +98,13 @@ def export(
     config, from_disks = places.hospital_in(place, hospital), places.has_several_nodes(folder)
 
     async def write() -> None:
-        async with places.open_snapshot(folder, config, snapshot, from_disks) as holder:
-            model = joined(holder, holder.trunk_part(trunk))
-            path = out or Path(f"{config.name}-snapshot-{holder.number}.pt2")
+        async with open_model(folder, config, snapshot, from_disks) as model:
+            program = joined(model, model.trunk_part(trunk))
+            path = out or Path(f"{config.name}-snapshot-{model.chosen.number}.pt2")
             with _writing(path, "wb") as file:
-                file.write(model)
-            shape = "×".join(map(str, holder.network.input_shape))
-            print(f"Wrote {_described(holder)}. `torch.export.load({str(path)!r}).module()` takes")
+                file.write(program)
+            shape = "×".join(map(str, model.network.input_shape))
+            print(f"Wrote {_described(model)}. `torch.export.load({str(path)!r}).module()` takes")
             print(f"N×{shape} scans and gives each finding's probability: see docs/predicting.md.")
 
     asyncio.run(write())
@@ -133,8 +135,9 @@ def _writing(path: Path, mode: str) -> Iterator[IO[Any]]:
             draft.unlink()
 
 
-def _described(holder: "Holder") -> str:
-    return f"{holder.config.name}'s snapshot {holder.number}, after {holder.snapshot.steps:,} steps"
+def _described(model: "TrainedModel") -> str:
+    number, snapshot = model.chosen
+    return f"{model.config.name}'s snapshot {number}, after {snapshot.steps:,} steps"
 
 
 def _say(words: str) -> None:

@@ -9,7 +9,7 @@ from splitledger.cluster.logbook import Logbook
 from splitledger.cluster.preparation import write_node_files
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
-from splitledger.data.hospital import check_data, open_studies
+from splitledger.data.opening import check_data, open_studies
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import Credentials, write_private
 from splitledger.protocol.messages import Status

@@ -19,7 +19,7 @@ from splitledger.config.files import write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Job, load_job
 from splitledger.config.node import Member, role_of
-from splitledger.data.hospital import check_data, open_studies
+from splitledger.data.opening import check_data, open_studies
 from splitledger.errors import BadInputError
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import write_private

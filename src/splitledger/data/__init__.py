@@ -1,1 +1,9 @@
-"""Where a hospital's studies come from. A trunk server never imports this package."""
+"""Where a hospital's studies come from. A trunk server never imports this package.
+
+Start with `opening.py`, which gives a hospital whichever of three kinds its job names:
+
+    made up         synthetic.py, from the shapes in chest.py
+    a public set    medmnist.py
+    its own         own_studies.py. sources.py lists them, images.py and decoders.py decode them,
+                    cache.py keeps the results, and fingerprint.py notices a later change.
+"""

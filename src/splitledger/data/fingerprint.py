@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from splitledger.data.own import OwnStudies
+from splitledger.data.own_studies import OwnStudies
 from splitledger.errors import BadInputError
 from splitledger.protocol.steps import private_digest
 from splitledger.storage.files import write_durably

@@ -117,17 +117,19 @@ def list_dataset(scans: Scans, hospital: str, findings: tuple[str, ...], shape: 
 
 
 def datasets(scans: Scans, hospital: str, origin: str) -> list[tuple[str, bool | None, Any]]:
+    """Each comes after what its items are called, and whether they are held out."""
     module, _, function = str(scans.dataset).partition(":")
     if scans.path and scans.path not in sys.path:
         sys.path.append(scans.path)
     try:
         made = getattr(importlib.import_module(module), function)(hospital)
+        found: list[tuple[str, bool | None, Any]] = [("item", None, made)]
         if isinstance(made, tuple):
             training, held_out = made
-            len(training), len(held_out)
-            return [("item", False, training), ("held-out item", True, held_out)]
-        len(made)
-        return [("item", None, made)]
+            found = [("item", False, training), ("held-out item", True, held_out)]
+        for _, _, dataset in found:
+            len(dataset)  # one without a length fails here, where the mend is said
+        return found
     except Exception as error:
         raise BadInputError(
             f"{origin}: {why(error)}. Install it, or name its folder in `scans.path`. It takes the "

@@ -8,7 +8,7 @@ from pathlib import Path
 from splitledger.concurrency import Waits, race
 from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy
-from splitledger.data.hospital import open_unchanged
+from splitledger.data.opening import open_unchanged
 from splitledger.hospital.diary import DiaryFiles
 from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.node import Hospital, HospitalPorts

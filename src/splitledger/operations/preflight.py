@@ -175,7 +175,7 @@ class _Machine:
         return f"allows this job, whose network is {code}"
 
     def _data(self) -> str:
-        from splitledger.data.hospital import open_unchanged
+        from splitledger.data.opening import open_unchanged
 
         job, name, kept = self._job, self._config.name, self._credentials.studies
         secret = self._credentials.secret() if kept.exists() else b""  # it may have none yet

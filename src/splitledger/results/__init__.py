@@ -1,1 +1,5 @@
-"""Uses a snapshot: scores new scans with it, or joins its parts into one model."""
+"""Uses a snapshot: `predict.py` scores new scans, and `export.py` joins its parts into one model.
+
+Both start from a `TrainedModel` (`model.py`), which reaches the trunk in one of the two ways of
+`trunks.py`. `places.py` tells from the folder that a user names whose model it is, and which way.
+"""

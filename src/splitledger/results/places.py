@@ -5,14 +5,13 @@ run's, or kits copied over each other: there the user names a hospital, and the 
 """
 
 import contextlib
-from collections.abc import AsyncIterator
 from pathlib import Path
 
 from splitledger.audit.kits.servers import TrunkServers
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.node import NodeConfig, role_of
 from splitledger.errors import BadInputError
-from splitledger.results.holders import FromTheDisks, Holder, OverTheWire, choose
+from splitledger.results.trunks import choose
 from splitledger.storage.files import exclusive
 
 
@@ -50,15 +49,6 @@ def has_stopped(folder: RunFolder) -> bool:
         return False
     except OSError:  # a folder that cannot be written to has no launcher
         return True
-
-
-@contextlib.asynccontextmanager
-async def open_snapshot(
-    folder: RunFolder, config: NodeConfig, number: int | None, from_disks: bool
-) -> AsyncIterator[Holder]:
-    with FromTheDisks(config, folder) if from_disks else OverTheWire(config) as holder:
-        await holder.open(number)
-        yield holder
 
 
 async def fetch_trunk_part(operator: NodeConfig, number: int | None) -> tuple[int, bytes]:

@@ -17,7 +17,7 @@ from splitledger.learning import privacy
 from splitledger.learning.studies import Floats
 from splitledger.learning.tensors import decode, from_wire
 from splitledger.protocol.models import NonFiniteError
-from splitledger.results.holders import Holder
+from splitledger.results.model import TrainedModel
 
 NewScans = dict[str, Decode]  # by name
 
@@ -35,35 +35,36 @@ def in_files(paths: list[Path], shape: Shape) -> NewScans:
     return {str(path): functools.partial(images.read_scan, path, shape) for path in files()}
 
 
-def in_dataset(function: str, holder: Holder) -> NewScans:
-    own, shape = holder.config.scans, holder.network.input_shape
+def in_dataset(function: str, model: TrainedModel) -> NewScans:
+    own, shape = model.config.scans, model.network.input_shape
     scans = Scans(dataset=function, path=own.path if own else None)
     return {
         f"{kind} {index}": functools.partial(sources.scan_of, dataset, index, shape)
-        for kind, _, dataset in sources.datasets(scans, holder.config.name, function)
+        for kind, _, dataset in sources.datasets(scans, model.config.name, function)
         for index in range(len(dataset))
     }
 
 
 async def predict(
-    holder: Holder, scans: NewScans, in_parallel: bool
+    model: TrainedModel, scans: NewScans, in_parallel: bool
 ) -> AsyncIterator[tuple[str, list[float] | str]]:
     """Yields each scan's name with the probability of each finding, or with why it is unread."""
     results = zip(scans, decoded(list(scans.values()), in_parallel), strict=True)
     while batch := list(itertools.islice(results, BATCH_STUDIES)):
-        shape = holder.network.input_shape
+        shape = model.network.input_shape
         readable = [np.broadcast_to(each, shape) for _, each in batch if not isinstance(each, str)]
-        scores = iter(await _score(holder, np.stack(readable)) if readable else [])
+        scores = iter(await _score(model, np.stack(readable)) if readable else [])
         for name, each in batch:
             yield name, each if isinstance(each, str) else next(scores)
 
 
-async def _score(holder: Holder, scans: Floats) -> list[list[float]]:
-    network, weights = holder.network, decode(holder.part)
-    noisy = privacy.noisy_scans(scans, holder.job.privacy, holder.secret)
-    activations = network.wire.pack(holder.bottom.infer(weights, network.images(noisy)))
+async def _score(model: TrainedModel, scans: Floats) -> list[list[float]]:
+    network, weights = model.network, decode(model.own_part)
+    noisy = privacy.noisy_scans(scans, model.job.privacy, model.secret)
+    activations = network.wire.pack(model.bottom.infer(weights, network.images(noisy)))
     try:
-        features = from_wire(await holder.features(activations), network.feature_shape)
+        answer = await model.trunk.features(model.chosen, activations)
+        features = from_wire(answer, network.feature_shape)
     except NonFiniteError:
         raise FatalError("The trunk's answer is not finite. Check the scans' scale.") from None
     return network.head.infer(weights, features).sigmoid().tolist()

@@ -23,7 +23,7 @@ from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.job import BATCH_STUDIES, Job, load_job
 from splitledger.config.node import role_of
 from splitledger.config.policy import Policy
-from splitledger.data.hospital import open_studies
+from splitledger.data.opening import open_studies
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.credentials import Credentials
 from splitledger.learning import draws

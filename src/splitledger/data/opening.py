@@ -9,7 +9,7 @@ from splitledger.errors import BadInputError
 from splitledger.learning.studies import Studies
 
 if TYPE_CHECKING:
-    from splitledger.data.own import OwnStudies
+    from splitledger.data.own_studies import OwnStudies
     from splitledger.learning.hospital import BottomAndHead
 
 
@@ -57,7 +57,7 @@ def open_hospital(
 
 
 def _open_own(job: Job, name: str) -> "OwnStudies":
-    from splitledger.data.own import OwnStudies
+    from splitledger.data.own_studies import OwnStudies
     from splitledger.learning.network.building import network_of
 
     if job.scans is None:

@@ -1,0 +1,94 @@
+"""A hospital's trained model: its own part of a complete snapshot, and a way to the trunk's.
+
+Each part is used only if it has the digest that the log has for it.
+"""
+
+import contextlib
+from collections.abc import AsyncIterator
+from dataclasses import dataclass
+from pathlib import Path
+
+from splitledger.audit import disks
+from splitledger.config.folder import RunFolder
+from splitledger.config.job import Job
+from splitledger.config.node import NodeConfig
+from splitledger.config.policy import Policy
+from splitledger.data.opening import findings_of
+from splitledger.errors import BadInputError, FatalError
+from splitledger.identity.credentials import Credentials
+from splitledger.learning.network.building import BuiltNetwork, network_of
+from splitledger.learning.network.parts import Part
+from splitledger.learning.network.user_code import code_digest
+from splitledger.learning.terms import own_terms
+from splitledger.protocol.entries import TRUNK
+from splitledger.protocol.steps import digest, private_digest
+from splitledger.results.trunks import Chosen, FromTheDisks, OverTheWire, TrunkAccess, choose
+from splitledger.storage.files import part_path
+
+
+@dataclass(frozen=True)
+class TrainedModel:
+    config: NodeConfig
+    job: Job
+    secret: bytes
+    findings: tuple[str, ...]
+    network: BuiltNetwork
+    bottom: Part  # built from the secret, as its fixed buffers are the hospital's own too
+    chosen: Chosen
+    own_part: bytes
+    trunk: TrunkAccess
+
+    def trunk_part(self, path: Path | None) -> bytes:
+        """From a file that an operator has sent, or else from the disks."""
+        number, snapshot = self.chosen
+        mend = (
+            f"Have an operator run `splitledger export DIR --snapshot {number}`, "
+            "and give the file that they send you as `--trunk`."
+        )
+        if path is None:
+            if part := self.trunk.part(self.chosen):
+                return part
+            raise BadInputError(f"A hospital does not hold the trunk. {mend}")
+        if not (part := disks.read_file(path)):
+            raise BadInputError(f"{path} cannot be read. {mend}")
+        if digest(part) != snapshot.parts[TRUNK]:
+            raise BadInputError(
+                f"{path} does not have the digest that the log has for the trunk of snapshot "
+                f"{number}. {mend}"
+            )
+        return part
+
+
+@contextlib.asynccontextmanager
+async def open_model(
+    folder: RunFolder, config: NodeConfig, number: int | None, from_disks: bool
+) -> AsyncIterator[TrainedModel]:
+    """As of snapshot `number`, or of the last that is complete."""
+    job = config.own_job()
+    (config.policy or Policy()).require(job, code_digest(job.network))
+    secret = Credentials(Path(config.credentials)).secret()
+    findings = findings_of(job, config.name)
+    network = network_of(job, len(findings))
+    bottom = network.secret_bottom(secret)
+    trunk: TrunkAccess
+    trunk = FromTheDisks(folder, job) if from_disks else OverTheWire(config, job, network.cut)
+    with contextlib.closing(trunk):
+        terms, snapshots = await trunk.read_log()
+        if terms:
+            terms.require(own_terms(job))
+        chosen = choose(snapshots, number)
+        part = _own_part(config, secret, chosen)
+        yield TrainedModel(config, job, secret, findings, network, bottom, chosen, part, trunk)
+
+
+def _own_part(config: NodeConfig, secret: bytes, chosen: Chosen) -> bytes:
+    name, path = config.name, part_path(Path(config.state), chosen.number)
+    if name not in chosen.snapshot.parts:
+        raise BadInputError(f"Snapshot {chosen.number} has no part of {name}. Use another.")
+    part = disks.read_file(path) or b""
+    if private_digest(secret, part) != chosen.snapshot.parts[name]:
+        raise FatalError(
+            f"{path} is missing, damaged or from another snapshot. "
+            f"Start {name} again, and it will make its part anew."
+        )
+    return part

@@ -1,0 +1,140 @@
+"""The two ways to the log and to a snapshot's trunk.
+
+A hospital asks a trunk server, and its scans meet the trunk as held-out ones do, through its
+boundary. Where a run on one machine has stopped, all the disks are at hand, so the trunk is read
+from there and nothing is sent.
+"""
+
+import asyncio
+import random
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import NamedTuple, Protocol, TypeVar
+
+from splitledger.audit.log import read_facts
+from splitledger.audit.snapshots import load_part
+from splitledger.concurrency import Waits, now_s
+from splitledger.config.folder import RunFolder
+from splitledger.config.job import Job
+from splitledger.config.node import NodeConfig
+from splitledger.config.policy import Policy
+from splitledger.errors import BadInputError, FatalError
+from splitledger.hospital.boundary import Boundary, Parcel
+from splitledger.hospital.egress import EgressFile
+from splitledger.identity.credentials import Credentials
+from splitledger.learning.trunk import Trunk
+from splitledger.protocol.entries import TRUNK, Begin
+from splitledger.protocol.models import Cut, NonFiniteError
+from splitledger.protocol.ports import DeclinedError, LinkError
+from splitledger.protocol.snapshots import Snapshot
+from splitledger.transport.network import TlsNetwork
+
+T = TypeVar("T")
+
+_PATIENCE_S = 10.0  # for a server that is ready, beyond trying each once
+
+
+class Chosen(NamedTuple):
+    number: int
+    snapshot: Snapshot
+
+
+def choose(snapshots: list[Snapshot], number: int | None) -> Chosen:
+    """By default the last that is complete."""
+    complete = [index for index, each in enumerate(snapshots) if each.complete]
+    if not snapshots:
+        raise FatalError("The run has no snapshot yet. An operator can `splitledger snapshot` it.")
+    if number is None:
+        number = max(complete, default=0)
+    if number >= len(snapshots):
+        raise BadInputError(f"`--snapshot` cannot be {number}. Use 0 to {len(snapshots) - 1}.")
+    if number not in complete:
+        raise FatalError(
+            f"Snapshot {number} is pending and cannot be loaded: not every party's part is in. "
+            f"Let the run go on{f', or use snapshot {complete[-1]}' if complete else ''}."
+        )
+    return Chosen(number, snapshots[number])
+
+
+class TrunkAccess(Protocol):
+    async def read_log(self) -> tuple[Begin | None, list[Snapshot]]: ...
+
+    async def features(self, chosen: Chosen, activations: memoryview) -> bytes: ...
+
+    def part(self, chosen: Chosen) -> bytes | None:
+        """The trunk's part of the snapshot, if it can be had this way."""
+
+    def close(self) -> None: ...
+
+
+class OverTheWire:
+    def __init__(self, config: NodeConfig, job: Job, cut: Cut) -> None:
+        credentials, policy = Credentials(Path(config.credentials)), config.policy or Policy()
+        credentials.require_valid(config.name)
+        self._egress = EgressFile(config.checks_egress_path, credentials.secret(), Waits())
+        self._links = links = TlsNetwork(credentials, config.servers, proxy=config.proxy)
+        self._boundary = Boundary(config.name, links, self._egress, cut, job.lease_s, policy)
+        self._servers = random.sample(links.servers, len(links.servers))
+
+    async def read_log(self) -> tuple[Begin | None, list[Snapshot]]:
+        told = await self._insist(self._boundary.snapshots)
+        return told.terms, told.snapshots
+
+    async def features(self, chosen: Chosen, activations: memoryview) -> bytes:
+        parcel, version = Parcel.of(activations), chosen.snapshot.version
+        assert version is not None
+
+        async def infer(server: str) -> bytes:
+            try:
+                return await self._boundary.infer(server, version, parcel)
+            except DeclinedError as error:
+                if error.reason == "non-finite":
+                    raise NonFiniteError from None
+                if error.reason == "pruned":
+                    raise FatalError(
+                        f"The trunk of snapshot {chosen.number} is pruned, and no longer served. "
+                        "Use a later snapshot, or `export` this one."
+                    ) from None
+                raise
+
+        return await self._insist(infer)
+
+    def part(self, chosen: Chosen) -> None:
+        """No server hands the trunk's weights to a hospital."""
+
+    def close(self) -> None:
+        self._links.close()
+        self._egress.close()
+
+    async def _insist(self, request: Callable[[str], Awaitable[T]]) -> T:
+        """Unlike a node it gives up, as someone is waiting. It stays with a server that answers."""
+        deadline_s, tries = now_s() + _PATIENCE_S, 0
+        while (tries := tries + 1) <= len(self._servers) or now_s() < deadline_s:
+            try:
+                return await request(self._servers[0])
+            except LinkError:
+                self._servers.append(self._servers.pop(0))
+                await asyncio.sleep(0.1)
+        needed = self._links.trust.obstacle or "a trunk server that is ready"
+        raise FatalError(f"This needs {needed}. `splitledger preflight` tries the connections.")
+
+
+class FromTheDisks:
+    def __init__(self, folder: RunFolder, job: Job) -> None:
+        self._folder, self._log = folder, read_facts(folder)
+        self._trunk = Trunk(job)
+        self._served: dict[int, bytes] = {}  # by snapshot
+
+    async def read_log(self) -> tuple[Begin | None, list[Snapshot]]:
+        return self._log.state.terms, self._log.state.snapshots
+
+    async def features(self, chosen: Chosen, activations: memoryview) -> bytes:
+        if chosen.number not in self._served:
+            self._served[chosen.number] = self._trunk.served(self.part(chosen))
+        return self._trunk.infer(self._served[chosen.number], activations)
+
+    def part(self, chosen: Chosen) -> bytes:
+        return load_part(self._folder, self._log, chosen.number, TRUNK)
+
+    def close(self) -> None:
+        """It holds nothing open."""
