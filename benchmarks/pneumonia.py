@@ -1,6 +1,6 @@
 """Trains examples/pneumonia.toml on a real cluster, and prints its AUROC beside the baselines'.
 
-    python benchmarks/pneumonia.py pneumoniamnist.npz --seed 1 [--skewed] [--split val]
+    python -m benchmarks.pneumonia pneumoniamnist.npz --seed 1 [--skewed] [--split val]
 
 Settings must be chosen on `--split val`. With `--skewed`, some hospitals see almost only healthy
 children and the others almost only pneumonia.

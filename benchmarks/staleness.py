@@ -1,6 +1,6 @@
 """Trains a job in one process with the staleness of a cluster, and prints what it learned.
 
-    python benchmarks/staleness.py examples/alliance.toml --pass-ticks 70 --round-ticks 42
+    python -m benchmarks.staleness examples/alliance.toml --pass-ticks 70 --round-ticks 42
 
 The models are the ones that the nodes run; only the network and the ledger are left out. Time goes
 in ticks, and in each tick one step may start, so a tick is the inverse of the cluster's steps per

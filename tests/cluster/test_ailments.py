@@ -9,6 +9,7 @@ import contextlib
 import resource
 import struct
 import subprocess
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -102,6 +103,34 @@ def test_ailing_machines(tmp_path: Path, studies: int, for_s: float) -> None:
     for name in pair:
         assert "disk is full" in run.said_by(name) or "No space left" in run.said_by(name)
         assert "I/O error" in run.said_by(name) or "Input/output error" in run.said_by(name)
+    run.assert_promises_kept()
+
+
+def test_steps_are_saved_while_clocks_are_a_day_out(tmp_path: Path) -> None:
+    """On a fast machine, `test_ailing_machines` has no steps left when its clocks go back."""
+    machines = Machines(tmp_path)
+    job_file = write_job(
+        tmp_path, "studies = [3200]\ntrunk_servers = 1\nin_flight = 1\nlease_s = 600"
+    )
+    run, began = Run(machines.folder), time.time()
+
+    def until_saved_on(day: int) -> None:
+        def days() -> list[int]:
+            saves = run.history("hospital-0", "saved")
+            return [round((line["time"] - began) / DAY_S) for line in saves]
+
+        wait_until(lambda: days().count(day) >= 3)
+
+    async def train() -> None:
+        async with launch(job_file, machines.folder.root, machines.command) as cluster:
+            await cluster.until_saved(2)
+            for day in (1, -1):
+                with machines.ailing(["hospital-0", "trunk-0"], clock_ahead_s=day * DAY_S):
+                    await asyncio.to_thread(until_saved_on, day)
+            await cluster.finish()
+
+    asyncio.run(train())
+    assert "lease-expired" not in {step.get("reason") for step in run.steps()}
     run.assert_promises_kept()
 
 
