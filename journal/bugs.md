@@ -348,7 +348,7 @@ the code of its day, since any change to the nodes moves every later random draw
 
 ## `snapshot` could say "complete" on the word of one disk
 
-- **Symptom.** Found by reading, and shown with made-up answers in `tests/cluster/test_commands.py`: the
+- **Symptom.** Found by reading, and shown with made-up answers in `tests/cluster/test_interruptions.py`: the
   command reported a snapshot as complete though the entry that completed it could still be lost.
 - **Cause.** It waited for the marker to be witnessed, but took the last part's entry from any server.
 - **Fix.** It waits until that entry is witnessed too, and reports what the log says then.
@@ -366,7 +366,7 @@ the code of its day, since any change to the nodes moves every later random draw
 
 - **Symptom.** `pause` on a finished run said "Paused". `retire` and `snapshot` could wait for ever for a
   ledger that was down. Ctrl-C did not stop a `run` that was still checking its job. Output to a closed pipe
-  or a full disk ended in a traceback. Each has a test in `tests/cluster/test_commands.py`.
+  or a full disk ended in a traceback. Each has a test in `tests/cluster/test_interruptions.py`.
 - **Cause.** Each command set its own time limit and caught its own errors, or did not.
 - **Fix.** `pause` refuses a finished run. Every order goes through `orders.give`, which has the one time
   limit, and every failure through `cli.main` (ac103ad).
