@@ -370,3 +370,12 @@ the code of its day, since any change to the nodes moves every later random draw
 - **Cause.** Each command set its own time limit and caught its own errors, or did not.
 - **Fix.** `pause` refuses a finished run. Every order goes through `orders.give`, which has the one time
   limit, and every failure through `cli.main` (ac103ad).
+
+## Mistakes in a node's own files were taken at their word
+
+- **Symptom.** Found by reading, and shown by `tests/alliance/test_own_files.py`. A fourth ledger member was
+  accepted, although any two may found a ledger, so four could make two. So was a hospital's secret that
+  was empty or cut short, from which anyone could work out its bottom and its label noise. A count of
+  twenty digits or a port of 99999 gave a traceback.
+- **Cause.** Each value was checked for its form alone.
+- **Fix** (7461e67). Each is refused, with its mend.

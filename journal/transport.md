@@ -26,7 +26,8 @@ Two processes, 16 MiB each way, CPU ms for both ends together. One run of 40 eac
 
 `ssl` makes one system call to send a record and two to receive it, and uses the system's OpenSSL,
 which here encrypts 2.6 GB/s against 6 for the one inside `cryptography`. We took the last row
-(1d382b4). It costs a dependence on three private names of pyOpenSSL, which the tests would miss at once.
+(1d382b4). It costs a dependence on `cryptography`'s C bindings and on one private name of pyOpenSSL.
+All such calls are in `transport/openssl.py`, which checks that they exist when a node starts.
 
 Not built: the kernel's TLS, which this kernel lacks; gRPC and Arrow Flight, which earlier trials had
 put at 97 ms and more against 76 for plain `ssl` sockets; and large records of our own under keys from

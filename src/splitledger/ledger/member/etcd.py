@@ -19,8 +19,8 @@ from splitledger.process import dying_with_us
 log = logging.getLogger(__name__)
 
 # What etcd says, whatever its log level, of each hedged write and each peer in another cluster.
-_ROUTINE = re.compile(r"\[core\] grpc:|cluster ID mismatch")
-_MEND = "Install Debian's etcd-server, or put a current etcd 3.5 or 3.6 first on PATH."
+_ROUTINE = re.compile(r"\[core\] (\[Server #\d+\] )?grpc:|cluster ID mismatch")
+_MEND = "Install Debian's etcd-server, or put a current etcd 3.5 first on PATH."
 
 _TUNING = {
     "heartbeat-interval": 100,
