@@ -76,6 +76,13 @@ class Deeds:
     async def stop(self, target: str, for_s: str) -> None:
         await self._strike(target, "paused", lambda _: asyncio.sleep(float(for_s)))
 
+    async def oversleep(self, target: str) -> None:
+        """Each is paused until the servers have retired it."""
+        progress, until = self._cluster.progress, self._cluster.changed.until
+        await self._strike(
+            target, "paused", lambda name: until(lambda: name in progress.newest.retired)
+        )
+
     async def wipe(self, target: str) -> None:
         await self._strike(target, "down", lambda name: self._on_disk(disks.wipe, name))
 

@@ -185,10 +185,10 @@ SCHEDULES = {
     "many-sites": Schedule(
         f"studies = {[1] * 4 + [65] * 40}\nepochs = 5\nin_flight = 1\ntrunk_servers = 6\n"
         "retire_after_s = 45.0\n[data]\nheld_out = 1",
-        "0.1 pause hospital-4 70, 0.1 pause hospital-43 70, 0.2 kill trunk-3 2,"
-        "0.2 wipe hospital-42, 0.3 pause trunk-4 5, 0.3 wipe hospital-0, 0.4 snapshot,"
-        "0.4 mute trunk-3 4, 0.5 wipe trunk-4, 0.5 wipe ledger-0,"
+        "0.2 kill trunk-3 2, 0.2 wipe hospital-42, 0.3 pause trunk-4 5, 0.3 wipe hospital-0,"
+        "0.4 snapshot, 0.4 mute trunk-3 4, 0.5 wipe trunk-4, 0.5 wipe ledger-0,"
         "0.6 rollback hospital-41, 0.7 kill trunk-*",
+        "0.1 oversleep hospital-4+hospital-43",
     ),
     # Each is struck again while it is still recovering.
     "relapses": Schedule(
