@@ -37,6 +37,43 @@ fixed bound is thus small here; it is kept because it needs no number that suits
 It does not quite leave honest training alone. With nobody hostile it weighed down 1 step of 592, which
 moved the AUROC by 0.00001. Beside an attacker it weighed down none of 444 honest steps.
 
+## A low score that was not the attacker's doing
+
+`tests/boundary/test_hostile.py` once gave an honest site an AUROC of 0.83, against a bound of 0.9. Sixteen
+runs with nobody hostile had given 0.901 at least, so the poisoner was suspected. We doubled the job (8ea3d0a)
+and raised the bound to 0.99 (796e4e7), and only later looked for the cause. **The job was too short for its
+staleness.**
+
+We played the old job (`studies = [1024, 1024, 1024, 640, 32]`, 117 steps) again at 667b29d, on six cores of a
+busy machine, and in `benchmarks/poison.py`'s simulation, without the flooder. Each run has new secrets, and so
+other first weights for the bottoms and another order of studies. Simulated rows share their 24 sets of secrets.
+A run's score is that of the worst of the three honest sites:
+
+| | job | hostile sites | median staleness | runs | at 0.9 or less | lowest |
+|---|---|---|---|---|---|---|
+| real processes | old | yes | 9 to 17 | 11 | 2 | 0.781 |
+| | old | no | 15 to 18 | 8 | 6 | 0.756 |
+| | old, `in_flight = 1` | no | 3 to 4 | 8 | 0 | 1.000 |
+| | **doubled** | yes | 12 to 18 | 8 | 0 | 1.000 |
+| simulated | old | yes / no | 19 | 24 each | 5 / 7 | 0.813 / 0.767 |
+| | old | yes / no | 13.5 | 24 each | 0 / 0 | 1.000 / 0.997 |
+| | old | yes / no | 3 | 24 each | 0 / 0 | 1.000 / 1.000 |
+| | **doubled** | yes | 20 | 24 | 0 | 1.000 |
+
+So low scores come with nobody hostile, and go when steps are fresh or the job is longer. The loss stays near
+that of a guess until the network finds the stripes, and stale steps put that off. With one set of secrets it
+was below 0.6 in the third tenth of the job at a staleness of 3, in the fifth at 14, and reached 0.60 only in the
+last at 18, when the rates had fallen to almost nothing. Both the staleness and the secrets differ from run to
+run, which is why the failure came and went. A real run that scored 0.814 passed `verify` and replayed to the
+same bits. The run that first failed was not examined, so its own staleness is unknown.
+
+Wrong guesses: that the poisoner's steps, which count for nothing, starve the trunk (the table shows no harm),
+and that scoring differs from training (the scores were the same in both modes).
+
+To see it, put the test's `stripes.npz` in a job with `seed = 2`, two servers and the first four sites.
+`python benchmarks/staleness.py JOB --pass-ticks 8 --round-ticks 3` gives a worst AUROC of 0.78, and
+`--pass-ticks 4 --round-ticks 2` gives 1.0. Seeds 1, 3, 4 and 5 give 0.93, 1.0, 1.0 and 1.0 for the first.
+
 ## Taking room and sending nothing
 
 A server rations both its memory and its *slots*, the passes that it works on at once: see
