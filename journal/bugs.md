@@ -269,7 +269,8 @@ the code of its day, since any change to the nodes moves every later random draw
   snapshot that had been cut to no bytes, and `replay KIT` said "identical" of a checkpoint that could not be read.
 - **Cause.** The kit's checks were written apart from the folder's. One took an empty file for no file, and
   the other reported the damage as a note.
-- **Fix.** Kit and folder check parts and checkpoints with the same functions, and the damage fails the replay.
+- **Fix** (b1e083d). Kit and folder check parts and checkpoints with the same functions, and the damage
+  fails the replay.
 
 ## A full disk cost a hospital lines of its history for good
 
@@ -277,14 +278,16 @@ the code of its day, since any change to the nodes moves every later random draw
   failed: outcomes had never been told (`test_a_full_disk_costs_no_line_of_a_history`).
 - **Cause.** A line that the disk refused was dropped, and the memo still said that it had been written. The
   test of full disks filled only the state folder, and the history lies beside it.
-- **Fix.** Such lines are held, the memo follows them, and the hospital asks for no news until they are written.
+- **Fix** (cc1ce13). Such lines are held, the memo follows them, and the hospital asks for no news until
+  they are written.
 
 ## The oldest pyOpenSSL that we allowed could not start a node
 
 - **Symptom.** With each dependency at the lowest version that `pyproject.toml` allowed, the demo stopped:
   `'Context' object has no attribute 'set_tls13_ciphersuites'`.
 - **Cause.** The bounds had never been tried. A fresh installation takes the newest of everything.
-- **Fix.** pyOpenSSL 25.2 and cryptography 45.0.7 are the least. With those, and all others at their lowest, the demo passes.
+- **Fix** (667b29d). pyOpenSSL 25.2 and cryptography 45.0.7 are the least. With those, and all others at
+  their lowest, the demo passes.
 
 ## A hospital without a score spoilt the report
 
@@ -292,35 +295,37 @@ the code of its day, since any change to the nodes moves every later random draw
   hospital had no score (a held-out study that is not finite is enough), the AUROC's axis in `curves.png` lost its
   numbers. If another's AUROC was undefined too, drawing raised an error before `report.json` was written.
 - **Cause.** With no points to draw, Matplotlib took the line's style, `".-"`, for the data.
-- **Fix.** Such a hospital gets no curve.
+- **Fix** (35333cc). Such a hospital gets no curve.
 
 ## A hospital took another's state folder for its own
 
 - **Symptom.** Found by an independent audit (`python -m tests.independent drill DIR wrong-disks`). On a copy of
   another hospital's folder it hung, distrusting every server, or stopped and blamed its own code.
 - **Cause.** Nothing tied a checkpoint or a memo to a hospital or a run.
-- **Fix.** The file `owner` does. What others left is moved aside, not deleted, since a part of another run's
-  snapshot may be its only copy (`test_a_hospital_comes_back_with_the_disk_of_another`).
+- **Fix** (6b5acc2). The file `owner` does. What others left is moved aside, not deleted, since a part of
+  another run's snapshot may be its only copy (`test_a_hospital_comes_back_with_the_disk_of_another`).
 
 ## A rebuild said nothing, however long it took
 
 - **Symptom.** Found by the same audit: 20 s of rebuilding, and no word in the log or in `waiting`.
 - **Cause.** Each step was a wait of its own, and a wait is reported only after 3 s.
-- **Fix.** One wait lasts until the hospital has caught up (`test_a_rebuild_of_many_short_steps_is_reported_as_one_wait`).
+- **Fix** (6b5acc2). One wait lasts until the hospital has caught up
+  (`test_a_rebuild_of_many_short_steps_is_reported_as_one_wait`).
 
 ## A cache that could not be written stopped a hospital
 
 - **Symptom.** Found by reading. If a scan was lost from the cache during training and could not be put back,
   the hospital stopped (`test_a_cache_that_can_no_longer_be_written_changes_no_bit`).
 - **Cause.** The error that helps at the start was raised then too, although the scan was at hand.
-- **Fix.** During training it uses the scan and goes on. A write that fails also leaves no draft behind.
+- **Fix** (6b5acc2). During training it uses the scan and goes on. A write that fails also leaves no draft
+  behind.
 
 ## A server's memory was checked against the first hospitals alone
 
 - **Symptom.** Found by reading. If every first site had under 32 studies, a `trunk_memory_mib` was accepted that
   a later hospital's batch could never fit (`test_a_job_of_small_sites_needs_room_for_a_later_site_s_full_batch`).
 - **Cause.** The largest batch was taken from `studies`, and a server's job does not know who will be admitted.
-- **Fix.** It is always a full batch.
+- **Fix** (6b5acc2). It is always a full batch.
 
 ## A server said that it waited for one that had been drained
 
@@ -328,8 +333,8 @@ the code of its day, since any change to the nodes moves every later random draw
 - **Cause.** Any failed call counted as an obstacle until the next answer from anybody, and servers call one
   that is gone twice a second. Looked at twice a second too, that could seem unbroken. For the last server of a
   run it was unbroken.
-- **Fix.** A failed call counts only if no server has answered for 2 s, and never for a server that the log
-  has retired.
+- **Fix** (45ba526). A failed call counts only if no server has answered for 2 s, and never for a server
+  that the log has retired.
 
 ## A hospital was retired for absence while it rebuilt its weights
 
@@ -337,21 +342,21 @@ the code of its day, since any change to the nodes moves every later random draw
   while servers were running its passes.
 - **Cause.** Only a request for news counted as being there, and a hospital makes none until it has computed
   a whole page of steps again.
-- **Fix.** It is also there for as long as it borrows the trunk.
+- **Fix** (45ba526). It is also there for as long as it borrows the trunk.
 
 ## Asking for a negative position made a server discard its log
 
 - **Symptom.** Found by reading, and shown by `tests/simulation/test_callers.py`. No command sends this.
 - **Cause.** `FetchLog.after` was any integer. The server looked for entry -1, took its absence for damage
   and set its records aside, so an operator's certificate was enough to do that to every server.
-- **Fix.** Such a message is no longer decoded.
+- **Fix** (45ba526). Such a message is no longer decoded.
 
 ## `snapshot` could say "complete" on the word of one disk
 
 - **Symptom.** Found by reading, and shown with made-up answers in `tests/cluster/test_interruptions.py`: the
   command reported a snapshot as complete though the entry that completed it could still be lost.
 - **Cause.** It waited for the marker to be witnessed, but took the last part's entry from any server.
-- **Fix.** It waits until that entry is witnessed too, and reports what the log says then.
+- **Fix** (acf9407). It waits until that entry is witnessed too, and reports what the log says then.
 
 ## Provisioning again moved a node's `state` back
 
@@ -359,8 +364,8 @@ the code of its day, since any change to the nodes moves every later random draw
   next `provision` undid it, and the node would have started with an empty folder
   (`test_provisioning_again_leaves_a_node_its_places`).
 - **Cause.** Only `proxy`, `[scans]` and `[policy]` were kept.
-- **Fix.** `credentials`, `state`, `history` and `egress` are kept too. The runbook says to carry over what
-  was changed on the node's own machine.
+- **Fix** (acf9407). `credentials`, `state`, `history` and `egress` are kept too. The runbook says to
+  carry over what was changed on the node's own machine.
 
 ## Commands that came too late, or were cut short
 
@@ -368,8 +373,8 @@ the code of its day, since any change to the nodes moves every later random draw
   ledger that was down. Ctrl-C did not stop a `run` that was still checking its job. Output to a closed pipe
   or a full disk ended in a traceback. Each has a test in `tests/cluster/test_interruptions.py`.
 - **Cause.** Each command set its own time limit and caught its own errors, or did not.
-- **Fix.** `pause` refuses a finished run. Every order goes through `orders.give`, which has the one time
-  limit, and every failure through `cli.main` (ac103ad).
+- **Fix** (ac103ad). `pause` refuses a finished run. Every order goes through `orders.give`, which has the
+  one time limit, and every failure through `cli.main`.
 
 ## Mistakes in a node's own files were taken at their word
 
