@@ -79,6 +79,8 @@ class Hospital:
 
 
 class Server:
+    archive = SimpleNamespace(state=SimpleNamespace(retired=()))  # asked when a call fails
+
     def __init__(self, *handed: object) -> None:
         self._model, self._ports = _pick(handed, parties.Trunk), _pick(handed, ServerPorts)
         self._place = job.servers.index(config.name)
