@@ -384,3 +384,18 @@ the code of its day, since any change to the nodes moves every later random draw
   twenty digits or a port of 99999 gave a traceback.
 - **Cause.** Each value was checked for its form alone.
 - **Fix** (7461e67). Each is refused, with its mend.
+
+## Servers asked each other for ever for a snapshot's trunk that both had
+
+- **Symptom.** Seeds 50872 and 58181, in the audit of c08691b: the job was trained, but the last servers never
+  settled, and did not say why.
+- **Cause.** All three holders of the blob had gone for good, one after another. Each survivor had the same bytes
+  as its part of the snapshot, but repair only fetched. Each try was a wait of its own, too short to be reported.
+- **Fix.** Repair falls back on the server's own part, and its wait lasts until nothing is lacking.
+
+## A deaf hospital cost the others 2.005 s
+
+- **Symptom.** Seed 41869, in the same audit, against a bound of 2 s.
+- **Cause.** It held the only room on both servers. It stopped ticking after 0.75 s and lost its room after 1 s
+  more. With a poll and a step, that left no margin.
+- **Fix.** Room that others wait for is reclaimed after 0.8 s, or three missed ticks. The seed's gap is 1.8 s.

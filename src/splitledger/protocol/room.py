@@ -18,7 +18,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 SLOT_S = 1.0  # how long a pass counts against the slots
-RECLAIM_S = 1.0  # a hospital that has been silent this long loses room that others wait for
+RECLAIM_S = 0.8  # a hospital that has been silent this long loses room that others wait for
 ROUND_COPIES = 56  # of the trunk's weights: the most that summing and closing rounds hold at once
 
 

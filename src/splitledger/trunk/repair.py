@@ -12,9 +12,9 @@ import contextlib
 from dataclasses import dataclass
 
 from splitledger.concurrency import Waits, race
-from splitledger.protocol.ports import Blobs
+from splitledger.protocol.ports import Blobs, Parts
 from splitledger.protocol.rounds import checkpoint_of
-from splitledger.protocol.steps import Blob
+from splitledger.protocol.steps import Blob, digest
 from splitledger.trunk.archive import Archive
 from splitledger.trunk.copies import COPIES, Copies
 from splitledger.trunk.peers import Peers
@@ -31,6 +31,7 @@ class Repair:
     _witnesses: Witnesses
     _copies: Copies
     _blobs: Blobs
+    _parts: Parts
     _waits: Waits
 
     def __post_init__(self) -> None:
@@ -63,10 +64,17 @@ class Repair:
     async def _refill_rounds(self) -> None:
         while True:
             await asyncio.sleep(REPAIR_S)
-            await self._find_duties()
             with self._waits.on("copies of earlier rounds from other trunk servers"):
-                for blob in [blob for blob in self._duties if not self._blobs.holds(blob)]:
-                    await self._refill(blob)
+                while not await self._do_duties():
+                    await asyncio.sleep(REPAIR_S)
+
+    async def _do_duties(self) -> bool:
+        """Tries once for each blob that this disk lacks, and returns whether it has them all."""
+        await self._find_duties()
+        lacking = [blob for blob in self._duties if not self._blobs.holds(blob)]
+        for blob in lacking:
+            await self._refill(blob)
+        return all(map(self._blobs.holds, lacking))
 
     async def _find_duties(self) -> None:
         outlook = self._present_now(), checkpoint_of(self._state.pruned)
@@ -105,9 +113,20 @@ class Repair:
                     await self._refill(saved.save.blob, saved.save.shard)
 
     async def _refill(self, blob: Blob, shard: tuple[str, ...] = ()) -> None:
-        if not self._blobs.holds(blob) and (data := await self._copies.fetch(blob, shard)):
+        if self._blobs.holds(blob):
+            return
+        if data := await self._copies.fetch(blob, shard) or await self._own_part(blob):
             with contextlib.suppress(OSError):  # the next pass tries again
                 await self._blobs.write(blob, data)
+
+    async def _own_part(self, blob: Blob) -> bytes | None:
+        """Every server has a snapshot's trunk as a part too, which may outlast all its copies."""
+        for number, snapshot in enumerate(self._state.snapshots):
+            if snapshot.trunk_blob == blob:
+                part = await self._parts.read(number) or b""
+                if digest(part) == blob.digest:
+                    return part
+        return None
 
     async def _collect_garbage(self) -> None:
         while True:

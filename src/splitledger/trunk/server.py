@@ -81,7 +81,7 @@ class TrunkServer:
         self._witnesses = witnesses = Witnesses(archive, peers)
         self._follower = follower = Follower(terms, archive, peers, ledger, network, waits)
         self._copies = copies = Copies(peers, blobs, network, waits)
-        self._repair = repair = Repair(archive, peers, witnesses, copies, blobs, waits)
+        self._repair = repair = Repair(archive, peers, witnesses, copies, blobs, ports.parts, waits)
 
         # Rounds.
         self._versions = versions = Versions(model, archive, peers, copies, network, rounds, waits)

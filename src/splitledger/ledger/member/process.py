@@ -236,6 +236,5 @@ class _Member:
         if on == self._waiting_on:
             return
         self._waiting_on = on
-        if on is not None:
-            log.info("waiting for %s", on)
+        log.info(f"waiting for {on}" if on else "no longer waiting")
         say_waiting(waiting_path(Path(self._config.state)), on or "")
