@@ -85,6 +85,7 @@ class Machine:
         self.network: FakeNetwork | None = None
         self.file = alliance.oracle.replay.job.servers  # those that its node file names
         self.slowness = 1.0  # of its processors
+        self.slowed_until_s = 0.0  # when the last work that began while they were slow will end
         self.is_gone = self.is_superseded = False
         self._alliance, self._world, self._oracle = alliance, alliance.world, alliance.oracle
         self._outages = 0
@@ -211,7 +212,11 @@ class FakeWorkers:
     async def run(self, function: Callable[[*Args], R], *args: *Args) -> R:
         if not self._process.alive:
             raise asyncio.CancelledError
-        done_s = now_s() + self._process.world.about(self._compute_s * self._machine.slowness)
+        machine, world = self._machine, self._process.world
+        takes_s = world.about(self._compute_s * machine.slowness)
+        if machine.slowness > 1:
+            machine.slowed_until_s = max(machine.slowed_until_s, world.now_s + takes_s)
+        done_s = now_s() + takes_s
         try:
             await asyncio.sleep(done_s - now_s())
         except asyncio.CancelledError:

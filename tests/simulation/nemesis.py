@@ -74,6 +74,9 @@ class Nemesis:
         of_steps = [point for point in POINTS if point.startswith(role) and "part" not in point]
         self._armed[self._chance.choice(of_steps)] = self._chance.choice(faults)
         await self._calm_down()
+        # Work that began in a hang keeps its length, and the hang is not over until that has ended.
+        if self.victim and (left_s := self.victim.slowed_until_s - self._world.now_s) > 0:
+            await asyncio.sleep(left_s)
 
     def reached(self, point: Point) -> None:
         process = asyncio.get_running_loop()
