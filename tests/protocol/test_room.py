@@ -39,6 +39,15 @@ def test_a_pass_on_a_slow_link_gives_up_its_slot() -> None:
     assert room.held == [first, second]
 
 
+def test_a_site_that_hangs_does_not_take_the_slot_twice_running() -> None:
+    room = Room(budget_bytes=1000, slots=1)
+    hung, _ = ask(room, urgency=0.5), ask(room, urgency=0.5)
+    room.ask(healthy := Claim("hospital-1", 40, 0.1, 0, lambda: 0))
+    room.grant(now_s=0)
+    room.grant(now_s=SLOT_S)
+    assert room.held == [hung, healthy]
+
+
 def test_a_silent_hospital_loses_its_room_only_when_another_needs_it() -> None:
     room = Room(budget_bytes=80, slots=10)
     silent, _ = ask(room, silent_s=RECLAIM_S), ask(room)

@@ -57,7 +57,7 @@ def test_every_seed_keeps_the_promises_and_every_recovery_runs() -> None:
     assert [recovery for recovery in RECOVERIES if not seen[recovery]] == []
 
 
-@pytest.mark.parametrize("seed", [41869, 43089, 50872, 58181])
+@pytest.mark.parametrize("seed", [41869, 43089, 50872, 58181, 68719, 93918])
 def test_a_seed_that_once_failed(seed: int) -> None:
     """journal/bugs.md tells of each."""
     assert not simulate(seed).failure

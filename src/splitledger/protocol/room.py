@@ -71,8 +71,13 @@ class Room:
         self.computing_s += (took_s - self.computing_s) / 4
 
     def grant(self, now_s: float) -> None:
-        """Serves the most work left first. Waiting counts too, so that nobody starves."""
+        """Serves the most work left first. Waiting counts too, so that nobody starves.
+
+        A site with an overdue pass goes last, or one that hangs could take a slot again and again.
+        """
+        overdue = {claim.hospital for claim in self.held if self._is_overdue(claim, now_s)}
         self.waiting.sort(key=lambda claim: -(now_s - claim.asked_s + 0.01) * claim.urgency)
+        self.waiting.sort(key=lambda claim: claim.hospital in overdue)
         for claim in filter(self._is_within_share, list(self.waiting)):
             if self._fits(claim) and self._has_slot(claim, now_s):
                 self.waiting.remove(claim)
@@ -97,9 +102,11 @@ class Room:
         own_bytes = sum(each.size_bytes for each in self._held_by(claim.hospital))
         return not own_bytes or own_bytes + claim.size_bytes <= self.site_share * self.budget_bytes
 
+    def _is_overdue(self, claim: Claim, now_s: float) -> bool:
+        return now_s - (claim.granted_s or 0) >= max(SLOT_S, 10 * self.computing_s)
+
     def _has_slot(self, claim: Claim, now_s: float) -> bool:
-        counts_s = max(SLOT_S, 10 * self.computing_s)
-        young = (each for each in self.held if now_s - (each.granted_s or 0) < counts_s)
+        young = (each for each in self.held if not self._is_overdue(each, now_s))
         busy = Counter(each.hospital for each in young if each.silent_s() < RECLAIM_S)
         strain = max(1.0, self.computing_s / self.easy_s)
         # The site with the most work left sets the length of the job, so it gets in more easily.

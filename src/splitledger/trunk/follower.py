@@ -95,7 +95,13 @@ class Follower:
 
     async def read_to_the_end(self) -> bool:
         """Returns whether this server has now read all that the log held when this was called."""
-        return self.ready and await self.propose(None)
+        return self.ready and await race(self.propose(None), self._give_up_when_unready())
+
+    async def _give_up_when_unready(self) -> bool:
+        """A write can hang for longer than it takes to lose touch, and its caller is waiting."""
+        while self.ready:
+            await asyncio.sleep(0.1)
+        return False
 
     async def contradicts(self, position: int, link: bytes) -> bool:
         """Whether this is another log than someone saw: it differs there, or ends before."""
