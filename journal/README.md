@@ -71,5 +71,6 @@ versions are measured against it.
 | [Relays](relays.md) | processes that slow and cut links | packet filters, which need root |
 | [Checking apart](checking-apart.md) | each party replays its own part | one joint replay |
 | [Documentation](documentation.md) | a test types the pages into shells | generated pages |
+| [Simplifying for 0.1](simplifying.md) | short modules, held to the same bits | fewer lines |
 
 [Bugs](bugs.md) has each bug that was found: its symptom, its cause and its mend.
