@@ -391,25 +391,27 @@ the code of its day, since any change to the nodes moves every later random draw
   settled, and did not say why.
 - **Cause.** All three holders of the blob had gone for good, one after another. Each survivor had the same bytes
   as its part of the snapshot, but repair only fetched. Each try was a wait of its own, too short to be reported.
-- **Fix.** Repair falls back on the server's own part, and its wait lasts until nothing is lacking.
+- **Fix** (81a650e). Repair falls back on the server's own part, and its wait lasts until nothing is
+  lacking.
 
 ## A deaf hospital cost the others 2.005 s
 
 - **Symptom.** Seed 41869, in the same audit, against a bound of 2 s.
 - **Cause.** It held the only room on both servers. It stopped ticking after 0.75 s and lost its room after 1 s
   more. With a poll and a step, that left no margin.
-- **Fix.** Room that others wait for is reclaimed after 0.8 s, or three missed ticks. The seed's gap is 1.8 s.
+- **Fix** (81a650e). Room that others wait for is reclaimed after 0.8 s, or three missed ticks. The seed's
+  gap is 1.8 s.
 
 ## A hung hospital took the only slot twice running
 
 - **Symptom.** Seed 68719, in the same audit: a healthy hospital waited 2.02 s, against a bound of 2 s.
 - **Cause.** A pass gives up its slot after a second. The hung site had more work left, so its next step won it.
-- **Fix.** A site with an overdue pass goes last. Shortening the second would have passed this seed, but a site
-  with four steps in flight could still have won four times.
+- **Fix** (6454b8b). A site with an overdue pass goes last. Shortening the second would have passed this
+  seed, but a site with four steps in flight could still have won four times.
 
 ## A server that had lost the ledger held a hospital for 5 s
 
 - **Symptom.** Seed 93918, in the same audit: a healthy hospital waited 6.71 s, against a bound of 5 s.
 - **Cause.** It asked for news at a server that was behind, just before that noticed its loss. The server wrote to
   the ledger to see where the log ends, and waited for that write long after it knew that it was not ready.
-- **Fix.** That wait ends when the server stops being ready.
+- **Fix** (6454b8b). That wait ends when the server stops being ready.

@@ -6,8 +6,8 @@ and hospitals that may stall at any point, nothing would bound that memory.
 
 **The decision.** A hospital asks for *room* before it sends a byte, and the server grants all the memory
 that the pass will ever hold, or makes it wait (2636a40). The step's lease begins with the grant. A
-hospital that falls silent for a second loses room that others are waiting for. The rules are in
-`protocol/room.py`.
+hospital that falls silent for a second (0.8 s since 81a650e) loses room that others are waiting for. The
+rules are in `protocol/room.py`.
 
 Bytes are a hard limit. But passes beyond what the processors can work on only wait inside
 the server and grow stale, so it also has *slots*: a soft limit on the passes under way. That rule was

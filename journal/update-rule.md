@@ -83,3 +83,24 @@ Training alone gets the job's epochs, like the alliance and the pooled baseline.
 and a weight decay of 0.5, the smallest site reaches 0.883, 0.848 and 0.883 on the three seeds, and one
 setting in a wider search on seed 123 reached 0.893, against 0.910 in the alliance. See
 [synthetic-studies.md](synthetic-studies.md) for why we left it so.
+
+## Measured again for 0.1
+
+The tables above are from before [Adam's square root changed](numerics.md#another-make-of-processor), and
+were computed without pinned numerics. Repeated at 667b29d,
+[the main job's figures](../docs/learning.md#the-main-job) moved by 0.002 at most for the mean. The
+smallest site alone moved by up to 0.02, so its 0.796 elsewhere in this journal is now 0.812. The docs had
+also given the frozen trunk's score with the faster head, 0.657, without saying so.
+
+PneumoniaMNIST on real clusters varies more than we had thought, since each run has new secrets and
+another order of steps. These are all the runs that we have a record of, from
+`python -m benchmarks.pneumonia`:
+
+| seeds 1, 2 and 3 | split | split, with skewed labels | pooled |
+|---|---|---|---|
+| recorded in 51f5a79 | 0.945, 0.943, 0.947 | 0.928, 0.929, 0.933 | 0.948, 0.946, 0.945 |
+| c08691b | 0.944, 0.937, 0.943 | 0.930, 0.935, 0.925; again 0.928, 0.929 | 0.945, 0.941, 0.959 |
+| 6454b8b, as in the docs | 0.938, 0.946, 0.943 | 0.929, 0.934, 0.937 | the same |
+
+The last two commits do the same arithmetic. So we had been lucky to pass the published 0.944 on two seeds
+of three: the nine runs average 0.943.
