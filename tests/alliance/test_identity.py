@@ -89,7 +89,10 @@ def until_members_serve(kits: Kits, count: int) -> None:
 
 
 def without_a_certificate(kits: Kits) -> ssl.SSLContext:
-    return ssl.create_default_context(cafile=kits.credentials("trunk-0").core_authority)
+    """Not the default context, which from Python 3.13 on would itself turn the server away."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.load_verify_locations(kits.credentials("trunk-0").core_authority)
+    return context
 
 
 def test_only_the_alliance_is_let_in_and_each_acts_only_as_itself(tmp_path: Path) -> None:
