@@ -178,6 +178,7 @@ FORGERIES = [
     ("recorded", send_half_a_payload),
     ("recorded", lambda e: change(lines(e, "hospital", "flushed"), "size", lambda s: s - 200)),
     ("obeyed", lambda e: e.obeyed.append({"command": ["admit", "hospital-2"]})),
+    ("obeyed", lambda e: e.obeyed.append({"command": ["retire", "hospital-1"]})),
     ("pauses", lambda e: insert(e, ["Pause", 0])),
     ("stages", forget_a_server),
     ("draining", drain_unheeded),

@@ -4,6 +4,7 @@ python -m tests.independent sweep DIR SEED         plays them all, and random on
 python -m tests.independent drill DIR [NAME ...]   plays schedules (all, by default) and checks them
 python -m tests.independent record JOB.toml DIR    runs any job with taps
 python -m tests.independent check DIR              checks a run's folder, with or without taps
+python -m tests.independent gaps DIR FAULTS        what the faults in that list cost; see gaps.py
 """
 
 import asyncio
@@ -11,6 +12,7 @@ import sys
 from pathlib import Path
 
 from splitledger.learning import numerics
+from tests.independent.gaps import describe_gaps
 from tests.independent.recording import record
 from tests.independent.schedules import SCHEDULES, play, schedule_of
 from tests.independent.sweep import sweep
@@ -43,6 +45,9 @@ def main(arguments: list[str]) -> bool:
             return ending == "finished"
         case ["check", root]:
             return check(Path(root))
+        case ["gaps", root, faults_file]:
+            print(describe_gaps(Path(root), Path(faults_file)))
+            return True
     print(__doc__)
     return False
 

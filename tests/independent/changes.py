@@ -21,6 +21,8 @@ def obeyed(evidence: Evidence, reading: Reading, _):
                 is_logged = len(reading.pauses) > resumed
             case "resume":
                 is_logged = sum(end < math.inf for _, end in reading.pauses) >= resumed
+            case "retire":
+                is_logged = words[0] in reading.retired
             case "prune":
                 is_logged = reading.pruned > 0
             case "snapshot":
