@@ -67,6 +67,7 @@ versions are measured against it.
 | testing | we chose | over |
 |---|---|---|
 | [Simulation](simulation.md) | the real nodes, on virtual time | simulating a model of them |
+| [Audits](audits.md) | an outsider taps real processes, and reads and trains again | trusting `verify` and `replay` |
 | [The launcher](launcher.md) | the kernel ends the nodes when it dies | signal handlers; a pipe |
 | [Relays](relays.md) | processes that slow and cut links | packet filters, which need root |
 | [Checking apart](checking-apart.md) | each party replays its own part | one joint replay |

@@ -1,7 +1,8 @@
 """What each fault cost the hospitals that it did not strike, from their histories.
 
 A line of the list of faults is `TIME|WHAT|HOSPITALS`: when it struck, as `date +%s.%N` gives it, a
-name for it, and the hospitals that were not healthy until the next line. The last only ends the list.
+name for it, and the hospitals that were not healthy until the next line. The last line only ends
+the list. The machines' clocks must agree, but for whole days.
 """
 
 import itertools

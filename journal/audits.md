@@ -1,0 +1,185 @@
+# Audits from outside
+
+**The problem.** Tests written by a system's authors share their blind spots, and `verify` and `replay`
+share its code. Neither sees what a node really sends, or whether a write was synced before it answered.
+
+**The decision.** Someone who wrote none of the system taps the real processes under faults, reads the log
+and trains again by other code, and holds that record against a list of every promise. This is repeated with
+new seeds after each round of mends.
+
+[The report](../docs/independent-audit.md) says how it works, and is of this release alone. These are the
+audits before it, oldest first, as they were written at the time.
+
+## The first audit
+
+No schedule within the fault model gave a wrong weight, lost a saved step, applied one twice, or let
+anything undeclared out of a hospital. It did find these.
+
+| schedule | what happened | now |
+|---|---|---|
+| `absent-ledger`, `random-1` | The ledger's client went on sending a `Save` for up to 5 s after its lease, and such steps were saved. | mended |
+| `thin-links` | At 30 Mbit/s nearly every step was refused, although one needs 9 s of its 10. The next upload shared the link with what the kernel still held of the last. | mended |
+| `gone-in-a-blackout` | A member and a server that both vanished in a blackout stopped the run for good. | mended |
+| `zombies` | After all trunk servers had been paused, the launcher fired no event until the job's end, and still counted them. | mended |
+| `no-disks`, `old-disks`, `no-disks-late` | With every disk wiped or rolled back, which is beyond the model, the run lost saved steps, used their IDs again, and finished without a word. | mended at the second attempt: `run` stops with an error |
+| `hospital-disks`, `two-disks` | A hospital that lost its disk repeated some outcomes, and never reported the steps that it had open. | mostly mended; it still happens if the trunk servers restart too, and is counted in a note |
+
+Two copies of a gradient, rather than three, are common while one of three servers is away. The
+protocol allows that, and the audit counts them in a note.
+
+Each mend was checked by playing the same schedule again. Five random drills of 30 events each were
+clean too. `long-log` saves 5,600 steps of one study, so that its faults strike after etcd has been
+trimmed; every other schedule sends the full 16 MiB.
+
+## After scribe, summers and the operator's commands
+
+Another auditor, who had written none of these, added twelve schedules and `wide-N`. They strike scribe,
+hubs, summers and closer among 9 or 12 servers, and give `admit`, `add-server`, `drain`, `pause`, `prune`
+and `replace` in the middle of kills, pauses and lost disks. Seven new checks cover those commands, every
+deletion of a blob, and the egress record. All ran on one busy machine, with the compiled pumps.
+
+| commit | seed | passed | steps saved in those |
+|---|---|---|---|
+| 7e44f9f | 7001 | 38 of 40: not `replacing` or `old-disks`, and `stale-files` was not yet written | 11,248 |
+| 2beb146 | 8001 | 41 of 41 | 12,151 |
+| ca3a423 | 9001 | 41 of 41 | 12,116 |
+
+No run within the model lost a saved step, gave a wrong weight, or sent anything that was not in the
+egress record. These were found, and each mend was checked by the same schedule:
+
+| schedule | what happened | now |
+|---|---|---|
+| `sleeping-scribe` | A scribe counted the time left from when it read a `Save`. After a pause it began writes seconds past their leases, and one such step was saved. | mended in 2beb146. Time in the network still does not count, as for any proposal. |
+| `stale-files` | Two of three first servers were drained, and the third lost its disk in a blackout. It could not name the added server, so the ledger waited for good for the drained ones. | mended in baa910f |
+| `replacing` | A server that lost its disk never found the ledger, as its file named two replaced members and a dead one. | mended in baa910f |
+| simulation seed 21575, one of 2,000 new ones | A server whose log ended before a snapshot's marker deleted that snapshot's state, and never settled. | mended in ca3a423 |
+| `old-disks` | The drill hard-linked gradients' files, which are now written over, so an old disk was also a damaged one. | mended in cd9aaf2 |
+
+So a step can still be saved after its lease, if the `Save` left its granter in time and no `Refuse` landed
+first. The second sweep had four, in `hubs` and `random-8001`. In another play of the latter, the one such
+`Save` had waited 11 s on a cut link. The audit counts them in a note.
+
+The auditor also read every change to the fault tests and checkers since 3f0fbbe. These were less strict:
+
+| test | how | now |
+|---|---|---|
+| `leases` | It took the scribe's word for when a lease ended. | It uses the granter's clock if they share one, which found the first row above. |
+| `boundary/test_hostile.py` | Its bound of 672 descriptors followed from no cap, and its lower bound depended on timing. | A flooder's connections are held to the caps' 448 and 3 that are closing. A second test counts exactly 192 and 256, and fails if either is off by one. |
+| `test_bad_studies.py` | A NaN label is now only missing, so no NaN was left in it. | It spoils a scan with NaN too. |
+| the simulation, `verify` | A run that ever had one server is never again asked for two copies. | Unchanged. `growing` asks for them. |
+
+Three of the audit's own checks were wrong at first. It timed a handed-in `Save` after the write, which on
+a busy machine was 0.1 s late, and now does so before. Beyond the model, it faulted the deletion of
+gradients whose rounds had been lost with the disks. And `replacing` took "may be voting" for `voting`.
+
+## After the last mends
+
+A further auditor repeated the sweep with seed 10001, on 32 cores at a load of about 100.
+
+| commit | played | passed | steps saved in those |
+|---|---|---|---|
+| 4867000 | the sweep | 38 of 41: not `random-10002`, `stale-files` or `old-disks` | 11,349 |
+| ab4cf3c | the sweep | 39 of 41, those three among them: not `scribes` or `hospital-disks` | 11,784 |
+| 45504ee | `two-disks`, and the eight that are beyond the model | 9 of 9 | |
+
+Simulation seeds 30,000 to 31,999 passed on the first commit and the last. No run within the model lost a
+saved step or gave a wrong weight. Two of the failures were the system's, and three the audit's:
+
+| schedule | what happened | now |
+|---|---|---|
+| `random-10002` | A starved event loop posted a `Save` again 0.17 s after its lease, before the timeout reached it. The step was refused. | mended in 822c9f4 |
+| `old-disks` | Beyond the model: the launcher took a dying server's last answer for a check of its log. A rolled-back hospital repeated two true outcomes before `run` stopped. | mended in 45504ee |
+| `stale-files` | The job ended during the drains, before the blackout. | Since ab4cf3c a hospital is held back until they are over. |
+| `hospital-disks` | `recorded` matched three identical payloads to their lines out of order. Each had been synced before it left. | It sorts them by time, and the same record is clean. |
+| `scribes` | `leases` faulted a paused scribe for a `Save` that it handed to the ledger's client on waking, 4.2 s late. That never posted it, and another scribe had written it in time. | Unchanged, so this false alarm can come again. |
+
+The first two need a rare timing, so one clean play says little of their mends.
+
+Reading found that a hospital's checkpoint could reach the disk before its history (mended in 112a018), and
+two checks that had grown loose (tightened in 4867000). One thing remains open: no schedule or simulation has the
+41 hospitals at which a hub begins to answer in pages. `boundary/test_hostile.py` once gave an AUROC of 0.83,
+where 16 runs without hostile sites gave 0.901 at least. Its job is now twice as long and its bound 0.99,
+not 0.9. Later runs scored as low with nobody hostile:
+[the job was too short for its staleness](hostile-peers.md#a-low-score-that-was-not-the-attackers-doing).
+
+## A campaign on virtual machines
+
+A second auditor, who had written neither the system nor this audit, played it on 30 virtual machines.
+Every run was checked by this audit, by `verify` and by `replay`. All had the same processor, AMD EPYC
+family 26 model 2, so **replay between two makes of processor was not shown,** except
+[on an emulator](numerics.md).
+
+### Random drills
+
+Each of 14 machines of 8 cores ran whole alliances: all 26 schedules, then `random-N` with new seeds.
+A fault is counted only if its run was clean and a step was submitted after it. 94% of them overlapped
+another.
+
+| commit | 15af7e8 | 8f01931 | 84e624b |
+|---|---|---|---|
+| first seed, of 14 series 50 apart | 1000 | 2000, and the 9 that had failed | 3000 |
+| drills that were clean | 148 of 157 | 122 of 122 | 75 of 76 |
+| steps saved in those | 48,535 | 40,061 | 24,525 |
+| **faults survived** | **4,075** | **3,341** | **2,083** |
+| kill, pause | 614, 623 | 490, 514 | 340, 294 |
+| isolate, mute, deafen | 608, 584, 603 | 523, 501, 505 | 343, 284, 288 |
+| wipe, rollback, damage | 285, 303, 332 | 236, 258, 222 | 168, 155, 143 |
+| vanish | 123 | 92 | 68 |
+| snapshots besides | 302 | 259 | 144 |
+
+No run within the model lost a saved step or gave a wrong weight. Those that failed stopped or hung:
+
+| run | what happened | now |
+|---|---|---|
+| 9 drills, such as `random-1601` | The launcher chose ports that the kernel also gave to outgoing calls, and a node found its own taken. | mended in 8f01931 |
+| `random-1002` and `-1201`, two of those | A member whose etcd could not start kept the two healthy ones apart. A full disk did the same. | mended in 8f01931 |
+| `two-servers` | `verify` faulted single copies although the other server had been retired. | mended in 8f01931 |
+| `old-disks`, once | Beyond the model: rolled-back hospitals joined the rolled-back log just before `run` stopped them. | mended in 84e624b; 21 plays were clean |
+| `random-3200` | Two members were left running etcds of different clusters when the third vanished. Neither gave up, and the run waited for good. | mended in a95aa7c |
+| `twins` | `verify` faults a history that two copies of a hospital have both written to. | expected |
+
+On a95aa7c, 25 schedules and 16 random drills with 435 faults were clean, `random-3200` among them,
+though a seed does not fix the timing that it needed. `long-log` finished there, but its check was cut
+short. The runs on separate machines were not repeated on that commit.
+
+A third reader then played 25 schedules and 4 new random drills on 8af6014, and all passed. After the last
+change to the code (11c2d0a, Adam's square root), 8 schedules and 2 new random drills were clean.
+
+The ailments drill passed on the table's three commits, and the ledger's drills on the first two. The
+simulation passed seeds 0 to 9,999 on the first and last, and 5,000 new ones on the first.
+
+### Separate machines
+
+Three members and six hospitals had a machine of 2 cores each, and four servers one of 4. They were
+[started by hand](../docs/machines.md). They saved about 37 steps a second, with the hospitals' processors 85%
+busy. A power cut dropped every write to a state folder that had not been synced. Traffic went through
+tunnels that use the machines' own cores, and speeds there vary from run to run.
+
+| commit | steps | faults, all under load | audit, `verify`, `replay` |
+|---|---|---|---|
+| 15af7e8 | 7,500 | each role killed, paused and cut off; a server wiped | clean |
+| 15af7e8 | 6,000 | power cuts of one node of each role, of each whole role, and 7 of everything: one during a snapshot, one with a disk of each role lost | clean |
+| 15af7e8 | 6,000 | one-way cuts; the alliance split in two; disks held to 20 operations a second; full disks; a snapshot | clean, but see the full disk below |
+| 8f01931 | 9,000 | a member's disk full while the others lose power in turn; six clocks a day out, with a snapshot; a hospital, a server and a member destroyed together, and replaced (the member after the load had ended) | clean |
+| 8f01931 | 7,500 | a member replaced; kills, pauses and a cut; slow ledger disks; power cuts of each whole role, and 3 of everything | clean |
+| 84e624b | 4,500 | the leader killed and paused; a server cut off; power cuts of each whole role, and 3 of everything; a disk of each role lost; a snapshot | clean |
+
+| fault | times | worst | target |
+|---|---|---|---|
+| a hospital is killed, paused or cut off: the others' longest gap | 3 | under 1 s | 2 s more than usual |
+| a trunk server is killed | 2 | under 1 s | 5 s |
+| a trunk server is paused | 3 | 2.6 s | 5 s |
+| a trunk server is cut off, both ways or one | 6 | 2.3 s | 5 s |
+| the leader is killed | 3 | 1.5 s | 5 s |
+| the leader is paused | 3 | 2.6 s | 5 s |
+| the leader is cut off, both ways or one | 2 | 2.4 s | 5 s |
+| everything loses power: from the commands that start the nodes to the first new `Save` | 13 | 5.0 s | 15 s |
+| a server is wiped or replaced: from its start to its first `Save` | 5 | 4.8 s | 30 s |
+| a member's disk is full and another loses power | 2 | 8.2 s; 59 s, until the disk was freed, before the mend | |
+| a hospital is replaced after 555 steps: from its start until it saves again | 1 | 142 s, for it alone | |
+
+After a power cut of everything, each hospital repeats its last few outcomes and does not report those
+of the steps that it had open, which are fenced. Its memo is not synced. Both checks note this.
+
+Not covered: torn writes within a block and failing fsyncs on separate machines, packet loss, delay
+between machines, and more than six hospitals apart.
