@@ -20,6 +20,7 @@ from tensorboard.backend.event_processing.event_accumulator import EventAccumula
 from splitledger.config.folder import RunFolder
 from tests.alliance.kits import Kits
 from tests.clusters import SPLITLEDGER, Run, event, splitledger, wait_until, write_job
+from tests.faults.strikes import Strikes
 from tests.repository import EXAMPLES, ROOT
 
 LIGHT = f'[network]\nbuild = "small:build"\npath = "{EXAMPLES}/networks"'
@@ -59,8 +60,9 @@ def test_an_operator_watches_nodes_fail(page: Page, tmp_path: Path) -> None:
         kits.start(*kits.job.members, *kits.job.servers, "hospital-0")
         site_file, said = tmp_path / "site.prom", tmp_path / "said.jsonl"
         options = ["--log-format", "json", "--metrics-file", site_file]
+        strikes = Strikes(tmp_path, signal.SIGSTOP)
         with said.open("w") as out:
-            command = [*SPLITLEDGER, "start", kits.kit("hospital-1"), *options]
+            command = [*strikes.program("hospital-1"), "start", kits.kit("hospital-1"), *options]
             site = subprocess.Popen(command, stdout=out)
         kits.callback(site.wait)
         kits.callback(site.kill)
@@ -74,9 +76,10 @@ def test_an_operator_watches_nodes_fail(page: Page, tmp_path: Path) -> None:
             expect(verdict).to_contain_text("All is well")
             expect(page.locator("#members")).to_contain_text("leader")
 
+            strikes.arm("hospital.uploaded")  # it stops under a lease, so that a step is refused
+            wait_until(lambda: strikes.struck("hospital.uploaded"))
             kits.processes["trunk-0"].kill()
             os.killpg(kits.processes["ledger-1"].pid, signal.SIGKILL)
-            site.send_signal(signal.SIGSTOP)
             expect(verdict).to_contain_text("trunk-0 is not answering")
             expect(verdict).to_contain_text("ledger-1 is not voting")
             expect(verdict).to_contain_text("hospital-1 is out of touch")

@@ -25,9 +25,12 @@ class Strikes:
     folder: Path
     blow: signal.Signals
 
+    def program(self, name: str) -> list[str]:
+        """What this node runs in the place of `splitledger`."""
+        return [sys.executable, "-P", __file__, str(self.folder), self.blow.name, name]
+
     def command(self, name: str, node_file: Path) -> list[str]:
-        strike = [sys.executable, "-P", __file__, str(self.folder), self.blow.name, name]
-        return [*strike, role_of(name), str(node_file)]
+        return [*self.program(name), role_of(name), str(node_file)]
 
     def arm(self, point: str, victim: str = "any") -> None:
         (self.folder / f"{point}@{victim}").touch()
