@@ -415,3 +415,10 @@ the code of its day, since any change to the nodes moves every later random draw
 - **Cause.** It asked for news at a server that was behind, just before that noticed its loss. The server wrote to
   the ledger to see where the log ends, and waited for that write long after it knew that it was not ready.
 - **Fix** (6454b8b). That wait ends when the server stops being ready.
+
+## The console's test waited for a refusal that need not come
+
+- **Symptom.** On two cores, `test_an_operator_watches_nodes_fail` once waited five minutes and failed.
+- **Cause.** The test was wrong. It stopped a hospital at any moment, and expected a refused step. Three of the open
+  steps had been voted for and the fourth had no lease yet, so all four were rightly saved.
+- **Fix** (b41eb86). The hospital stops itself just after an upload. The test's assertions are the same.
