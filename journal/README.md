@@ -74,4 +74,4 @@ versions are measured against it.
 | [Documentation](documentation.md) | a test types the pages into shells | generated pages |
 | [Simplifying for 0.1](simplifying.md) | short modules, held to the same bits | fewer lines |
 
-[Bugs](bugs.md) has each bug that was found: its symptom, its cause and its mend.
+[Earlier results](earlier-results.md) has the main figures of commits before the release. [Bugs](bugs.md) has each bug that was found: its symptom, its cause and its mend.

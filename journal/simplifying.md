@@ -54,8 +54,9 @@ and `status` and `predict` still have some logic in `cli/`.
   replay to the same bits, and they still do at 6454b8b.
 - The simulator is deterministic, so its traces were hashed before and after the two nodes were reshaped: 200
   seeds for the trunk server and 150 for the hospital. They were the same.
-- Speed, alternately, in steady steps a second: 110, 110 and 116 at 81348d3, and 101, 118 and 118 at 667b29d
-  (`python -m benchmarks splitledger --steps 4000`).
+- Speed, alternately, in steady steps a second: 112, 118, 116 and 123 at 81348d3, and 117, 119, 120 and 122 at
+  6454b8b (`python -m benchmarks splitledger --steps 4000`). Half way, at 667b29d, it was 101, 118 and 118 against
+  110, 110 and 116.
 
 Two things slipped through, both in code that reaches into `src/` from outside. A planted bug named an attribute
 that had been renamed (005b536), and the `bare` reference lacked one that had been added (ad5f311).

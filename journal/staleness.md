@@ -69,7 +69,7 @@ stale. In a job this short they do not: more updates are worth more. So rounds g
 closer needs, to twice the servers, and never beyond a 200th of the job.
 
 Even with the window this short job loses 0.043, so a run of a few minutes on 64 servers will learn
-noticeably less than it could. [A real one](../docs/results.md#growth) later scored 0.812. A job of a
+noticeably less than it could. [A real one](earlier-results.md) later scored 0.812. A job of a
 million steps should lose far less, but that is not measured.
 
 ## A site that is always late
