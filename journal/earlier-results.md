@@ -40,6 +40,9 @@ Every ratio fell a little, so we suspected [the simplifying](simplifying.md). Ti
 that, the release was no slower. Three more turns at c08691b gave 107, 114 and 112, against 97, 96 and 94 for
 `first-working`.
 
+**Faults at peak load** cost more before: a paused closer once cost 5.2 s. A leader that was paused for 6 s cost 7.2 s,
+because the member killed before it was still a learner.
+
 **Growth, at 0bc54a0.** 400 hospitals on 64 servers made 342 to 351 steps a second, and 100 on 16 made 79 to 89. Median
 staleness was 803 and 135, and mean AUROC 0.812 and 0.819.
 
