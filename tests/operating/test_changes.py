@@ -61,6 +61,8 @@ def test_hospitals_and_servers_come_and_go_across_faults_and_a_restart(tmp_path:
     async def shrink() -> None:
         async with launch(job, root) as cluster:
             assert (await cluster.operator.newest()).paused
+            while not all((await cluster.operator.survey()).values()):
+                await asyncio.sleep(0.2)  # a drain is refused while too few servers answer
             assert "still draining" in await say(
                 cluster, "drain", "trunk-0", "--wait-s", 0, status=1
             )
