@@ -422,3 +422,9 @@ the code of its day, since any change to the nodes moves every later random draw
 - **Cause.** The test was wrong. It stopped a hospital at any moment, and expected a refused step. Three of the open
   steps had been voted for and the fourth had no lease yet, so all four were rightly saved.
 - **Fix** (b41eb86). The hospital stops itself just after an upload. The test's assertions are the same.
+
+## A test drained a server before the others had started
+
+- **Symptom.** On 2 cores, `test_hospitals_and_servers_come_and_go_across_faults_and_a_restart` failed once.
+- **Cause.** The test's. Two of four servers were up, and `drain` rightly refuses while too few answer.
+- **Fix** (cada840). It waits until all answer. Its assertions are unchanged, and someone else checked that.

@@ -44,7 +44,8 @@ that, the release was no slower. Three more turns at c08691b gave 107, 114 and 1
 because the member killed before it was still a learner.
 
 **Growth, at 0bc54a0.** 400 hospitals on 64 servers made 342 to 351 steps a second, and 100 on 16 made 79 to 89. Median
-staleness was 803 and 135, and mean AUROC 0.812 and 0.819.
+staleness was 803 and 135, and mean AUROC 0.812 and 0.819. DenseNet-121 made 4.9. Each server had a machine
+of its own then, on busier hosts, so the release's higher figures do not show a gain.
 
 **A leak that the allowance would hide.** Without arithmetic (`python -m benchmarks.control`) a server grew by 7 MiB over
 80,000 steps, and a ledger member by 21, both ever more slowly.
