@@ -40,7 +40,7 @@ from splitledger.ledger.client import EtcdLedger
 from splitledger.ledger.member.process import run_member
 from splitledger.process import dying_with_us
 from splitledger.protocol.entries import Begin
-from splitledger.storage.blobs import BlobFiles
+from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles, make_folder
 from splitledger.storage.records import SqliteRecords
 from splitledger.transport.network import TlsNetwork
@@ -87,7 +87,7 @@ async def serve(folder: RunFolder, name: str, _rate: float) -> None:
         network=TlsNetwork(credentials, config.servers, config.listen),
         ledger=EtcdLedger(random.sample(members, len(members)), credentials.client_context()),
         records=SqliteRecords(state, waits),
-        blobs=BlobFiles(state),
+        blobs=BlobStore(BlobFiles(state)),
         parts=PartFiles(state, waits),
         passes=Inline(),
         rounds=Inline(),

@@ -15,12 +15,12 @@ from splitledger.concurrency import Waits, race, stop
 from splitledger.identity.authorities import Authorities
 from splitledger.protocol.ports import Blobs, Handler, Ledger, Network, Parts, Records
 from splitledger.protocol.steps import Blob
-from splitledger.storage.blobs import BlobFiles, blob_path
+from splitledger.storage.blobs import BlobFiles, BlobStore, blob_path
 from splitledger.storage.files import PartFiles
 from splitledger.storage.records import SqliteRecords, records_path
 from splitledger.transport.network import TlsNetwork
 from tests.ledger.rig import running_rig
-from tests.simulation.disk import Disk, FakeBlobs, FakeParts, FakeRecords, Harm
+from tests.simulation.disk import Disk, FakeBlobFiles, FakeParts, FakeRecords, Harm
 from tests.simulation.ledger import FakeLedger, Log
 from tests.simulation.network import FakeNetwork, Wires
 from tests.simulation.world import Process, World
@@ -46,7 +46,7 @@ class RealBench:
         return self._cleanup.enter_context(contextlib.closing(SqliteRecords(self.folder, Waits())))
 
     def blobs(self) -> Blobs:
-        return BlobFiles(self.folder)
+        return BlobStore(BlobFiles(self.folder))
 
     def parts(self) -> Parts:
         return PartFiles(self.folder, Waits())
@@ -130,7 +130,7 @@ class FakeBench:
         return FakeRecords(self._process, self._disk)
 
     def blobs(self) -> Blobs:
-        return FakeBlobs(self._process, self._disk)
+        return BlobStore(FakeBlobFiles(self._process, self._disk))
 
     def parts(self) -> Parts:
         return FakeParts(self._process, self._disk)

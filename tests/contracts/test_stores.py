@@ -90,12 +90,24 @@ async def test_a_blob_must_match_its_name(bench: Bench) -> None:
 
 
 @on_both
-async def test_a_garbled_blob_is_no_longer_held(bench: Bench) -> None:
+async def test_a_garbled_blob_is_no_copy_but_stays_until_a_good_one_comes(bench: Bench) -> None:
     blobs = bench.blobs()
     await blobs.write(BLOB, DATA)
     bench.garble_blob(BLOB)
     assert await blobs.read(BLOB) is None
-    assert blobs.held() == bench.blobs().held() == []
+    assert (blobs.holds(BLOB), blobs.doubts(BLOB), bench.blobs().held()) == (False, True, [BLOB])
+    await blobs.write(BLOB, DATA)
+    assert (blobs.holds(BLOB), blobs.doubts(BLOB), await blobs.read(BLOB)) == (True, False, DATA)
+
+
+@on_real
+async def test_a_blob_outlasts_a_read_that_fails(bench: RealBench) -> None:
+    blobs = bench.blobs()
+    await blobs.write(BLOB, DATA)
+    for error in OSError(errno.EMFILE, "no descriptors"), OSError(errno.EIO, "I/O"), MemoryError:
+        with mock.patch("pathlib.Path.read_bytes", side_effect=error):
+            assert (await blobs.read(BLOB), blobs.holds(BLOB)) == (None, False)
+        assert (await blobs.read(BLOB), blobs.holds(BLOB)) == (DATA, True)
 
 
 @on_real

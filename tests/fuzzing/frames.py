@@ -27,7 +27,7 @@ from splitledger.identity.authorities import Authorities
 from splitledger.protocol.entries import Begin, encode
 from splitledger.protocol.messages import Message
 from splitledger.protocol.ports import LinkError
-from splitledger.storage.blobs import BlobFiles
+from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles
 from splitledger.storage.records import SqliteRecords
 from splitledger.transport.channel import TlsChannel
@@ -115,7 +115,11 @@ class Storm:
             contextlib.closing(SqliteRecords(self._folder, Waits())) as records,
             contextlib.closing(self._network(SERVER, self._address)) as network,
         ):
-            blobs, parts, desk = BlobFiles(self._folder), PartFiles(self._folder, Waits()), Desk()
+            blobs, parts, desk = (
+                BlobStore(BlobFiles(self._folder)),
+                PartFiles(self._folder, Waits()),
+                Desk(),
+            )
             ports = ServerPorts(network, self.ledger, records, blobs, parts, desk, desk, Waits())
             server = TrunkServer(SERVER, RUN, JOB, _TERMS, TrunkHashes(Overflows()), 64, ports)
             await race(server.run(), self._watch(server, frames), *map(self._live, JOB.hospitals))

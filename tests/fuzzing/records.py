@@ -19,7 +19,7 @@ from splitledger.protocol.entries import Entry, Fact, Mark, Part, Retire, concer
 from splitledger.protocol.ports import DamagedError, Departure
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import Blob, Step, StepId, digest
-from splitledger.storage.blobs import BlobFiles, blob_at, blob_path
+from splitledger.storage.blobs import BlobFiles, BlobStore, blob_at, blob_path
 from splitledger.storage.records import SqliteRecords, records_path, set_aside
 from tests.fuzzing.frames import JOB, RUN
 from tests.fuzzing.mutation import Mutator
@@ -61,7 +61,7 @@ async def databases(folder: Path, chance: random.Random, count: int) -> None:
 
 
 async def blobs(folder: Path, chance: random.Random, count: int) -> None:
-    mutator, content, files = Mutator(chance), chance.randbytes(5000), BlobFiles(folder)
+    mutator, content, files = Mutator(chance), chance.randbytes(5000), BlobStore(BlobFiles(folder))
     blob = Blob("sum", "7", digest(content))
     path = blob_path(folder, blob)
     for _ in range(count):

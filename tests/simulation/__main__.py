@@ -2,6 +2,7 @@
 
 import argparse
 import collections
+import logging
 import os
 import sys
 import time
@@ -51,6 +52,7 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="processes to use")
     parser.add_argument("--trace", action="store_true", help="print all that happens")
     options = parser.parse_args()
+    logging.disable()  # the nodes warn of every fault that is put in their way
     passed = all(map(tell, options.seeds)) if options.trace else sweep(options.seeds, options.jobs)
     sys.exit(0 if passed else 1)
 

@@ -168,52 +168,40 @@ class FakeRecords(_Store):
         await self._insist(change)
 
 
-class FakeBlobs(_Store):
+class FakeBlobFiles(_Store):
+    """The `Medium` under a real `BlobStore`."""
+
     def __init__(
         self, process: Process, disk: Disk, on_drop: Callable[[Blob], None] = lambda _: None
     ) -> None:
         super().__init__(process, disk, disk.blobs)
         self._on_drop = on_drop
-        self._held = {
-            blob: None for blob, data in disk.blobs.visible.items() if data != Harm.MISSING
-        }
 
-    def held(self) -> Sequence[Blob]:
-        return list(self._held)
+    def found(self) -> list[Blob]:
+        return [blob for blob, data in self._shelf.visible.items() if data != Harm.MISSING]
 
-    def holds(self, blob: Blob) -> bool:
-        return blob in self._held
-
-    async def read(self, blob: Blob) -> bytes | None:
-        if blob not in self._held or not self._process.alive:
-            return None
+    async def read(self, blob: Blob) -> tuple[bytes, bytes]:
         await asyncio.sleep(self._disk.delay_s() / 4)
-        if isinstance(data := self._shelf.visible.get(blob), bytes):
-            return data
-        if blob in self._held:
-            self._disk.world.seen["damaged blob dropped"] += 1
-            self._forget(blob)
-        return None
+        data = self._shelf.visible.get(blob, Harm.MISSING)
+        if data is Harm.MISSING:
+            raise FileNotFoundError(f"{blob.kind} {blob.label}")
+        if data is Harm.GARBLED:
+            self._disk.world.seen["damaged blob read"] += 1
+            data = b"garbled"
+        return data, digest(data)
 
     async def write(self, blob: Blob, data: Buffer) -> None:
         if self._disk.failing or digest(data) != blob.digest:
             await asyncio.sleep(0.001)
             raise OSError(f"cannot write {blob.kind} {blob.label}")
-        await asyncio.shield(self._process.create_task(self._write_and_hold(blob, bytes(data))))
+        content = bytes(data)
+        await self._commit(lambda: {blob: content})
 
-    async def drop(self, blobs: Sequence[Blob]) -> None:
+    async def remove(self, blobs: Sequence[Blob]) -> None:
         for blob in blobs if self._process.alive else ():
             self._on_drop(blob)
-            self._forget(blob)
+            self._shelf.change({blob: None})
         await asyncio.sleep(0.001)
-
-    async def _write_and_hold(self, blob: Blob, data: bytes) -> None:
-        await self._commit(lambda: {blob: data})
-        self._held[blob] = None
-
-    def _forget(self, blob: Blob) -> None:
-        self._held.pop(blob, None)
-        self._shelf.change({blob: None})
 
 
 class FakeParts(_Store):

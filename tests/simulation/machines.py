@@ -14,8 +14,9 @@ from splitledger.hospital.node import Hospital, HospitalPorts
 from splitledger.protocol.entries import Begin
 from splitledger.protocol.models import Scores
 from splitledger.protocol.ports import Args, DamagedError, Departure, R
+from splitledger.storage.blobs import BlobStore
 from splitledger.trunk.server import ServerPorts, TrunkServer
-from tests.simulation.disk import Disk, FakeBlobs, FakeParts, FakeRecords
+from tests.simulation.disk import Disk, FakeBlobFiles, FakeParts, FakeRecords
 from tests.simulation.ledger import FakeLedger, Log
 from tests.simulation.model import HospitalHashes, Overflows, TrunkHashes
 from tests.simulation.network import FakeNetwork, Wires
@@ -174,7 +175,7 @@ class Machine:
             network=self._connect(process),
             ledger=FakeLedger(alliance.log, process),
             records=FakeRecords(process, disk),
-            blobs=FakeBlobs(process, disk, self._oracle.dropped),
+            blobs=BlobStore(FakeBlobFiles(process, disk, self._oracle.dropped)),
             parts=FakeParts(process, disk),
             passes=self.passes(process),
             rounds=workers,

@@ -19,7 +19,7 @@ RECOVERIES = [
     "Save of a step that is fenced",
     "Save of a step that is refused",
     "Save of a step that is saved",
-    "damaged blob dropped",
+    "damaged blob read",
     "damaged records set aside",
     "gradient fetched",
     "gradient recomputed",

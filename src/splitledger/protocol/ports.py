@@ -142,12 +142,17 @@ class Records(Protocol):
 class Blobs(Protocol):
     """Large values, each checked against the digest in its name. Writes may raise `OSError`."""
 
-    def held(self) -> Sequence[Blob]: ...
+    def held(self) -> Sequence[Blob]:
+        """All that are on the disk, also those in doubt."""
 
-    def holds(self, blob: Blob) -> bool: ...
+    def holds(self, blob: Blob) -> bool:
+        """Whether it is on the disk, and not in doubt."""
+
+    def doubts(self, blob: Blob) -> bool:
+        """Whether its last read failed. It is kept all the same, as the next may succeed."""
 
     async def read(self, blob: Blob) -> bytes | None:
-        """None if it is missing or damaged. It is then no longer held."""
+        """None if it is missing, damaged, or cannot be read just now."""
 
     async def write(self, blob: Blob, data: Buffer) -> None:
         """Durable on return."""

@@ -1,5 +1,9 @@
 """Gradients, sums and checkpoints of the trunk: one file each, named by its digest.
 
+`BlobStore` decides what a server holds, and `BlobFiles` only makes the system calls for it. No read
+ever deletes a file. One that cannot be read, or does not match its digest, is *in doubt*: it counts
+as no copy, and stays where it is until it reads well, a good copy replaces it or it is dropped.
+
 A gradient lives for about a second, and all are of one size. So the file of one that is dropped is
 kept as a *spare*, and written over: that takes half the processor time of making a new one.
 """
@@ -7,9 +11,10 @@ kept as a *spare*, and written over: that takes half the processor time of makin
 import asyncio
 import itertools
 import logging
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Protocol
 
 import msgspec
 
@@ -37,63 +42,105 @@ def blob_at(path: Path) -> Blob | None:
     return blob if path.suffix == ".safetensors" else None
 
 
-class BlobFiles:
-    def __init__(self, state: Path) -> None:
-        self._state = state
-        self._threads = ThreadPoolExecutor(8, "blobs")
-        self._writing: dict[Blob, asyncio.Future[None]] = {}
-        self._held: dict[Blob, None] = {}
-        self._spares: list[Path] = []
-        self._spare_numbers = itertools.count()
-        for path in make_folder(state / "blobs").iterdir():
-            if blob := blob_at(path):
-                self._held[blob] = None
-            elif path.suffix == ".draft":
-                path.unlink()
+class Medium(Protocol):
+    """Where blobs lie. It concludes nothing: what fails raises `OSError`."""
+
+    def found(self) -> Iterable[Blob]:
+        """Those that were there at the start."""
+
+    async def read(self, blob: Blob) -> tuple[bytes, bytes]:
+        """What is there, and its digest, which takes too long to make on the event loop."""
+
+    async def write(self, blob: Blob, data: Buffer) -> None:
+        """Durable on return, and all or nothing. `data` must match the digest."""
+
+    async def remove(self, blobs: Sequence[Blob]) -> None:
+        """As far as it can. What is left is found again at the next start."""
+
+
+class BlobStore:
+    """Implements `Blobs`."""
+
+    def __init__(self, medium: Medium) -> None:
+        self._medium = medium
+        self._writing: dict[Blob, asyncio.Task[None]] = {}
+        self._is_whole = dict.fromkeys(medium.found(), True)
 
     def held(self) -> Sequence[Blob]:
-        return list(self._held)
+        return list(self._is_whole)
 
     def holds(self, blob: Blob) -> bool:
-        return blob in self._held
+        return self._is_whole.get(blob, False)
+
+    def doubts(self, blob: Blob) -> bool:
+        return not self._is_whole.get(blob, True)
 
     async def read(self, blob: Blob) -> bytes | None:
-        if blob not in self._held:
+        if blob not in self._is_whole:
             return None
-        data = await asyncio.wrap_future(self._threads.submit(self._read, blob))
-        if data is None and blob in self._held:
-            log.warning("%s is damaged", blob_path(self._state, blob))
-            await self._drop([blob], recycled=[])
-        return data
+        try:
+            data, content = await self._medium.read(blob)
+            if content == blob.digest:
+                if self.doubts(blob):
+                    self._is_whole[blob] = True
+                return data
+            trouble = "is damaged"
+        except (OSError, MemoryError) as error:
+            trouble = f"cannot be read just now: {error!r}"
+        if self.holds(blob):
+            log.warning("its copy of %s %s %s", blob.kind, blob.label, trouble)
+            self._is_whole[blob] = False
+        return None
 
     async def write(self, blob: Blob, data: Buffer) -> None:
         if blob not in self._writing:  # two writers would share one draft
-            spare = self._spares.pop() if self._spares and blob.kind == "gradient" else None
-            writing = asyncio.wrap_future(self._threads.submit(self._write, blob, data, spare))
-            writing.add_done_callback(lambda _: self._written(blob))
-            self._writing[blob] = writing
+            self._writing[blob] = asyncio.create_task(self._medium.write(blob, data))
+            self._writing[blob].add_done_callback(lambda _: self._written(blob))
         await asyncio.shield(self._writing[blob])
 
     async def drop(self, blobs: Sequence[Blob]) -> None:
-        gradients = [blob for blob in blobs if blob.kind == "gradient"]
-        await self._drop(blobs, gradients[: max(0, _MOST_SPARES - len(self._spares))])
-
-    async def _drop(self, blobs: Sequence[Blob], recycled: list[Blob]) -> None:
         for blob in blobs:
-            self._held.pop(blob, None)
+            self._is_whole.pop(blob, None)
+        await self._medium.remove(blobs)
+
+    def _written(self, blob: Blob) -> None:
+        writing = self._writing.pop(blob)
+        if not writing.cancelled() and writing.exception() is None:
+            self._is_whole[blob] = True
+
+
+class BlobFiles:
+    """Implements `Medium`."""
+
+    def __init__(self, state: Path) -> None:
+        self._state = state
+        self._folder = make_folder(state / "blobs")
+        self._threads = ThreadPoolExecutor(8, "blobs")
+        self._spares: list[Path] = []
+        self._spare_numbers = itertools.count()
+        sync_folder(self._folder)  # a process that was killed may have left names unsynced
+        for draft in self._folder.glob("*.draft"):
+            draft.unlink()
+
+    def found(self) -> Iterable[Blob]:
+        return filter(None, map(blob_at, self._folder.iterdir()))
+
+    async def read(self, blob: Blob) -> tuple[bytes, bytes]:
+        return await asyncio.wrap_future(self._threads.submit(self._read, blob))
+
+    async def write(self, blob: Blob, data: Buffer) -> None:
+        spare = self._spares.pop() if self._spares and blob.kind == "gradient" else None
+        await asyncio.wrap_future(self._threads.submit(self._write, blob, data, spare))
+
+    async def remove(self, blobs: Sequence[Blob]) -> None:
+        gradients = [blob for blob in blobs if blob.kind == "gradient"]
+        recycled = gradients[: max(0, _MOST_SPARES - len(self._spares))]
         spares = await asyncio.wrap_future(self._threads.submit(self._remove, blobs, recycled))
         self._spares += spares
 
-    def _written(self, blob: Blob) -> None:
-        if self._writing.pop(blob).exception() is None:
-            self._held[blob] = None
-
-    def _read(self, blob: Blob) -> bytes | None:
-        try:
-            data = blob_path(self._state, blob).read_bytes()
-        except OSError:
-            return None
-        return data if digest(data) == blob.digest else None
+    def _read(self, blob: Blob) -> tuple[bytes, bytes]:
+        data = blob_path(self._state, blob).read_bytes()
+        return data, digest(data)
 
     def _write(self, blob: Blob, data: Buffer, spare: Path | None) -> None:
         if digest(data) != blob.digest:
@@ -101,7 +148,7 @@ class BlobFiles:
         write_durably(blob_path(self._state, blob), data, spare)
 
     def _remove(self, blobs: Sequence[Blob], recycled: list[Blob]) -> list[Path]:
-        folder, spares = self._state / "blobs", []
+        folder, spares = self._folder, []
         for blob in blobs:
             path = blob_path(self._state, blob)
             try:

@@ -59,12 +59,13 @@ class Copies:
     async def hand_over(self, blob: Blob) -> None:
         """Returns once a blob of this server, which is draining, is on servers that stay."""
         peers = self._peers
-        while data := await self._blobs.read(blob):
-            keepers = peers.keepers(peers.name if blob.kind == "gradient" else int(blob.label))
-            wanted = min(COPIES, sum(not peers.is_absent(server) for server in keepers))
-            with contextlib.suppress(DeclinedError):
-                if len(await self._keep(blob, data, keepers)) >= wanted:
-                    return
+        while self._blobs.holds(blob) or self._blobs.doubts(blob):
+            if data := await self._blobs.read(blob) or await self.fetch(blob):
+                keepers = peers.keepers(peers.name if blob.kind == "gradient" else int(blob.label))
+                wanted = min(COPIES, sum(not peers.is_absent(server) for server in keepers))
+                with contextlib.suppress(DeclinedError):
+                    if len(await self._keep(blob, data, keepers)) >= wanted:
+                        return
             await asyncio.sleep(0.25)
 
     async def fetch(self, blob: Blob, shard: Iterable[str] = ()) -> bytes | None:
@@ -84,7 +85,8 @@ class Copies:
 
     async def answer(self, channel: Channel, message: Store | Fetch | Inventory) -> None:
         if isinstance(message, Inventory):
-            lasting = [blob for blob in self._blobs.held() if blob.kind != "gradient"]
+            whole = filter(self._blobs.holds, self._blobs.held())
+            lasting = [blob for blob in whole if blob.kind != "gradient"]
             await channel.send(Content(), encode(lasting))
         elif isinstance(message, Fetch):
             await channel.send(Content(), await self._blobs.read(message.blob) or b"")

@@ -17,7 +17,7 @@ from splitledger.learning.trunk import Trunk
 from splitledger.ledger.client import EtcdLedger
 from splitledger.process import PassWorkers, ThreadWorkers, live_in
 from splitledger.protocol.steps import digest
-from splitledger.storage.blobs import BlobFiles
+from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles
 from splitledger.storage.records import SqliteRecords
 from splitledger.transport.network import TlsNetwork
@@ -59,7 +59,7 @@ async def run_server(config: NodeConfig) -> None:
                 members, network.trust.revocations.guard(credentials.client_context())
             )
             stack.push_async_callback(ledger.close)
-            blobs, parts = BlobFiles(state), PartFiles(state, waits)
+            blobs, parts = BlobStore(BlobFiles(state)), PartFiles(state, waits)
             ports = ServerPorts(network, ledger, records, blobs, parts, passes, rounds, waits)
             slots = 2 * config.threads
             server = TrunkServer(config.name, config.run, job, terms, model, slots, ports)

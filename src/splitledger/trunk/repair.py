@@ -55,7 +55,7 @@ class Repair:
             self._scrubbed
             and (self._looked_through, self._present) == (self._state.version, self._present_now())
             and self._first_kept == checkpoint_of(self._state.pruned)
-            and all(map(self._blobs.holds, self._duties))
+            and not self._lacking()
         )
 
     def _present_now(self) -> list[str]:
@@ -71,10 +71,16 @@ class Repair:
     async def _do_duties(self) -> bool:
         """Tries once for each blob that this disk lacks, and returns whether it has them all."""
         await self._find_duties()
-        lacking = [blob for blob in self._duties if not self._blobs.holds(blob)]
+        lacking = self._lacking()
         for blob in lacking:
             await self._refill(blob)
         return all(map(self._blobs.holds, lacking))
+
+    def _lacking(self) -> list[Blob]:
+        """A copy in doubt is made good even if it is no duty, as nothing else would remove it."""
+        doubted = filter(self._blobs.doubts, self._blobs.held())
+        wanted = self._duties | {blob: None for blob in doubted if blob in self._logged}
+        return [blob for blob in wanted if not self._blobs.holds(blob)]
 
     async def _find_duties(self) -> None:
         outlook = self._present_now(), checkpoint_of(self._state.pruned)
@@ -115,7 +121,8 @@ class Repair:
     async def _refill(self, blob: Blob, shard: tuple[str, ...] = ()) -> None:
         if self._blobs.holds(blob):
             return
-        if data := await self._copies.fetch(blob, shard) or await self._own_part(blob):
+        data = await self._copies.fetch(blob, shard) or await self._own_part(blob)
+        if data and not self._blobs.holds(blob):  # as it does if its own copy has now read well
             with contextlib.suppress(OSError):  # the next pass tries again
                 await self._blobs.write(blob, data)
 
@@ -156,6 +163,6 @@ class Repair:
         while True:
             await self._archive.scrub()
             for blob in self._blobs.held():
-                await self._blobs.read(blob)  # which drops it if it is damaged
+                await self._blobs.read(blob)  # if that fails it is in doubt, and so lacking
             self._scrubbed = True
             await asyncio.sleep(SCRUB_S)
