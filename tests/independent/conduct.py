@@ -28,6 +28,7 @@ _SCORE = "[Propose [Score H N N]]"  # only if its policy allows
 _REASONS = {
     *("lease-expired", "no-room", "not-ready", "server-lost", "hospital-lost", "hospital-silent"),
     *("fenced", "non-finite", "not-durable", "not-found", "forbidden", "forked"),
+    "model-failed",
 }
 
 

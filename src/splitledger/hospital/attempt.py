@@ -28,7 +28,13 @@ from splitledger.protocol.ports import (
 from splitledger.protocol.steps import Reason, Step
 
 # A step that is declined for one of these is better tried at another server.
-_SERVERS_FAULT: tuple[Reason, ...] = ("not-ready", "not-durable", "no-room", "lease-expired")
+_SERVERS_FAULT: tuple[Reason, ...] = (
+    "not-ready",
+    "not-durable",
+    "no-room",
+    "lease-expired",
+    "model-failed",
+)
 
 
 @dataclass

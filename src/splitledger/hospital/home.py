@@ -77,6 +77,8 @@ def _stop_if_hopeless(server: str, error: LinkError) -> None:
             raise FatalError(
                 f"{server} does not know this hospital. Check its credentials and job."
             )
+        case DeclinedError(reason="fenced"):
+            raise FatalError("This hospital has been retired from the run.")
         case DeclinedError(reason="pruned"):
             raise PrunedError(
                 "This hospital cannot rebuild its weights, as the run's history has been pruned. "

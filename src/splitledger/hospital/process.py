@@ -42,7 +42,7 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
     secret = credentials.secret()
     studies = open_unchanged(job, config.name, secret, credentials.studies, is_training=True)
     model = BottomAndHead(job, config.name, secret, studies, credentials.starting_weights())
-    check_network(job, len(model.findings))
+    check_network(job, len(model.findings), config.name)
     terms = own_terms(job)
     step_bytes = job.batch_studies(config.name, 0) * model.cut.activation_bytes
     passes = PassWorkers(config.threads, _TENSORS_A_STEP * job.in_flight * step_bytes)

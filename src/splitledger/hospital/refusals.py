@@ -9,6 +9,10 @@ from splitledger.protocol.steps import Reason
 
 NON_FINITE_TRIES = 3
 _WORTH_SAYING = 8  # refusals in a row
+_FIXES: dict[Reason, str] = {
+    "lease-expired": ": raise `lease_s` in every job file, by as much as `preflight` says",
+    "model-failed": ": the trunk cannot take this batch, and the servers' logs say why",
+}
 
 
 class Refusals:
@@ -39,12 +43,7 @@ class Refusals:
         while True:
             await self._changed.until(self._is_stuck)
             reason = collections.Counter(self._in_a_row).most_common(1)[0][0]
-            mend = (
-                ": raise `lease_s` in every job file, by as much as `preflight` says"
-                if reason == "lease-expired"
-                else ""
-            )
-            with self._waits.on(f"a step that is not refused ({reason}{mend})"):
+            with self._waits.on(f"a step that is not refused ({reason}{_FIXES.get(reason, '')})"):
                 await self._changed.until(lambda: not self._is_stuck())
 
     def _is_stuck(self) -> bool:

@@ -5,6 +5,9 @@ weights as they are, but where they will be by then if they keep moving as in th
 difference is the *lead*, and is kept with the optimiser's state.
 """
 
+import contextlib
+from collections.abc import Iterator
+
 import numpy as np
 from blake3 import blake3
 
@@ -20,7 +23,18 @@ from splitledger.learning.tensors import (
     split,
     to_wire,
 )
-from splitledger.protocol.models import Buffer, RoundFacts
+from splitledger.protocol.models import Buffer, ModelError, NonFiniteError, RoundFacts
+
+
+@contextlib.contextmanager
+def _users_code() -> Iterator[None]:
+    """It may raise anything, `SystemExit` too, and none of that may end a server."""
+    try:
+        yield
+    except (NonFiniteError, KeyboardInterrupt):
+        raise
+    except BaseException as error:
+        raise ModelError(f"{type(error).__name__}: {str(error)[:200]}") from error
 
 
 class Trunk:
@@ -45,9 +59,11 @@ class Trunk:
         weights = optimisers.weights_of(tensors)
         return encode({n: w + optimisers.kept(tensors, "lead", n) for n, w in weights.items()})
 
+    @_users_code()
     def forward(self, served: bytes, activations: Buffer) -> "_Pass":
         return _Pass(self._network, self._weights(served), activations)
 
+    @_users_code()
     def infer(self, served: bytes, activations: Buffer) -> bytes:
         received = self._network.wire.unpack(activations)
         features = self._network.trunk.infer(self._weights(served), received)
@@ -62,6 +78,7 @@ class Trunk:
             sums += terms if weight == 1 else terms * np.float32(weight)
         return header + sums.data
 
+    @_users_code()
     def advance(self, state: bytes, total: bytes, facts: RoundFacts) -> bytes:
         tensors, sums, trunk = decode(state), decode(total), self._network.trunk
         before = {name: tensors[name].clone() for name in trunk.trained}
@@ -98,6 +115,7 @@ class _Pass:
         self.size = 0.0
         self.features = bytes(to_wire(forward.output))
 
+    @_users_code()
     def backward(self, feature_gradient: Buffer) -> tuple[memoryview, bytes]:
         received, forward = self._held.pop()
         pulled = from_wire(feature_gradient, self._network.feature_shape)

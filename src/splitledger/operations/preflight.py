@@ -187,7 +187,7 @@ class _Machine:
         from splitledger.learning.network.check import check_network
         from splitledger.trunk.process import check_budget
 
-        check_network(self._job, self._findings)
+        check_network(self._job, self._findings, self._config.name)
         if role_of(self._config.name) == "trunk":
             check_budget(self._job, Path(self._config.job))
         return self._job.network.build

@@ -75,11 +75,12 @@ class Save(Tagged, frozen=True):
 
     step: Step
     server: str
-    shard: tuple[str, ...]  # the servers that hold the trunk gradient, its summer first
+    # The servers that hold the trunk gradient, its summer first.
+    shard: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]
     version: Number  # of the trunk, as the step read it
-    version_steps: int  # how many saved steps that version contains
+    version_steps: Number  # how many saved steps that version contains
     private_version: int  # how many of its own steps the hospital had applied
-    trunk_digest: bytes
+    trunk_digest: Digest
     private_digest: bytes  # of the bottom's and head's gradients, keyed
     heard: int  # how many of its facts the hospital had reported
     activation_bytes: int

@@ -154,7 +154,7 @@ class Snapshots(Tagged, frozen=True):
 
 
 class Health(msgspec.Struct, frozen=True, array_like=True):
-    durable: int
+    durable: Number
     ready: bool
     load: float
 
@@ -162,7 +162,7 @@ class Health(msgspec.Struct, frozen=True, array_like=True):
 class Heartbeat(Tagged, frozen=True):
     """Answered with one of the same, in which a hub passes on what it has heard from all."""
 
-    durable: int  # how much of the log is on the sender's disk
+    durable: Number  # how much of the log is on the sender's disk
     link: bytes
     ready: bool
     load: float
@@ -175,7 +175,7 @@ class Heartbeat(Tagged, frozen=True):
 class Witness(Tagged, frozen=True):
     """Answered with a `Heartbeat` once the log is on disk this far."""
 
-    position: int
+    position: Number
 
 
 class HandIn(Tagged, frozen=True):

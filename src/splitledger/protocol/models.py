@@ -18,6 +18,10 @@ class NonFiniteError(Exception):
     """A loss, an activation or a gradient is NaN or infinite."""
 
 
+class ModelError(Exception):
+    """The trunk's own code has raised. That may be the input's fault, or may pass."""
+
+
 class Cut(msgspec.Struct, frozen=True):
     """What one study weighs at the two cuts. Each gradient weighs the same on the way back."""
 

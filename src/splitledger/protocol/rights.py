@@ -39,6 +39,8 @@ def may_open(name: str, opening: Message) -> bool:
     role = role_of(name)
     if isinstance(opening, Fetch) and opening.blob.kind == "gradient":
         return role == "trunk"  # an operator replays from sums, and never sees a single step
+    if isinstance(opening, Store) and not opening.blob.is_well_named:
+        return False  # once on the disk, it would trip up whatever reads its name
     return isinstance(opening, (Probe, *_OPENINGS.get(role, ())))
 
 

@@ -1,5 +1,6 @@
 """Names: of steps, and of the bytes that belong to them."""
 
+import re
 from typing import Annotated, Literal
 
 import msgspec
@@ -20,6 +21,7 @@ Reason = Literal[
     "hospital-silent",  # its room was reclaimed for others
     "fenced",  # the hospital restarted or was retired
     "non-finite",
+    "model-failed",  # the trunk's code raised an exception, which is in the server's log
     "not-durable",  # too few disks took its record
     "not-found",
     "forbidden",
@@ -59,6 +61,12 @@ class Blob(msgspec.Struct, frozen=True, array_like=True):
     @classmethod
     def gradient(cls, step: StepId, content: bytes) -> "Blob":
         return cls("gradient", f"{step.hospital}_{step.incarnation}_{step.sequence}", content)
+
+    @property
+    def is_well_named(self) -> bool:
+        number = "[0-9]{1,10}"
+        form = f"hospital-{number}_{number}_{number}" if self.kind == "gradient" else number
+        return re.fullmatch(form, self.label) is not None
 
     @property
     def step(self) -> StepId:

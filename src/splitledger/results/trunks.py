@@ -90,6 +90,11 @@ class OverTheWire:
             except DeclinedError as error:
                 if error.reason == "non-finite":
                     raise NonFiniteError from None
+                if error.reason == "fenced":
+                    raise FatalError(
+                        "This hospital has been retired, so the trunk no longer serves it. "
+                        "Ask the operator for the trunk, and give it to `export --trunk`."
+                    ) from None
                 if error.reason == "pruned":
                     raise FatalError(
                         f"The trunk of snapshot {chosen.number} is pruned, and no longer served. "

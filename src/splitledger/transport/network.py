@@ -13,14 +13,15 @@ import re
 import socket
 from collections.abc import AsyncIterator, Mapping
 
-from splitledger.concurrency import now_s
+from splitledger.concurrency import first_cause, now_s
 from splitledger.config.node import split_address
-from splitledger.errors import BadInputError
+from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.messages import AskRevoked, Failure, OtherRelease, Revoked
 from splitledger.protocol.ports import (
     SERVER_SILENCE_S,
     SILENCE_S,
+    DamagedError,
     DeclinedError,
     Handler,
     LinkError,
@@ -160,11 +161,17 @@ class TlsNetwork:
         return listener
 
     async def _serve_caller(self, channel: TlsChannel, address: str, handler: Handler) -> None:
-        with contextlib.closing(channel), contextlib.suppress(LinkError, TimeoutError):
-            async with self._crowd.stranger(address):
-                await self._identify(channel)
-            with self._crowd.known(channel):
-                await self._answer(channel, handler)
+        """Whatever a caller brings about ends its connection, and never the server."""
+        try:
+            with contextlib.closing(channel), contextlib.suppress(LinkError, TimeoutError):
+                async with self._crowd.stranger(address):
+                    await self._identify(channel)
+                with self._crowd.known(channel):
+                    await self._answer(channel, handler)
+        except Exception as error:
+            if isinstance(first_cause(error), FatalError | DamagedError):
+                raise  # which is news of this server, and not of its caller
+            log.exception("a conversation with %s has failed", channel.peer or address)
 
     async def _identify(self, channel: TlsChannel) -> None:
         """Shakes hands. A caller that is turned away is told why."""

@@ -18,9 +18,7 @@ from typing import NamedTuple, NoReturn
 from splitledger.concurrency import race, stop
 from splitledger.config.job import Job
 from splitledger.protocol.entries import Round, Saved
-from splitledger.protocol.models import RoundFacts, TrunkModel
 from splitledger.protocol.points import reach
-from splitledger.protocol.ports import Workers
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS, round_facts, round_span
 from splitledger.protocol.steps import Blob, digest
 from splitledger.trunk.archive import Archive
@@ -42,14 +40,12 @@ class _Summing(NamedTuple):
 class Closer:
     _name: str
     _job: Job
-    _model: TrunkModel
     _archive: Archive
     _follower: Follower
     _turns: Turns
     _copies: Copies
     _versions: Versions
     _sums: Sums
-    _workers: Workers
 
     def __post_init__(self) -> None:
         self._state = self._archive.state
@@ -126,7 +122,7 @@ class Closer:
         sum_blob = Blob("sum", str(version), digest(total))
         async with asyncio.TaskGroup() as group:
             group.create_task(self._copies.keep_for_good(sum_blob, total))
-            trunk, served = await self._workers.run(self._advance, before, total, facts)
+            trunk, served = await self._versions.advance(before, total, facts)
             self._versions.offer(version, served)
             checkpoint = digest(trunk) if version % CHECKPOINT_ROUNDS == 0 else None
             if checkpoint:
@@ -141,7 +137,3 @@ class Closer:
         while self._state.version < version:
             await self._follower.propose(self._proposed, reached="trunk.round-proposed")
         return trunk
-
-    def _advance(self, before: bytes, total: bytes, facts: RoundFacts) -> tuple[bytes, bytes]:
-        trunk = self._model.advance(before, total, facts)
-        return trunk, self._model.served(trunk)

@@ -9,6 +9,7 @@ for a hospital that is scoring or rebuilding its weights, and keeps nothing.
 """
 
 import asyncio
+import logging
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -28,13 +29,12 @@ from splitledger.protocol.messages import (
     Grant,
     Vote,
 )
-from splitledger.protocol.models import Buffer, TrunkModel, TrunkPass
+from splitledger.protocol.models import Buffer, ModelError, TrunkModel, TrunkPass
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import (
     Args,
     Channel,
     DeclinedError,
-    LinkError,
     R,
     Workers,
     declined_if_non_finite,
@@ -46,6 +46,8 @@ from splitledger.trunk.grants import Grants
 from splitledger.trunk.proposals import Proposals
 from splitledger.trunk.shares import Shares
 from splitledger.trunk.versions import Served, Versions
+
+log = logging.getLogger(__name__)
 
 
 class _Kept(NamedTuple):
@@ -86,7 +88,7 @@ class Passes:
             reach("trunk.recorded")
             lease = Lease(step, expires_s)
             vote = await _receive_vote(channel, lease)
-        except LinkError as error:
+        except Exception as error:  # of any kind, or the step would stay open for good
             reason = error.reason if isinstance(error, DeclinedError) else "hospital-lost"
             self._shares.entries.spend(hospital)
             self._proposals.refuse(step, reason)
@@ -128,6 +130,8 @@ class Passes:
         )
 
     async def lend(self, channel: Channel, borrow: Borrow) -> None:
+        if channel.peer in self._archive.state.retired:
+            raise DeclinedError("fenced")
         await self._grants.require_caught_up(lambda: self._archive.state.version >= borrow.version)
         async with self._shares.remaking[channel.peer]:
             served = await self._versions.served_at(borrow.version)
@@ -171,8 +175,12 @@ class Passes:
         return gradients
 
     async def _compute(self, function: Callable[[*Args], R], *args: *Args) -> R:
-        with self._grants.computing(), declined_if_non_finite():
-            return await self._workers.run(function, *args)
+        try:
+            with self._grants.computing(), declined_if_non_finite():
+                return await self._workers.run(function, *args)
+        except ModelError as error:
+            log.warning("the trunk fails in a pass (%s)", error)
+            raise DeclinedError("model-failed") from None
 
 
 async def _receive_vote(channel: Channel, lease: Lease) -> Vote:

@@ -88,9 +88,7 @@ class TrunkServer:
         weights_bytes = versions.weights_bytes
         self._turns = turns = Turns(archive, peers, follower, weights_bytes)
         self._sums = sums = Sums(model, weights_bytes, peers, copies, blobs, network, rounds, waits)
-        self._closer = Closer(
-            name, job, model, archive, follower, turns, copies, versions, sums, rounds
-        )
+        self._closer = Closer(name, job, archive, follower, turns, copies, versions, sums)
         self._snapshots = Snapshots(archive, follower, turns, copies, versions, ports.parts)
 
         # Steps.

@@ -8,19 +8,22 @@ log, so all servers serve the same bits.
 
 import asyncio
 import contextlib
+import logging
 from dataclasses import dataclass
 from typing import NamedTuple, NoReturn
 
 from splitledger.concurrency import Waits, now_s, race
 from splitledger.errors import FatalError
 from splitledger.protocol.messages import FetchVersion, Version
-from splitledger.protocol.models import TrunkModel
+from splitledger.protocol.models import ModelError, RoundFacts, TrunkModel
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Network, Workers
 from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.steps import digest
 from splitledger.trunk.archive import Archive
 from splitledger.trunk.copies import Copies, patience_s
 from splitledger.trunk.peers import Peers
+
+log = logging.getLogger(__name__)
 
 FAN_OUT = 4
 _STATES_KEPT = 4
@@ -202,11 +205,26 @@ class Versions:
             self.remember(number, state)
         return state
 
+    async def advance(self, before: bytes, total: bytes, facts: RoundFacts) -> tuple[bytes, bytes]:
+        """The next state, and what of it is served. A round cannot be refused, so this insists."""
+
+        def compute() -> tuple[bytes, bytes]:
+            state = self._model.advance(before, total, facts)
+            return state, self._model.served(state)
+
+        with self._waits.on(f"the trunk's optimiser to get through round {facts.number}"):
+            while True:
+                try:
+                    return await self._workers.run(compute)
+                except ModelError as error:
+                    log.warning("the trunk fails in round %d (%s)", facts.number, error)
+                await asyncio.sleep(Waits.NOTICE_S)
+
     async def _remake(self, version: int, before: bytes) -> bytes:
         closed = self._archive.closed(version)
         total = await self._copies.until_fetched(closed.round.sum_blob)
-        state = await self._workers.run(self._model.advance, before, total, closed.facts)
-        if digest(await self._workers.run(self._model.served, state)) != closed.round.served_digest:
+        state, served = await self.advance(before, total, closed.facts)
+        if digest(served) != closed.round.served_digest:
             raise FatalError(
                 f"This server computes version {version} of the trunk differently from "
                 f"{closed.round.closer}. Check its memory and processor, and its PyTorch."

@@ -35,16 +35,20 @@ _SCANS_COMPARED = 16
 _PIXELS_FOLLOWED = 64
 
 
-def check_network(job: Job, findings: int | None = None) -> None:
-    """Raises `BadInputError`, which names the mend. `findings` is made up if not known."""
+def check_network(job: Job, findings: int | None = None, node: str = "") -> None:
+    """Raises `BadInputError`, which names the mend. `findings` is made up if not known.
+
+    If `node` is a hospital, its own last batch is tried, and otherwise the shortest of any.
+    """
     network = network_of(job, findings)
     if job.network.build == STAND_IN:
         return  # the tests have checked it, and a node should start quickly
     _check_initial_weights(network)
     inputs = network.made_up_scans(4)
-    fewest = min(job.batch_studies(name, job.batches_of(name) - 1) for name in job.hospitals)
+    sites = [node] if node in job.hospitals else job.hospitals
+    fewest = min(job.batch_studies(name, job.batches_of(name) - 1) for name in sites)
     for part in network.parts:
-        _check_short_batch(network, part, inputs[:fewest])
+        _check_short_batch(network, part, inputs[torch.arange(fewest) % len(inputs)])
         inputs = _check_pure(network, part, inputs)
         _check_optimiser(network, part)
     _check_loss(network, inputs)
