@@ -6,21 +6,22 @@
  * number of times. A refusal may land at any time at all, since any server may propose one.
  *
  * Checked: a step is decided once, in order, and never saved after its incarnation was fenced or
- * without records that were durable within its lease; a batch is saved once; what the hospital
+ * without durable records, or unless its Save was committed within its lease; a batch is saved once; what the hospital
  * reports and applies is what the log decided.
  *
  * BUG_* plant a bug, and must fail.
  */
 
 #define INCARNATION(s) (s / 2)
+#define PROPOSED(s) (step[s].stage == proposed || step[s].stage == sealed)
 #define SEQUENCE(s) (s % 2)
 
-mtype = { unused, granted, voted, proposed, saved, refused };
+mtype = { unused, granted, voted, proposed, sealed, saved, refused };
 
 typedef Step {
   mtype stage = unused;
   bit batch;
-  bool expired, durable, durable_in_time;
+  bool expired, durable, prepared, committed_in_time;
   mtype outcome, reported
 }
 
@@ -49,14 +50,14 @@ inline decide(s, verdict) {
   sequence++
 }
 
-inline save_lands(s) {
+inline seal_lands(s) {
   if
 #ifndef BUG_BATCH_UNCHECKED
   :: batch_saved[step[s].batch] -> decide(s, refused)
 #endif
   :: else ->
      assert(!batch_saved[step[s].batch]);
-     assert(step[s].durable_in_time);
+     assert(step[s].durable && step[s].committed_in_time);
      assert(INCARNATION(s) == second_has_joined);
      batch_saved[step[s].batch] = 1;
      decide(s, saved)
@@ -65,23 +66,31 @@ inline save_lands(s) {
 
 inline ledger(s) {
   if
-  :: d_step { step[s].stage == proposed && AT_CURSOR(s) -> save_lands(s) }
+  :: d_step {
+       PROPOSED(s) && !step[s].prepared ->
+       step[s].prepared = 1; step[s].committed_in_time = !step[s].expired
+     }
+  :: d_step { step[s].stage == sealed && step[s].prepared && AT_CURSOR(s) -> seal_lands(s) }
   :: d_step { step[s].stage != unused && AT_CURSOR(s) -> decide(s, refused) }
   fi
 }
 
 /* The granting server. Its view of the cursor may be stale, so it is not relied on. */
 
-#ifdef BUG_SAVE_AFTER_EXPIRY
-#define TIME_LEFT(s) true
+#if defined(BUG_SEAL_AFTER_EXPIRY)
+#define MAY_SEAL(s) step[s].prepared
 #else
-#define TIME_LEFT(s) (!step[s].expired)
+#define MAY_SEAL(s) (step[s].prepared && !step[s].expired)
 #endif
 
 inline server(s) {
   if
   :: d_step { step[s].stage != unused && !step[s].expired -> step[s].expired = 1 }
-  :: d_step { step[s].stage == voted && TIME_LEFT(s) -> step[s].stage = proposed }
+  :: d_step { step[s].stage == voted -> step[s].stage = proposed }
+  :: d_step { step[s].stage == proposed && MAY_SEAL(s) -> step[s].stage = sealed }
+#ifdef BUG_PROPOSED_IN_TIME_WILL_DO
+  :: d_step { step[s].stage == proposed && !step[s].expired -> step[s].stage = sealed }
+#endif
   fi
 }
 
@@ -109,10 +118,7 @@ inline report(s, verdict) {
 inline hospital(s) {
   if
   :: submit(s, 0) :: submit(s, 1)
-  :: d_step {
-       step[s].stage == granted && !step[s].durable ->
-       step[s].durable = 1; step[s].durable_in_time = !step[s].expired
-     }
+  :: d_step { step[s].stage == granted && !step[s].durable -> step[s].durable = 1 }
   :: d_step { step[s].stage == granted && MAY_VOTE(s) -> step[s].stage = voted }
   :: d_step { step[s].outcome && !step[s].reported -> report(s, step[s].outcome) }
 #ifdef BUG_EXPIRY_MEANS_REFUSED

@@ -41,7 +41,7 @@ def rewrite_saves(evidence: Evidence, how) -> None:
     link, forged = bytes.fromhex(digest(evidence.run.encode())), []
     for _, entry in max(evidence.logs.values(), key=len):
         if entry and (fields := msgspec.msgpack.decode(entry))[0] == "Bundle":
-            for save in fields[1]:
+            for save in (each for each in fields[1] if each[0] == "Save"):
                 how(save)
             entry = msgspec.msgpack.encode(fields)
         link = bytes.fromhex(digest(link + entry))
@@ -63,14 +63,10 @@ def shrink_the_budget(evidence: Evidence) -> None:
     evidence.job = msgspec.structs.replace(evidence.job, trunk_memory_mib=31)
 
 
-def hand_in_with_more_time(evidence: Evidence) -> None:
-    for line in lines(evidence, "trunk", "sent", "HandIn"):
-        line["message"][2] += 0.1
-
-
-def hold_handed_saves(evidence: Evidence) -> None:
-    for line in lines(evidence, "trunk", "got", "HandIn"):
-        line["at_s"] -= 10
+def commit_after_the_lease(evidence: Evidence) -> None:
+    for life in evidence.lives_of("trunk"):
+        for line in life.of("read"):
+            line["at_s"] += evidence.job.lease_s
 
 
 def drop_gradients_at_once(evidence: Evidence) -> None:
@@ -102,21 +98,6 @@ def drain_unheeded(evidence: Evidence) -> None:
     insert(evidence, ["Drain", "trunk-1", 0])
     for log in evidence.logs.values():
         log.append((b"", msgspec.msgpack.encode(["Leave", "trunk-1", 2])))
-
-
-def wake_with_a_save(evidence: Evidence, *whats: str) -> None:
-    """A scribe has slept for a minute, and takes a Save that it was handed to the ledger."""
-    life = next(life for life in evidence.lives_of("trunk") if life.frames("got", "HandIn"))
-    entry, woke_s = life.frames("got", "HandIn")[-1]["message"][1], life.lines[-1]["at_s"] + 60
-    life.lines += [
-        {"what": what, "at_s": woke_s + n / 100, "entry": entry} for n, what in enumerate(whats)
-    ]
-
-
-def stay_awake_with_a_save(evidence: Evidence) -> None:
-    wake_with_a_save(evidence, "proposed")
-    for life in evidence.lives_of("trunk"):
-        life.lines += [{"what": "tick", "at_s": life.lines[-1]["at_s"] - n / 2} for n in range(130)]
 
 
 def revoke_unheeded(evidence: Evidence) -> None:
@@ -157,17 +138,14 @@ FORGERIES = [
     ("boundary", lambda e: lines(e, "hospital", "sent", "Vote")[0]["message"].append(0.693)),
     ("boundary", lambda e: lines(e, "hospital", "sent", "Activations")[0].update(size=1 << 21)),
     ("payloads", lambda e: change(lines(e, "hospital", "sent"), "digest", lambda d: d[::-1])),
-    ("leases", lambda e: change(lines(e, "trunk", "proposed"), "at_s", lambda s: s + 10.1)),
+    ("leases", commit_after_the_lease),
+    ("leases", lambda e: rewrite_saves(e, lambda save: save.__setitem__(2, "trunk-0"))),
     ("durable_at_the_trunk", lambda e: change(lines(e, "trunk", "synced"), "path", str.upper)),
     (
         "durable_at_the_hospital",
         lambda e: change(lines(e, "hospital", "recorded"), "at_s", lambda s: s + 9),
     ),
     ("witnessed", lambda e: change(lines(e, "trunk", "archived"), "position", lambda p: p - 1)),
-    ("leases", hand_in_with_more_time),
-    ("leases", hold_handed_saves),
-    ("leases", lambda e: wake_with_a_save(e, "proposed", "posted")),
-    ("leases", stay_awake_with_a_save),
     ("shut_out", revoke_unheeded),
     ("absences", retire_one_that_is_there),
     ("boundary", share_a_score),
@@ -198,9 +176,6 @@ def test_it_passes_a_true_record_and_fails_each_forgery(tmp_path: Path) -> None:
     for check, doctor in FORGERIES:
         doctor(forged := copy.deepcopy(evidence))
         assert check in judge(forged, Reading(forged), retraining).broken
-
-    wake_with_a_save(withheld := copy.deepcopy(evidence), "proposed")  # and never posts it
-    assert not judge(withheld, reading, retraining).broken
 
     rewrite_saves(evidence, lambda save: save.__setitem__(4, 0))  # every step read version 0
     reading = Reading(evidence)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import json
 from collections.abc import Iterable
 from typing import Any
@@ -18,7 +19,16 @@ from splitledger.config.folder import RunFolder
 from splitledger.data.opening import open_hospital
 from splitledger.hospital.standing import Standing
 from splitledger.learning.trunk import Trunk
-from splitledger.protocol.entries import Bundle, Entry, Part, Save, Saved, decode_entry, encode
+from splitledger.protocol.entries import (
+    Bundle,
+    Entry,
+    Part,
+    Save,
+    Saved,
+    Seal,
+    decode_entry,
+    encode,
+)
 from splitledger.protocol.steps import private_digest
 from splitledger.storage.files import part_path
 from splitledger.storage.records import SqliteRecords
@@ -33,12 +43,13 @@ class Forger:
         self.log = read_facts(folder)
         self.final = len(self.log.state.snapshots) - 1
         # Only the entries that counted, so that no retry stands in for one that is taken out.
-        positions = dict.fromkeys(item.position for item in self.log.items)
-        counted = {saved.save for saved in self.log.facts(Saved)}
+        # A `Save` stands where its step was decided, and is sealed when the log is published.
         self.entries: list[Entry] = []
-        for entry in (decode_entry(self.log.rows[at - 1].entry) for at in positions):
+        self.lease_left_ms: dict[Save, int] = {}
+        for position, items in itertools.groupby(self.log.items, lambda item: item.position):
+            entry = decode_entry(self.log.rows[position - 1].entry)
             if isinstance(entry, Bundle):
-                self.entries += [s for s in entry.saves if s in counted and s not in self.entries]
+                self.entries += [i.fact.save for i in items if isinstance(i.fact, Saved)]
             else:
                 self.entries.append(entry)
 
@@ -70,9 +81,12 @@ class Forger:
             path.unlink()
         with contextlib.closing(SqliteRecords(self.folder.state(server), Waits())) as records:
             archive = Archive(self.log.job, self.log.run, records)
-            archive.extend([encode(entry) for entry in self.entries])
-            archive.hurry(len(self.entries))
-            written = archive.changed.until(lambda: archive.durable == len(self.entries))
+            for entry in self.entries:
+                archive.extend([encode(entry)])
+                if isinstance(entry, Save):
+                    archive.extend([encode(Seal(entry.step.id, self.lease_left_ms.get(entry, 1)))])
+            archive.hurry(archive.state.position)
+            written = archive.changed.until(lambda: archive.durable == archive.state.position)
             await race(archive.keep_writing(), written)
 
     def standing(self, hospital: str) -> Standing:

@@ -11,6 +11,7 @@ from splitledger.audit.snapshots import load_snapshot
 from splitledger.audit.verify.folder import verify
 from splitledger.errors import BadInputError, FatalError
 from splitledger.protocol.entries import TRUNK, Closed, Refuse, Retire, Saved
+from splitledger.protocol.state import State
 from splitledger.storage.files import part_path
 from tests.audit.forger import Forger, problems, under_next_id, with_flipped_bit
 
@@ -65,6 +66,16 @@ def test_a_step_doubled_under_a_new_id(forger) -> None:
     forger.end_with(SITE, forger.weights_after(SITE, [*steps, steps[-1]]), filed=True)
     assert f"{told[0]['step_id']} is told saved, but the log says refused" in problems(forger)
     assert differing(replayed(forger)) == [SITE]
+
+
+def test_a_step_saved_after_its_lease_by_servers_that_do_not_heed_the_seal(
+    forger, monkeypatch
+) -> None:
+    seal = State._seal
+    monkeypatch.setattr(State, "_seal", lambda self, it: seal(self, replace(it, lease_left_ms=1)))
+    forger.lease_left_ms[forger.saved(SITE)[-1].save] = -128_000
+    forger.publish()
+    assert "was not seen committed while its lease ran" in problems(forger)
 
 
 def test_a_step_missing_from_the_log(forger) -> None:

@@ -15,7 +15,18 @@ from splitledger.console.web.notices import notices
 from splitledger.console.web.overview import Overview, survey
 from splitledger.console.web.page import page
 from splitledger.console.web.store import Store
-from splitledger.protocol.entries import Begin, Closed, Entry, Join, Refuse, Round, Save, encode
+from splitledger.protocol.entries import (
+    Begin,
+    Bundle,
+    Closed,
+    Entry,
+    Join,
+    Refuse,
+    Round,
+    Save,
+    Seal,
+    encode,
+)
 from splitledger.protocol.messages import Memo, Surroundings, Vitals
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import Reason, Step, StepId
@@ -42,7 +53,7 @@ class MadeUp:
         state, step = self.chronicle.state, self._next(hospital)
         read = state.version, state.applied, step.batch
         save = Save(step, "trunk-0", ("trunk-1", "trunk-2"), *read, DIGEST, DIGEST, 0, 0, 0)
-        self.write(save, is_watched=is_watched)
+        self.write(Bundle((save, Seal(step.id, 1))), is_watched=is_watched)
         if len(state.unapplied) == 32:
             self.write(Round(state.version + 1, state.saved, "trunk-0", DIGEST, DIGEST, None))
 

@@ -50,7 +50,7 @@ class ListLedger:
         self.entries: list[bytes] = []
         self._grown = Signal()
 
-    async def append(self, proposal: bytes, until_s: float = 0) -> int:
+    async def append(self, proposal: bytes) -> int:
         self.entries.append(proposal)
         self._grown.notify()
         return len(self.entries)

@@ -12,7 +12,6 @@ from tests.independent.records import TRUNK_FILE
 from tests.independent.retraining import Retraining
 
 STUDY_BYTES = {"Activations": 4 * 32 * 64 * 64, "FeatureGradient": 4 * 128}
-LEASE_SLACK_S = 0.05  # between a server's look at its clock and the tap's
 _STORING_S = 1.0  # from choosing the servers for a blob until its first copy is durable
 RSS_SLACK_MIB = 256  # versions, sums and kernels, none of which grow with the load
 
@@ -89,104 +88,45 @@ def payloads(evidence: Evidence, reading: Reading, retraining: Retraining):
 
 
 def _proposals(life: Life) -> list[dict]:
-    """With a line for each Save in a bundle. To hand one to a scribe is to propose it.
-
-    The time that it claims to have left was reckoned after the event loop's last line.
-    """
-    found, before_s = [], 0.0
-    for line in life.of("proposed", "posted", "sent", "got"):
+    """With a line for each entry in a bundle. To hand one to a scribe is to propose it."""
+    found = []
+    for line in life.of("proposed", "posted", "read", "sent"):
         kind, *fields = line.get("entry") or line["message"]
         if kind == "Bundle":
-            found += [line | {"entry": save} for save in fields[0]]
-        elif kind == "HandIn" and line["what"] == "sent":
-            times = {"at_s": line["began_s"], "claimed_s": before_s + fields[1]}
-            found.append({"what": "proposed", "entry": fields[0], **times})
+            found += [line | {"entry": each} for each in fields[0]]
+        elif kind == "HandIn":
+            found.append({"what": "proposed", "entry": fields[0], "at_s": line["began_s"]})
         elif "entry" in line:
             found.append(line)
-        if not line.get("size"):  # a frame with a payload may be noted by a pump
-            before_s = line["at_s"]
     return found
 
 
-def _handed_until_s(life: Life) -> dict[str, float]:
-    """The Saves that their granters gave to this scribe, and for how long it may pass each on."""
+def _handed(life: Life) -> set[str]:
+    """The Saves that their granters gave to this scribe."""
     talks = (talk for talk in life.conversations() if talk.opening[0] == "HandIn")
     return {
-        str(talk.opening[1]): talk.frames[0]["at_s"] + talk.opening[2]
+        str(talk.opening[1])
         for talk in talks
-        if talk.frames[0]["what"] == "got" and Save(*talk.opening[1][1:]).server == talk.peer
+        if talk.frames[0]["what"] == "got" and talk.opening[1][2] == talk.peer
     }
-
-
-def _was_withheld(life: Life, line: dict, expires_s: float) -> bool:
-    """The process slept through the lease's end, and the Save that it held never left it.
-
-    It may be paused between its look at the clock and handing a Save to the ledger's client. So it
-    must have been silent from before the lease's end until just before that, and post it no more.
-    """
-    if "claimed_s" in line:  # it was sent to a scribe
-        return False
-    times_s = sorted(each["at_s"] for each in life.lines)
-    woken = bisect.bisect(times_s, expires_s + LEASE_SLACK_S)
-    has_slept = times_s[woken] - times_s[woken - 1] > 1 and line["at_s"] - times_s[woken] < 1
-    is_posted = any(
-        each["what"] == "posted" and each["entry"] == line["entry"] and each["at_s"] > line["at_s"]
-        for each in _proposals(life)
-    )
-    return has_slept and not is_posted
 
 
 def leases(evidence: Evidence, reading: Reading, _):
-    asked, outcomes = _steps(evidence, "trunk"), {s.step_id: s.outcome for s in reading.decided}
-    proposed = set()
+    """The ledger had shown a saved step's Save to its granter before the lease ended."""
+    asked, read_s = _steps(evidence, "trunk"), {}
     for life in evidence.lives_of("trunk"):
-        posted, handed_until_s = set(), _handed_until_s(life)
         for line in _proposals(life):
-            if line["entry"][0] != "Save":
-                continue
-            step = step_id(evidence.run, line["entry"][1])
-            grants = [talk.frame("Grant") for own, talk in asked[step] if own is life]
-            if len(grants) == 1 and grants[0]:
-                expires_s = grants[0]["at_s"] + evidence.job.lease_s
-            elif not (expires_s := handed_until_s.get(str(line["entry"]), 0)):
-                yield f"{life.node} proposed to save {step}, which it had not granted"
-                continue
-            late_s = max(line["at_s"], line.get("claimed_s", 0)) - expires_s
-            is_late = late_s > LEASE_SLACK_S
-            if is_late and line["what"] == "proposed" and _was_withheld(life, line, expires_s):
-                yield Note("a server woke with a Save whose lease was over, and did not post it")
-            # A pause may fall between a proposal and its first post. Later ones are a choice.
-            elif is_late and (line["what"] == "proposed" or step in posted):
-                yield (
-                    f"{life.node} {line['what']} Save for {step} {late_s:.2f} s after its lease, "
-                    f"and it was {outcomes.get(step)}"
-                )
-            (proposed if line["what"] == "proposed" else posted).add(step)
-    yield from (f"nobody proposed {s.step_id}" for s in reading.saved if s.step_id not in proposed)
-    yield from _late_at_the_scribe(evidence, outcomes)
-
-
-def _late_at_the_scribe(evidence: Evidence, outcomes: dict[str, str]):
-    """A scribe cannot know how long a Save was in the network. It can, how long it slept itself."""
-    expires_s = {
-        (life.clock, step): grant["at_s"] + evidence.job.lease_s
-        for step, talks in _steps(evidence, "trunk").items()
-        for life, talk in talks
-        if (grant := talk.frame("Grant"))
-    }
-    for life in evidence.lives_of("trunk"):
-        handed, times_s = _handed_until_s(life), sorted(line["at_s"] for line in life.lines)
-        left_s = {str(f["message"][1]): f["message"][2] for f in life.frames("got", "HandIn")}
-        for line in _proposals(life):
-            if line["what"] == "proposed" and str(line["entry"]) in handed:
-                step = step_id(evidence.run, line["entry"][1])
-                end_s = expires_s.get((life.clock, step), math.inf)
-                if line["at_s"] > end_s + LEASE_SLACK_S and not _was_withheld(life, line, end_s):
-                    given_s = end_s - left_s[str(line["entry"])]
-                    woke_s = times_s[bisect.bisect(times_s, given_s + LEASE_SLACK_S)]
-                    late = f"wrote a Save after its lease, and it was {outcomes.get(step)}"
-                    has_slept = woke_s - given_s > 1 and line["at_s"] - woke_s < 1
-                    yield f"{life.node} woke and {late}" if has_slept else Note(f"a scribe {late}")
+            if line["what"] == "read" and line["entry"][0] == "Save":
+                read_s.setdefault((id(life), step_id(evidence.run, line["entry"][1])), line["at_s"])
+    for step in reading.saved:
+        grants = [(life, talk.frame("Grant")) for life, talk in asked[step.step_id]]
+        if len(grants) != 1 or not grants[0][1] or grants[0][0].node != step.save.server:
+            yield f"{step.step_id} was not granted once, by {step.save.server}"
+            continue
+        [(life, grant)] = grants
+        took_s = read_s.get((id(life), step.step_id), math.inf) - grant["at_s"]
+        if took_s > evidence.job.lease_s:
+            yield f"{step.step_id} is saved, but was seen committed {took_s:.2f} s after Grant"
 
 
 def _durable_s(life: Life) -> dict[str, float]:
@@ -232,7 +172,7 @@ def durable_at_the_trunk(evidence: Evidence, reading: Reading, _):
                     yield f"{life.node} acknowledged {talk.opening[1]} before it was durable"
             elif vote := talk.frame("Vote"):
                 votes[step_id(evidence.run, vote["message"][1]), vote["message"][3]] = vote["at_s"]
-        handed = _handed_until_s(life)  # which were checked at their granters
+        handed = _handed(life)  # which were checked at their granters
         archived = life.of("archived")
         for line in (line for line in _proposals(life) if line["what"] == "proposed"):
             kind, *fields = line["entry"]

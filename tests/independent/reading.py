@@ -76,6 +76,7 @@ class Reading:
         self._stages = dict.fromkeys(self._job.grown(()).servers, ("serving", 0))
         self._lineups = [(0, set(self._stages))]  # the servers that count, from each position on
         self._batches: set[tuple[str, int]] = set()
+        self._prepared: dict[tuple, Save] = {}
         self._counts: Counter[str] = Counter()
         has_begun = False
         for position, (_, entry) in enumerate(self.entries, start=1):
@@ -129,11 +130,18 @@ class Reading:
             self._counts[hospital] += 1
 
     def _save(self, *fields) -> None:
-        self._decide(fields[0], Save(*fields))
+        (hospital, incarnation, sequence), _ = fields[0]
+        joined, oldest = self._cursors[hospital]
+        if incarnation == joined and oldest <= sequence < oldest + self._job.in_flight:
+            self._prepared.setdefault((hospital, incarnation, sequence), Save(*fields))
 
-    def _bundle(self, saves: list) -> None:
-        for _, *fields in saves:
-            self._save(*fields)
+    def _seal(self, step: list, lease_left_ms: int) -> None:
+        if save := self._prepared.get(tuple(step)):
+            self._decide(save.step, save if lease_left_ms > 0 else None)
+
+    def _bundle(self, entries: list) -> None:
+        for kind, *fields in entries:
+            getattr(self, f"_{kind.lower()}")(*fields)
 
     def _refuse(self, step: list, reason: str) -> None:
         self._decide(step, None)

@@ -202,6 +202,13 @@ def tap_ledger(notebook: Notebook) -> None:
 
         return noted
 
+    async def tapped_follow(self, after: int, follow=EtcdLedger.follow):
+        async for entries in follow(self, after):
+            for entry in filter(None, entries):
+                notebook.note("read", entry=msgspec.msgpack.decode(entry))
+            yield entries
+
+    EtcdLedger.follow = tapped_follow
     EtcdLedger.append = tapped(EtcdLedger.append, "proposed", 0)
     Gateway.append = tapped(Gateway.append, "posted", 8)
 

@@ -46,16 +46,6 @@ async def black_out(rig: Rig) -> None:
 
 
 @waited
-async def test_nothing_is_posted_once_its_time_is_up(tmp_path: Path) -> None:
-    async with running_rig(tmp_path) as rig:
-        ledger = rig.client()
-        await append(ledger, b"first")
-        with pytest.raises(LedgerUnavailableError):
-            await ledger.append(b"late", until_s=asyncio.get_running_loop().time())
-        assert b"late" not in await read(ledger, 0, await append(ledger, b"last"))
-
-
-@waited
 async def test_positions_and_trimming_carry_over_from_cluster_to_cluster(tmp_path: Path) -> None:
     async with running_rig(tmp_path) as rig:
         ledger = rig.client()

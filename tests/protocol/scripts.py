@@ -3,10 +3,12 @@
 from splitledger.config.job import Job
 from splitledger.config.training import Training
 from splitledger.protocol.entries import (
+    Bundle,
     Entry,
     Fact,
     Round,
     Save,
+    Seal,
     encode,
 )
 from splitledger.protocol.state import State
@@ -21,8 +23,16 @@ def step(sequence: int, batch: int | None = None, hospital: str = A, incarnation
     return Step(StepId(hospital, incarnation, sequence), sequence if batch is None else batch)
 
 
-def save(of: Step, private_version: int = 0, version: int = 0) -> Save:
+def prepare(of: Step, private_version: int = 0, version: int = 0) -> Save:
     return Save(of, "trunk-0", ("trunk-0",), version, 0, private_version, DIGEST, DIGEST, 0, 0, 0)
+
+
+def sealed(prepared: Save) -> Bundle:
+    return Bundle((prepared, Seal(prepared.step.id, lease_left_ms=1)))
+
+
+def save(of: Step, private_version: int = 0, version: int = 0) -> Bundle:
+    return sealed(prepare(of, private_version, version))
 
 
 def close(version: int, steps: int) -> Round:

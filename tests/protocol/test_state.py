@@ -15,12 +15,13 @@ from splitledger.protocol.entries import (
     Refused,
     Retire,
     Saved,
+    Seal,
     encode,
 )
 from splitledger.protocol.lease import Lease
 from splitledger.protocol.rights import may_propose
 from splitledger.protocol.state import State
-from tests.protocol.scripts import DIGEST, A, B, close, kinds, land, save, step
+from tests.protocol.scripts import DIGEST, A, B, close, kinds, land, prepare, save, sealed, step
 
 
 def test_a_retried_save_counts_once(state: State) -> None:
@@ -115,12 +116,26 @@ def test_a_checkpoint_of_the_state_goes_on_as_the_state_does(state: State) -> No
     assert land(restored, *later) == land(state, *later) != []
 
 
-def test_a_lease_proposes_save_only_in_turn_and_in_time(state: State) -> None:
-    lease, result = Lease(step(1), expires_s=10), save(step(1))
-    assert lease.proposal(result, state, now_s=1) is None
-    land(state, save(step(0)))
-    assert lease.proposal(result, state, now_s=9.9) == result
-    assert lease.proposal(result, state, now_s=10) == Refuse(step(1), "lease-expired")
+def test_a_save_decides_nothing_until_it_is_sealed(state: State) -> None:
+    assert kinds(state, Seal(step(0).id, 1), prepare(step(1)), prepare(step(0))) == []
+    assert kinds(state, Seal(step(1).id, 1)) == []
+    assert kinds(state, Seal(step(0).id, 1), Seal(step(1).id, 1)) == ["Saved", "Saved"]
+
+
+def test_a_save_that_was_first_seen_after_its_lease_is_refused(state: State) -> None:
+    lease, result = Lease(step(0), expires_s=10), prepare(step(0))
+    assert lease.verdict(result, state, now_s=9.9) is None
+    assert lease.verdict(result, state, now_s=10) == Refuse(step(0), "lease-expired")
+    land(state, result)
+    assert lease.verdict(result, state, now_s=9.5) == Seal(step(0).id, 500)
+    assert land(state, lease.verdict(result, state, now_s=10)) == [
+        Refused(step(0), "lease-expired")
+    ]
+
+
+def test_joining_forgets_what_the_old_self_had_prepared(state: State) -> None:
+    land(state, prepare(step(0)), Join(A, 2, DIGEST, ()))
+    assert kinds(state, Seal(step(0, incarnation=2).id, 1)) == []
 
 
 @pytest.mark.parametrize(
@@ -140,8 +155,8 @@ def test_a_site_with_enormous_gradients_can_neither_use_them_nor_move_the_bound(
     land(state, Begin("job", "numerics"), Join(A, 1, DIGEST, ()), Join(B, 1, DIGEST, ()))
 
     def weight(hospital: str, number: int, size: float) -> float:
-        entry = save(step(number, hospital=hospital), private_version=number)
-        [saved] = land(state, msgspec.structs.replace(entry, size=size))
+        entry = prepare(step(number, hospital=hospital), private_version=number)
+        [saved] = land(state, sealed(msgspec.structs.replace(entry, size=size)))
         return saved.weight
 
     assert weight(B, 0, 1e9) < 1e-12

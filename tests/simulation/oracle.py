@@ -4,7 +4,6 @@ It never asks a node what it believes. Each complaint begins with the promise th
 """
 
 import collections
-import math
 from dataclasses import dataclass, field
 
 from splitledger.config.job import Job
@@ -21,6 +20,7 @@ from splitledger.protocol.entries import (
     Round,
     Save,
     Saved,
+    Seal,
     decode_entry,
     encode,
 )
@@ -63,7 +63,7 @@ class Oracle:
         self._world, self._require = world, world.require
         self._links = [first_link(RUN)]
         self._grants: dict[StepId, tuple[Process, float]] = {}
-        self._handed: dict[tuple[Process, Save], float] = {}  # to a scribe, and until when
+        self._in_time: set[StepId] = set()  # whose Save the ledger took while the lease ran
         self._dismissed: set[str] = set()  # by the operator
         self._votes: set[StepId] = set()
         self._held_bytes: dict[Process, dict[End, int]] = collections.defaultdict(dict)
@@ -77,8 +77,6 @@ class Oracle:
     def sent(self, end: End, message: Message | None, payload: bytes) -> None:
         if message is None:
             self._held_bytes[end.process].pop(end, None)
-            if isinstance(handed := end.opening, messages.HandIn):  # which it has just taken
-                self._handed[end.process, handed.save] = end.process.time() + handed.lease_left_s
             return
         if self._world.trace is not None and not isinstance(message, _CHATTER):
             self._world.note(end.process.host, "to", end.peer, message)
@@ -93,8 +91,6 @@ class Oracle:
                 self._granted(end)
             case messages.ActivationGradient():
                 self._held_bytes[end.process].pop(end, None)
-            case messages.HandIn(save=save):
-                self._check_lease(end.process, save.step.id, message.lease_left_s)
             case messages.Vote():
                 self._votes.add(message.step.id)
             case messages.Propose(entry=Retire(node=node)):
@@ -165,22 +161,16 @@ class Oracle:
 
     def proposed(self, process: Process, proposal: bytes) -> None:
         match decode_entry(proposal):
-            case Save(step=step):
-                self._check_lease(process, step.id)
-            case Bundle(saves=saves):
-                for save in saves:
-                    if process.time() >= self._handed.get((process, save), -math.inf):
-                        self._check_lease(process, save.step.id)
             case Retire(node=node) if node not in self._dismissed:
                 self._check_absence(node, process.name)
 
-    def _check_lease(self, process: Process, step: StepId, claimed_s: float = 0.0) -> None:
-        granter, expires_s = self._grants.get(step, (None, 0.0))
-        left_s = expires_s - process.time()
-        self._require(
-            granter is process and left_s > 0 and claimed_s <= left_s + 1e-6,
-            f"leases: {process.name} proposes to save {step} without a lease",
-        )
+    def _note_time(self, save: Save) -> None:
+        granter, expires_s = self._grants[save.step.id]
+        self._require(granter.name == save.server, f"leases: {save.step} was granted by another")
+        if granter.time() < expires_s:
+            self._in_time.add(save.step.id)
+        else:
+            self._world.seen["Save that landed after its lease"] += 1
 
     def _check_absence(self, hospital: str, server: str) -> None:
         since_s = self._world.now_s - 0.7 * self._job.retire_after_s  # clocks may run fast
@@ -201,8 +191,8 @@ class Oracle:
         self._links.append(next_link(self._links[-1], data))
         self.replay.position += 1
         if isinstance(entry, Bundle):
-            self._world.seen["several Saves in a bundle"] += len(entry.saves) > 1
-        for each in entry.saves if isinstance(entry, Bundle) else [entry]:
+            self._world.seen["several Saves in a bundle"] += len(entry.entries) > 1
+        for each in entry.entries if isinstance(entry, Bundle) else [entry]:
             self._read(each)
 
     def _read(self, entry: Entry | None) -> None:
@@ -217,8 +207,14 @@ class Oracle:
                 )
             case Leave() if replay.stages[entry.server] == ("draining", entry.since):
                 self._check_handed_over(entry.server)
-            case Save() if replay.is_next(entry.step.id):
+            case Save() if replay.is_open(entry.step.id) and entry.step.id not in replay.prepared:
                 self._check_records(entry)
+                self._note_time(entry)
+            case Seal() if replay.is_next(entry.step) and entry.lease_left_ms > 0:
+                self._require(
+                    entry.step in self._in_time,
+                    f"leases: {entry.step} is saved, but was not committed within its lease",
+                )
             case Round() if entry.version == len(replay.versions):
                 for blob in filter(None, [entry.sum_blob, entry.state_blob]):
                     self._check_copies(blob)

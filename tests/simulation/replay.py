@@ -28,6 +28,7 @@ from splitledger.protocol.entries import (
     Round,
     Save,
     Saved,
+    Seal,
 )
 from splitledger.protocol.rounds import checkpoint_of, round_facts, step_weight
 from splitledger.protocol.steps import Blob, Step, StepId, digest, private_digest
@@ -75,6 +76,7 @@ class Replay:
         self.saved_in_pause: Counter[str] | None = None  # None unless it is paused
         self.pruned = 0
         self.outcomes: dict[StepId, Outcome] = {}
+        self.prepared: dict[StepId, Save] = {}
         self.steps: list[Saved] = []
         self.trunk = TrunkHashes(Overflows())
         self.versions = [
@@ -92,13 +94,10 @@ class Replay:
     def read(self, entry: Entry | None) -> None:
         self._has_begun |= isinstance(entry, Begin)
         match entry if self._has_begun else None:
-            case Save() if self.is_next(entry.step.id) and entry.server in self.retired:
-                self._decide(entry.step, "refused")
-            case Save() if self.is_next(entry.step.id) and entry.version < self.pruned:
-                self._world.seen["refused: pruned"] += 1
-                self._decide(entry.step, "refused")
-            case Save() if self.is_next(entry.step.id):
-                self._save(entry)
+            case Save() if self.is_open(entry.step.id):
+                self.prepared.setdefault(entry.step.id, entry)
+            case Seal() if self.is_next(entry.step) and entry.step in self.prepared:
+                self._seal(self.prepared[entry.step], entry)
             case Refuse() if self.is_next(entry.step.id):
                 self._world.seen[f"refused: {entry.reason}"] += 1
                 self._decide(entry.step, "refused")
@@ -214,6 +213,15 @@ class Replay:
     def _decide(self, step: Step, word: str) -> None:
         self.sites[step.id.hospital].cursor = (step.id.incarnation, step.id.sequence + 1)
         self.outcomes[step.id] = Outcome(word, self.position, self._world.now_s)
+
+    def _seal(self, save: Save, seal: Seal) -> None:
+        if seal.lease_left_ms <= 0 or save.server in self.retired:
+            self._decide(save.step, "refused")
+        elif save.version < self.pruned:
+            self._world.seen["refused: pruned"] += 1
+            self._decide(save.step, "refused")
+        else:
+            self._save(save)
 
     def _save(self, save: Save) -> None:
         name, index = save.step.id.hospital, len(self.steps)

@@ -5,6 +5,8 @@ import contextlib
 from collections.abc import Iterator
 
 from splitledger.config.job import Job
+from splitledger.hospital.attempt import Attempts
+from splitledger.protocol.entries import Drain, encode
 from splitledger.protocol.messages import Borrow, FetchLog, Grant, Log
 from splitledger.protocol.ports import LinkError
 from tests.simulation.machines import Alliance
@@ -64,3 +66,52 @@ def test_asking_for_entries_before_the_first_does_not_cost_a_server_its_records(
         asking = operator.create_task(ask(FakeNetwork(alliance.wires, operator, JOB.servers)))
         alliance.world.run(asking.done)
         assert alliance.servers[0].process
+
+
+@contextlib.contextmanager
+def training_at_length(servers: int) -> Iterator[Alliance]:
+    job = Job(studies=(32, 3_200_000), trunk_servers=servers, lease_s=2.0)
+    alliance = Alliance(World(seed=0), Shape(job, 4, 0.002, 0.002, 0.002, 0, 0, "hospital", {}))
+    for machine in alliance.servers + alliance.hospitals[1:]:
+        machine.start()
+    try:
+        yield alliance
+    finally:
+        alliance.end()
+
+
+def test_false_votes_are_charged_to_the_hospitals_share(monkeypatch) -> None:
+    make = Attempts.make
+
+    def falsely(self, attempt, *more):
+        attempt.private_version += 999
+        return make(self, attempt, *more)
+
+    monkeypatch.setattr(Attempts, "make", falsely)
+    with training_at_length(servers=1) as alliance:
+        # The oracle is for honest hospitals, so this reads the log for itself.
+        monkeypatch.setattr(alliance.oracle, "landed", lambda entry: None)
+        monkeypatch.setattr(alliance.world, "require", lambda *_: None)
+        monkeypatch.setattr(alliance.oracle, "_require", lambda *_: None)
+        submitted = alliance.oracle.histories["hospital-1"].submitted
+        alliance.world.run(lambda: alliance.world.now_s > 20)
+        assert 72 < len(submitted) <= 72 + 4 * 20 + 12
+
+
+def test_a_step_that_never_comes_to_the_cursor_does_not_hold_up_a_drain(monkeypatch) -> None:
+    make = Attempts.make
+
+    async def but_the_first(self, attempt, *more):
+        if attempt.step.id.sequence:
+            return await make(self, attempt, *more)
+        attempt.uplink_free.set()
+        return await asyncio.Future()
+
+    monkeypatch.setattr(Attempts, "make", but_the_first)
+    with training_at_length(servers=3) as alliance:
+        world, replay = alliance.world, alliance.oracle.replay
+        world.run(lambda: world.now_s > 3)
+        granter = next(iter(alliance.oracle._grants.values()))[0].name
+        alliance.log.land(encode(Drain(granter, 0)))
+        world.run(lambda: world.now_s > 20)
+        assert not world.failure and replay.stages[granter][0] == "drained"

@@ -6,14 +6,12 @@ breaks. Seeds are tried from 0 up, and most bugs fall to one of the first few.
 
 import asyncio
 import functools
-import math
 from collections.abc import Callable
 from typing import Any
 
 import msgspec
 import pytest
 
-from splitledger.concurrency import now_s
 from splitledger.hospital.history import History
 from splitledger.hospital.home import HomeServer
 from splitledger.hospital.node import Hospital
@@ -29,7 +27,6 @@ from splitledger.trunk import copies, sums
 from splitledger.trunk.copies import Copies
 from splitledger.trunk.peers import Peers
 from splitledger.trunk.repair import Repair
-from splitledger.trunk.scribe import Scribe
 from splitledger.trunk.sums import Sums
 from splitledger.trunk.witnesses import Witnesses
 from tests.simulation.disk import Shelf
@@ -130,42 +127,41 @@ def a_pause_not_heeded(patch: Patch) -> None:
 
 @breaks("order")
 def no_fence(patch: Patch) -> None:
-    @around(patch, State, "_save")
+    saves = {}
+
+    @around(patch, State, "_prepare")
     def _(true, self, save):
-        account, step = self.accounts[save.step.id.hospital], save.step.id
+        saves[self.accounts[save.step.id.hospital].studies, save.step.id] = save
+        return true(save)
+
+    @around(patch, State, "_seal")
+    def _(true, self, seal):
+        account, step = self.accounts[seal.step.hospital], seal.step
         if step.incarnation == account.incarnation:
-            return true(save)
-        cursor = account.incarnation, account.sequence
+            return true(seal)
+        before = account.incarnation, account.sequence, account.prepared
         account.incarnation, account.sequence = step.incarnation, step.sequence
-        facts = true(save)
-        account.incarnation, account.sequence = cursor
+        account.prepared = {step.sequence: saves[account.studies, step]}
+        facts = true(seal)
+        account.incarnation, account.sequence, account.prepared = before
         return facts
 
 
 @breaks("order")
 def no_cursor_check(patch: Patch) -> None:
-    @around(patch, State, "_save")
-    def _(true, self, save):
-        self.accounts[save.step.id.hospital].sequence = save.step.id.sequence
-        return true(save)
+    @around(patch, State, "at_cursor")
+    def _(true, self, step):
+        return self.is_open(step)
 
 
 @breaks("leases")
-def commit_after_expiry(patch: Patch) -> None:
-    @around(patch, Lease, "proposal")
-    def _(true, self, result, state, now_s):
-        return true(result, state, -math.inf)
+def sealed_without_a_look_at_the_clock(patch: Patch) -> None:
+    """Which is to let a `Save` count whenever it lands, if it was proposed in time."""
 
-    @around(patch, Scribe, "propose")
-    async def _(true, self, save, expires_s):
-        await true(save, math.inf if now_s() >= expires_s else expires_s)
-
-
-@breaks("leases")
-def scribe_outlasts_the_lease(patch: Patch) -> None:
-    @around(patch, Scribe, "take")
-    def _(true, self, granter, handed):
-        true(granter, msgspec.structs.replace(handed, lease_left_s=3600.0))
+    @around(patch, Lease, "verdict")
+    def _(true, self, save, state, now_s):
+        is_prepared = state.prepared(save.step.id)
+        return true(save, state, self.expires_s - 1 if is_prepared else now_s)
 
 
 @breaks("order", "replay")

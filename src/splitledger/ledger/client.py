@@ -11,7 +11,6 @@ does not deliver it is stuck, whatever the cause, and is given up for another me
 import asyncio
 import contextlib
 import functools
-import math
 import ssl
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterable
 from typing import NamedTuple
@@ -54,17 +53,10 @@ class EtcdLedger:
         self._fences = 0  # how often `fence` has been called
         self._highest = 0  # the furthest position that a write has shown to exist
 
-    async def append(self, proposal: bytes, until_s: float = math.inf) -> int:
+    async def append(self, proposal: bytes) -> int:
         """Returns the proposal's position. `LedgerUnavailableError` means unknown: ask again."""
         value = layout.seal(proposal)
-
-        async def post(member: Gateway) -> Header:
-            # On a starved event loop an attempt may begin before its caller's timeout reaches it.
-            if asyncio.get_running_loop().time() >= until_s:
-                raise MemberError("it is too late to propose this")
-            return await member.append(value)
-
-        return (await self._write(post)).position
+        return (await self._write(lambda member: member.append(value))).position
 
     async def follow(self, after: int) -> AsyncIterator[list[bytes]]:
         """Yields consecutive entries from `after` + 1, until it raises."""

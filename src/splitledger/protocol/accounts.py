@@ -5,7 +5,7 @@ Only the rules in `state.py` change an account.
 
 import msgspec
 
-from splitledger.protocol.entries import Score
+from splitledger.protocol.entries import Save, Score
 
 
 class Batches(msgspec.Struct):
@@ -39,5 +39,11 @@ class Account(msgspec.Struct):
     incarnation: int = 0  # with `sequence`, its cursor; 0 until it first joins
     sequence: int = 0  # of its oldest undecided step
     heard: int = 0  # how many of its facts it had reported, by the latest `Save` to say
+    prepared: dict[int, Save] = {}  # of its undecided steps, by sequence
     usual_size: float | None = None  # a running mean of the norms of its trunk gradients
     score: Score | None = None
+
+    def move_on(self) -> None:
+        """Decides the step at the cursor: nothing can count for its ID again."""
+        self.prepared.pop(self.sequence, None)
+        self.sequence += 1

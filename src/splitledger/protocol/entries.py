@@ -13,7 +13,7 @@ from splitledger.config.node import Address
 from splitledger.errors import FatalError
 from splitledger.protocol.models import RoundFacts
 from splitledger.protocol.release import RELEASE
-from splitledger.protocol.steps import Blob, Digest, Number, Reason, Step
+from splitledger.protocol.steps import Blob, Digest, Number, Reason, Step, StepId
 
 TRUNK = "trunk"  # the trunk's name as a party to a snapshot
 
@@ -71,7 +71,7 @@ class Join(Tagged, frozen=True):
 
 
 class Save(Tagged, frozen=True):
-    """All records of a step are durable. Only the server that granted the step proposes this."""
+    """All records of a step are durable. This only *prepares* the step: its `Seal` decides."""
 
     step: Step
     server: str
@@ -92,10 +92,20 @@ class Save(Tagged, frozen=True):
         return Blob.gradient(self.step.id, self.trunk_digest)
 
 
-class Bundle(Tagged, frozen=True):
-    """Saves that went to the ledger in one write. Each is read as if it were an entry itself."""
+class Seal(Tagged, frozen=True):
+    """Whoever times the step's lease has read its `Save` in the log, and then looked at the clock.
 
-    saves: tuple[Save, ...]
+    Nothing in a `Save` can show that it was in time, as it may be held up after it was written.
+    """
+
+    step: StepId
+    lease_left_ms: int
+
+
+class Bundle(Tagged, frozen=True):
+    """Entries that went to the ledger in one write. Each is read as if it had gone alone."""
+
+    entries: tuple[Save | Seal, ...]
 
 
 class Refuse(Tagged, frozen=True):
@@ -206,7 +216,7 @@ class Prune(Tagged, frozen=True):
 
 # What only an operator may propose.
 Order = Mark | Retire | Admit | Add | Drain | Move | Pause | Resume | Prune
-Entry = Begin | Join | Save | Bundle | Refuse | Round | Part | Score | Enlist | Leave | Order
+Entry = Begin | Join | Save | Seal | Bundle | Refuse | Round | Part | Score | Enlist | Leave | Order
 
 
 class Saved(Tagged, frozen=True):

@@ -1,13 +1,14 @@
-"""What the granting server proposes for a step, and when.
+"""What the server that times a step's lease proposes for it, once its `Save` is on its way.
 
-A lease runs on that one server's monotonic clock, and no other server ever proposes `Save` for the
-step. Any server may propose `Refuse`. No clock can call back a proposal that is on its way, so this
-only limits what is *proposed*: the log decides, and the hospital reports nothing else.
+A lease runs on that one server's monotonic clock. No clock can call back a `Save` that has left, so
+the server waits to read it in the log, and only then looks at the clock. What it sees there is the
+`Seal`: evidence from after the commit, which stays true however late it lands.
 """
 
+import math
 from dataclasses import dataclass
 
-from splitledger.protocol.entries import Refuse, Save
+from splitledger.protocol.entries import Refuse, Save, Seal
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import Step
 
@@ -17,10 +18,10 @@ class Lease:
     step: Step
     expires_s: float
 
-    def proposal(self, result: Save | Refuse, state: State, now_s: float) -> Save | Refuse | None:
-        """What to propose now for a step that came to `result`. Ask again before every retry."""
-        if not state.at_cursor(self.step.id):
-            return None  # it would count for nothing: too early, or too late
-        if isinstance(result, Save) and now_s >= self.expires_s:
+    def verdict(self, save: Save, state: State, now_s: float) -> Seal | Refuse | None:
+        """None while the `Save` may yet land in time. Read the clock after the log."""
+        if state.prepared(self.step.id) == save:
+            return Seal(self.step.id, math.floor(1000 * (self.expires_s - now_s)))
+        if now_s >= self.expires_s or state.is_over(self.step.id):
             return Refuse(self.step, "lease-expired")
-        return result
+        return None

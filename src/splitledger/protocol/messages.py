@@ -11,7 +11,7 @@ is followed by a payload of raw bytes. A step is this conversation:
                         <-------    Features +
     FeatureGradient +   ------->
                         <-------    ActivationGradient +
-    Vote                ------->    proposes Save
+    Vote                ------->    proposes Save, and then Seal
                         <-------    Done
 
 `Done` is not the outcome. A hospital learns outcomes in one way only, as `News` in log order.
@@ -34,6 +34,7 @@ from splitledger.protocol.entries import (
     Save,
     Saved,
     Score,
+    Seal,
     Tagged,
 )
 from splitledger.protocol.roster import Roster
@@ -181,8 +182,7 @@ class Witness(Tagged, frozen=True):
 class HandIn(Tagged, frozen=True):
     """Asks the scribe to put this in its next bundle. The only answer is in the log."""
 
-    save: Save
-    lease_left_s: float
+    entry: Save | Seal
 
 
 class Store(Tagged, frozen=True):

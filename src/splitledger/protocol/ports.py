@@ -109,8 +109,8 @@ class Network(Protocol):
 class Ledger(Protocol):
     """An ordered log of opaque entries, numbered from 1 without gaps."""
 
-    async def append(self, proposal: bytes, until_s: float = ...) -> int:
-        """Returns its position, or raises `LedgerUnavailableError`. No try begins at `until_s`."""
+    async def append(self, proposal: bytes) -> int:
+        """Returns its position, or raises `LedgerUnavailableError`."""
 
     def follow(self, after: int) -> AsyncIterator[list[bytes]]:
         """Yields consecutive entries until it raises `LedgerUnavailableError` or `TrimmedError`."""

@@ -3,8 +3,11 @@
 The ledger only orders entries. Each trunk server, and each audit, feeds them in that order to
 `State.read`, a pure function of the log so far, so all reach the same facts without talking.
 
+A `Save` only *prepares* a step. It is saved by a later `Seal`, which says that the `Save` was seen
+in the log while the lease still ran. So a `Save` that the ledger takes too late is never applied.
+
 Each hospital has a *cursor*: its incarnation, and the sequence number of its oldest undecided step.
-`Save` and `Refuse` count only if they name the step at the cursor, and either one moves it on. So:
+`Seal` and `Refuse` count only if they name the step at the cursor, and either one moves it on. So:
 
 - a step is decided once, by whichever of the two lands first; a retry finds the cursor gone;
 - a hospital's steps are decided in the order in which it numbered them;
@@ -12,8 +15,8 @@ Each hospital has a *cursor*: its incarnation, and the sequence number of its ol
 
 Apart from that, a batch that has been saved cannot be saved again under another ID.
 
-Those are `_save`, `_refuse` and `_join`. The rest of the file treats every other entry in the same
-way: it names what it expects to find, so one that lands twice or late counts for nothing.
+Those are `_prepare`, `_seal`, `_refuse` and `_join`. The rest of the file treats every other entry
+in the same way: it names what it expects to find, so one that lands twice or late does nothing.
 """
 
 import bisect
@@ -58,6 +61,7 @@ from splitledger.protocol.entries import (
     Save,
     Saved,
     Score,
+    Seal,
     decode_entry,
 )
 from splitledger.protocol.roster import Place, Roster
@@ -113,9 +117,11 @@ class State(msgspec.Struct):
             return self._begin(entry) if isinstance(entry, Begin) else []
         match entry:
             case Save():
-                return self._save(entry)
+                return self._prepare(entry)
+            case Seal():
+                return self._seal(entry)
             case Bundle():
-                return [fact for save in entry.saves for fact in self._save(save)]
+                return [fact for each in entry.entries for fact in self._decide(each)]
             case Refuse():
                 return self._refuse(entry)
             case Round():
@@ -148,15 +154,23 @@ class State(msgspec.Struct):
 
     # Deciding a step.
 
-    def _save(self, save: Save) -> list[Fact]:
-        if not self.at_cursor(save.step.id):
+    def _prepare(self, save: Save) -> list[Fact]:
+        step = save.step.id
+        if self.is_open(step):
+            self.accounts[step.hospital].prepared.setdefault(step.sequence, save)
+        return []
+
+    def _seal(self, seal: Seal) -> list[Fact]:
+        if not self.at_cursor(seal.step) or not (save := self.prepared(seal.step)):
             return []
+        if seal.lease_left_ms <= 0:
+            return self._refuse(Refuse(save.step, "lease-expired"))
         if not self._can_apply(save):
             return self._refuse(Refuse(save.step, "forbidden"))
         if save.version < self.pruned:
             return self._refuse(Refuse(save.step, "pruned"))
         account = self.accounts[save.step.id.hospital]
-        account.sequence += 1  # which decides it: nothing can count for this ID again
+        account.move_on()
         account.batches.add(save.step.batch)
         account.heard = max(account.heard, save.heard)
         progress = self.saved / (self.saved + self.steps_left)
@@ -171,7 +185,7 @@ class State(msgspec.Struct):
     def _refuse(self, refuse: Refuse) -> list[Fact]:
         if not self.at_cursor(refuse.step.id):
             return []
-        self.accounts[refuse.step.id.hospital].sequence += 1
+        self.accounts[refuse.step.id.hospital].move_on()
         self.refused += 1
         return [Refused(refuse.step, refuse.reason)]
 
@@ -182,7 +196,7 @@ class State(msgspec.Struct):
             return []
         own = (step for step in join.left_open if step.id.hospital == join.hospital)
         refused = [fact for step in own for fact in self._refuse(Refuse(step, "fenced"))]
-        account.incarnation, account.sequence = join.incarnation, 0
+        account.incarnation, account.sequence, account.prepared = join.incarnation, 0, {}
         return [*refused, Joined(join.hospital, join.incarnation, join.nonce)]
 
     def _can_apply(self, save: Save) -> bool:
@@ -223,14 +237,18 @@ class State(msgspec.Struct):
             or (step.incarnation, step.sequence) < (account.incarnation, account.sequence)
         )
 
+    def is_open(self, step: StepId) -> bool:
+        """Undecided, and among the steps that its hospital may have in flight."""
+        before = self.steps_before(step)
+        return before is not None and before < self.in_flight
+
     def may_grant(self, step: Step) -> bool:
-        """Whether the step could still be saved, and is among those its hospital may have open."""
-        before = self.steps_before(step.id)
-        return (
-            before is not None
-            and before < self.in_flight
-            and self.accounts[step.id.hospital].batches.needs(step.batch)
-        )
+        return self.is_open(step.id) and self.accounts[step.id.hospital].batches.needs(step.batch)
+
+    def prepared(self, step: StepId) -> Save | None:
+        """The `Save` that a `Seal` of this step would make count."""
+        is_open = self.is_open(step)
+        return self.accounts[step.hospital].prepared.get(step.sequence) if is_open else None
 
     # Rounds.
 
@@ -336,6 +354,7 @@ class State(msgspec.Struct):
             return []
         if account := self.accounts.get(node):
             self.steps_left -= account.batches.left
+            account.prepared = {}
             for snapshot in self.snapshots:
                 snapshot.awaited = [party for party in snapshot.awaited if party != node]
         elif node in self.roster.places:

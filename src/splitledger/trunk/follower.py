@@ -78,11 +78,11 @@ class Follower:
             reach(reached)
         return await self._archive.changed.until(lambda: self._state.position >= position, 1.0)
 
-    async def append(self, entry: Entry | None, until_s: float = math.inf) -> int | None:
+    async def append(self, entry: Entry | None) -> int | None:
         """The entry's position, if the ledger has said."""
         known = self._state.position
         try:
-            position = await self._ledger.append(encode(entry) if entry else NO_OP, until_s)
+            position = await self._ledger.append(encode(entry) if entry else NO_OP)
         except LedgerUnavailableError:
             await asyncio.sleep(0.1)
             return None

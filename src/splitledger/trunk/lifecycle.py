@@ -28,6 +28,7 @@ class Lifecycle:
     _proposals: Proposals
     _blobs: Blobs
     _waits: Waits
+    _lease_s: float
 
     def __post_init__(self) -> None:
         self._name = self._peers.name
@@ -66,9 +67,12 @@ class Lifecycle:
                 await asyncio.sleep(_LOOK_S)
 
     async def _until_quiet(self) -> None:
-        """Long enough for every hospital in touch to have heard that this server takes no more."""
-        busy_s = now_s()
-        while now_s() - busy_s < SILENCE_S:
+        """Long enough for every hospital in touch to have heard that this server takes no more.
+
+        A step that outlasts its lease cannot be saved in any case, so no hospital can hold this up.
+        """
+        began_s = busy_s = now_s()
+        while now_s() - busy_s < SILENCE_S and now_s() - began_s < SILENCE_S + self._lease_s:
             await asyncio.sleep(_LOOK_S)
             if self._proposals.has_open:
                 busy_s = now_s()

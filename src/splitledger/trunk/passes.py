@@ -96,6 +96,8 @@ class Passes:
         self._proposals.save(lease, self._save_of(channel, studies, kept, vote))
         # While this conversation lasts, the hospital knows that its step is in good hands.
         await self._proposals.until_decided(step.id)
+        if self._archive.state.accounts[hospital].batches.needs(step.batch):  # a false vote, say
+            self._shares.entries.spend(hospital)
         await channel.send(Done())
 
     async def _pass(self, channel: Channel, step: Step, studies: int) -> _Kept:

@@ -1,15 +1,15 @@
 """Sees each step that this server has taken on through to its decision.
 
 A step is *open* here from its `Ask` until the log has decided it, which may be long after its
-hospital has hung up. Once it is at its hospital's cursor, its `Save` or `Refuse` is proposed again
-and again until the log shows an outcome. `protocol/lease.py` is asked before every try.
+hospital has hung up. Its `Save` is proposed until `protocol/lease.py` has a verdict. Once the step
+is at its hospital's cursor, that `Seal` or `Refuse` is proposed until the log shows an outcome.
 """
 
 import asyncio
 from dataclasses import dataclass
 
 from splitledger.concurrency import now_s
-from splitledger.protocol.entries import Refuse, Save
+from splitledger.protocol.entries import Refuse, Save, Seal
 from splitledger.protocol.lease import Lease
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import TICK_S, DeclinedError
@@ -42,10 +42,10 @@ class Proposals:
         self._open.add(step.id)
 
     def save(self, lease: Lease, save: Save) -> None:
-        self._tasks.create_task(self._propose(lease, save))
+        self._tasks.create_task(self._prepare(lease, save))
 
     def refuse(self, step: Step, reason: Reason) -> None:
-        self._tasks.create_task(self._propose(Lease(step, now_s()), Refuse(step, reason)))
+        self._tasks.create_task(self._decide(step.id, Refuse(step, reason)))
 
     async def until_decided(self, step: StepId) -> None:
         """Gives up if this server loses the ledger, so that the hospital turns to another."""
@@ -54,14 +54,20 @@ class Proposals:
             if not self._follower.ready:
                 raise DeclinedError("not-ready")
 
-    async def _propose(self, lease: Lease, result: Save | Refuse) -> None:
-        state, step = self._archive.state, lease.step.id
+    async def _prepare(self, lease: Lease, save: Save) -> None:
+        state = self._archive.state
+        while not (verdict := lease.verdict(save, state, now_s())):
+            await self._scribe.propose(save, lambda: lease.verdict(save, state, now_s()))
+        await self._decide(save.step.id, verdict)
+
+    async def _decide(self, step: StepId, verdict: Seal | Refuse) -> None:
+        state = self._archive.state
         await self._archive.changed.until(lambda: state.at_cursor(step) or state.is_over(step))
-        while proposal := lease.proposal(result, state, now_s()):
-            if isinstance(proposal, Save):
-                await self._scribe.propose(proposal, lease.expires_s)
+        while not state.is_over(step):
+            if isinstance(verdict, Seal):
+                await self._scribe.propose(verdict, lambda: state.is_over(step))
             else:
-                await self._follower.propose(proposal, reached="trunk.proposed")
+                await self._follower.propose(verdict, reached="trunk.proposed")
         reach("trunk.decided")
         self._open.remove(step)
-        self._grants.decided(step, was_voted_for=isinstance(result, Save))
+        self._grants.decided(step, was_voted_for=isinstance(verdict, Seal))

@@ -105,7 +105,9 @@ class TrunkServer:
         self._feeds = Feeds(archive, peers, witnesses, follower, attendance, shares)
 
         # The rest.
-        self._lifecycle = Lifecycle(archive, peers, follower, copies, proposals, blobs, waits)
+        self._lifecycle = Lifecycle(
+            archive, peers, follower, copies, proposals, blobs, waits, job.lease_s
+        )
         self._testimonies = Testimonies(archive, peers, follower, ledger)
         self._inspection = Inspection(
             archive, witnesses, follower, room, repair, self._snapshots, waits

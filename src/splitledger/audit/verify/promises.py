@@ -10,6 +10,7 @@ from collections.abc import Iterator
 
 from splitledger.audit.log import Log
 from splitledger.protocol.entries import (
+    Bundle,
     Closed,
     Enlist,
     Joined,
@@ -20,6 +21,8 @@ from splitledger.protocol.entries import (
     Retired,
     Save,
     Saved,
+    Seal,
+    decode_entry,
 )
 from splitledger.protocol.models import Cut
 from splitledger.protocol.steps import StepId
@@ -30,6 +33,7 @@ def broken_promises(log: Log, cut: Cut) -> Iterator[str]:
     if log.state.terms and log.state.terms.job != log.job.identity():
         yield "job.toml is not the job that the log was begun with"
     yield from decided_once_and_in_order(log)
+    yield from _committed_within_the_lease(log)
     yield from _each_batch_saved_once(log)
     yield from _read_only_what_was_saved(log)
     yield from _rounds_cover_the_steps(log)
@@ -55,6 +59,24 @@ def decided_once_and_in_order(log: Log) -> Iterator[str]:
                 decided.add(step.id)
                 hospital = step.id.hospital
                 due[hospital] = StepId(hospital, step.id.incarnation, step.id.sequence + 1)
+
+
+def _committed_within_the_lease(log: Log) -> Iterator[str]:
+    """A `Seal` in the same write as its `Save` would show nothing: nobody had read that yet."""
+    prepared_at: dict[StepId, int] = {}
+    sealed: set[tuple[StepId, int]] = set()  # in time, and at which position
+    for position, row in enumerate(log.rows, start=1):
+        entry = decode_entry(row.entry)
+        for each in entry.entries if isinstance(entry, Bundle) else [entry]:
+            if isinstance(each, Save):
+                prepared_at.setdefault(each.step.id, position)
+            elif isinstance(each, Seal) and each.lease_left_ms > 0:  # noqa: SIM102
+                if prepared_at.get(each.step, position) < position:
+                    sealed.add((each.step, position))
+    for item in log.items:
+        if isinstance(item.fact, Saved) and (item.fact.save.step.id, item.position) not in sealed:
+            step = item.fact.save.step.id.text(log.run)
+            yield f"step {step} is saved, but was not seen committed while its lease ran"
 
 
 def _each_batch_saved_once(log: Log) -> Iterator[str]:
