@@ -13,7 +13,7 @@ from pathlib import Path
 from splitledger.concurrency import Waits
 from splitledger.hospital.boundary import Outlet, Parcel
 from splitledger.hospital.egress import EgressFile
-from splitledger.protocol.messages import Activations, Ask, FeatureGradient, Follow, Memo, Vote
+from splitledger.protocol.messages import Activations, Ask, FeatureGradient, Follow, Vote
 from splitledger.protocol.steps import Step, StepId
 
 STEPS = 300
@@ -44,8 +44,8 @@ async def send_steps(nowhere: Nowhere) -> None:
         await outlet.send(Ask(step, number))
         await outlet.send(Activations(), activations)
         await outlet.send(FeatureGradient(), Parcel.of(gradient))
-        await outlet.send(Vote(step, 0, bytes(16), 0))
-        await outlet.send(Follow(0, 0, bytes(16), Memo(0, (step,) * 4)))
+        await outlet.send(Vote(step, 0, bytes(16)))
+        await outlet.send(Follow(0, 0, bytes(16)))
 
 
 def main() -> None:

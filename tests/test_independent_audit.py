@@ -36,6 +36,11 @@ def swap_two_submissions(evidence: Evidence) -> None:
     first["step_id"], second["step_id"] = second["step_id"], first["step_id"]
 
 
+def leave_a_fenced_step_open(evidence: Evidence) -> None:
+    line = {"step_id": f"{evidence.run}/hospital-0/0/0", "event": "submitted"}
+    evidence.histories["hospital-0"].insert(0, line)
+
+
 def rewrite_saves(evidence: Evidence, how) -> None:
     """At every server, and with a hash chain to match."""
     link, forged = bytes.fromhex(digest(evidence.run.encode())), []
@@ -129,6 +134,8 @@ FORGERIES = [
     ("exactly_once", lambda e: rewrite_saves(e, lambda save: save.__setitem__(10, 1 << 20))),
     ("told_the_truth", lambda e: told(e, "saved")[0].update(event="refused")),
     ("told_everything", lambda e: e.histories["hospital-0"].remove(told(e, "saved")[0])),
+    ("told_the_truth", lambda e: e.histories["hospital-0"].append(told(e, "saved")[-1])),
+    ("told_everything", leave_a_fenced_step_open),
     ("in_order", swap_two_submissions),
     ("snapshots", take_an_earlier_part),
     ("copies", lose_sums),

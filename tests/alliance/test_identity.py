@@ -133,7 +133,7 @@ def strangers_are_turned_away(kits: Kits) -> None:
 def each_role_keeps_to_its_own(kits: Kits) -> None:
     blob, lists = Blob.gradient(THEIRS.id, DIGEST), Authorities(kits.root / "authorities").revoked()
     own_openings = {
-        "hospital-1": [m.Ask(THEIRS, 0), m.Borrow(0, 1, False), m.Follow(0, 0, DIGEST, m.Memo())],
+        "hospital-1": [m.Ask(THEIRS, 0), m.Borrow(0, 1, False), m.Follow(0, 0, DIGEST)],
         "trunk-0": [m.Store(blob), m.Fetch(blob), m.FetchVersion(0), m.Witness(0)],
         "ledger-0": [m.Testify(())],
         "operator": [m.Inspect(), m.Propose(Mark(0)), m.Propose(Retire("hospital-0")), lists],
@@ -152,18 +152,17 @@ def a_hospital_cannot_speak_for_another(kits: Kits) -> None:
     who, link = kits.credentials("hospital-1"), first_link(load_kit(kits.root).run)
     for opening in (
         m.Ask(THEIRS, 0),
-        m.Vote(THEIRS, 0, DIGEST, 0),
+        m.Vote(THEIRS, 0, DIGEST),
         m.Propose(Refuse(THEIRS, "server-lost")),
         m.Propose(Join("hospital-0", 2, DIGEST, ())),
         m.Propose(Part(0, "hospital-0", 1, DIGEST)),
-        m.Follow(0, 0, link, m.Memo(0, (THEIRS,))),
     ):
         assert answer(kits, who, opening) == "forbidden", opening
     wait_until(lambda: answer(kits, who, m.Propose(Join("hospital-1", 1, DIGEST, ()))) == "Done")
 
     async def read_and_vote() -> None:
         async with dial(kits, who) as channel:
-            await channel.send(m.Follow(0, 0, link, m.Memo()))
+            await channel.send(m.Follow(0, 0, link))
             news = repr(await channel.receive(m.News))
             assert "hospital-1" in news and "hospital-0" not in news
             await channel.send(m.Ask(Step(StepId("hospital-1", 1, 0), 0), 0))
@@ -173,7 +172,7 @@ def a_hospital_cannot_speak_for_another(kits: Kits) -> None:
             await channel.send(m.FeatureGradient(), bytes(len(await channel.receive_payload())))
             await channel.receive(m.ActivationGradient)
             await channel.receive_payload()
-            await channel.send(m.Vote(THEIRS, 0, DIGEST, 0))
+            await channel.send(m.Vote(THEIRS, 0, DIGEST))
             await channel.receive(m.Done)
 
     with pytest.raises(DeclinedError, match="forbidden"):

@@ -35,20 +35,33 @@ def test_two_lines_of_a_history_swapped(forger, event) -> None:
     assert f"line {one + 1}: step {lines[one]['step_id']}" in problems(forger)
 
 
-def test_an_outcome_may_be_told_again_only_after_a_restart(forger) -> None:
-    lines = forger.history(SITE)
-    forger.write_history(SITE, [*lines, lines[-1]])
-    assert "told twice, with no restart between" in problems(forger)
+def restart(forger) -> None:
     incarnation = forger.log.state.accounts[SITE].incarnation
     forger.entries.append(Join(SITE, incarnation + 1, bytes(16), ()))
     forger.publish()
-    assert not problems(forger)
 
 
-def test_a_step_that_is_never_decided(forger) -> None:
-    unheard_of = under_next_id(forger.saved(SITE)[-1].save)
-    forger.write_history(SITE, [*forger.history(SITE), forger.line(unheard_of, "submitted")])
-    assert "submitted and never decided" in problems(forger)
+def test_an_outcome_is_not_told_again_even_after_a_restart(forger) -> None:
+    lines = forger.history(SITE)
+    forger.write_history(SITE, [*lines, lines[-1]])
+    assert "told twice" in problems(forger)
+    restart(forger)
+    assert "told twice" in problems(forger)
+
+
+def test_a_step_that_the_log_does_not_name_is_refused_once_it_is_fenced(forger) -> None:
+    lines, step = forger.history(SITE), under_next_id(forger.saved(SITE)[-1].save)
+
+    def found(*events: str) -> str:
+        forger.write_history(SITE, [*lines, *(forger.line(step, event) for event in events)])
+        return problems(forger)
+
+    assert "submitted and never decided" in found("submitted")
+    assert "the log has not decided it" in found("submitted", "refused")
+    restart(forger)
+    assert "submitted and never decided" in found("submitted")
+    assert "the log says refused" in found("submitted", "saved")
+    assert not found("submitted", "refused")
 
 
 def test_a_server_whose_log_is_well_chained_but_differs(forger) -> None:

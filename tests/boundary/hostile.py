@@ -21,7 +21,7 @@ from splitledger.config.node import NodeConfig, load_node, split_address
 from splitledger.identity.credentials import Credentials
 from splitledger.learning import numerics
 from splitledger.protocol.entries import Refuse
-from splitledger.protocol.messages import Borrow, Done, Follow, Grant, Memo, News, Propose
+from splitledger.protocol.messages import Borrow, Done, Follow, Grant, News, Propose
 from splitledger.protocol.ports import LinkError
 from splitledger.protocol.steps import Step, StepId
 from splitledger.transport.crowd import MOST_STRANGERS, SITE_CONNECTIONS
@@ -58,7 +58,7 @@ async def flood(node: NodeConfig) -> None:
     floods = [
         *[(Borrow(0, 32, True), Grant, hold_s) for hold_s in (0.9, 0.9, 0.9, 8)] * 4,
         *[(junk, Done, 0)] * 2 * SITE_CONNECTIONS,
-        *[(Follow(0, 2**30, bytes(16), Memo()), News, 0)] * 16,
+        *[(Follow(0, 2**30, bytes(16)), News, 0)] * 16,
     ]
     async with asyncio.TaskGroup() as tasks:
         for server, address in node.servers.items():

@@ -52,8 +52,8 @@ def outlet(witness: Witness) -> Outlet:
     [
         (Log([b"weights"], b""), None),
         (Failure("could not read /scans/jones.dcm"), None),
-        (Vote(STEP, 0, b"seventeen bytes..", 0), None),
-        (Vote(STEP, 0, bytes(16), 0.693), None),
+        (Vote(STEP, 0, b"seventeen bytes.."), None),
+        (Vote(STEP, 0.693, bytes(16)), None),
         (Ask(STEP, 2**40), None),
         (Ask(SMUGGLED, 0), None),
         (Propose(Join(NAME, 1, bytes(16), (SMUGGLED,))), None),

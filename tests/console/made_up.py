@@ -27,7 +27,7 @@ from splitledger.protocol.entries import (
     Seal,
     encode,
 )
-from splitledger.protocol.messages import Memo, Surroundings, Vitals
+from splitledger.protocol.messages import Surroundings, Vitals
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import Reason, Step, StepId
 
@@ -52,7 +52,7 @@ class MadeUp:
     def save(self, hospital: str, is_watched: bool = True) -> None:
         state, step = self.chronicle.state, self._next(hospital)
         read = state.version, state.applied, step.batch
-        save = Save(step, "trunk-0", ("trunk-1", "trunk-2"), *read, DIGEST, DIGEST, 0, 0, 0)
+        save = Save(step, "trunk-0", ("trunk-1", "trunk-2"), *read, DIGEST, DIGEST, 0, 0)
         self.write(Bundle((save, Seal(step.id, 1))), is_watched=is_watched)
         if len(state.unapplied) == 32:
             self.write(Round(state.version + 1, state.saved, "trunk-0", DIGEST, DIGEST, None))
@@ -64,7 +64,7 @@ class MadeUp:
         self.time += after_s
         vitals = dict.fromkeys(self.job.servers, Vitals(0, 0, True, 0.5, 0, 0, self.waiting))
         members = dict.fromkeys(self.job.members, "follower")
-        around = Surroundings(dict.fromkeys(self.connected, Memo()), members)
+        around = Surroundings(list(self.connected), members)
         self.chronicle.note_all_read(self.time)
         overview = survey(self.job, "run", self.chronicle, Look(self.time, vitals, around))
         overview.notices = list(notices(overview, None))

@@ -1,59 +1,216 @@
-"""A hospital's history, across a loss of power or a full disk."""
+"""A hospital's history on real files, across a loss of power and a full or failing disk."""
 
 import asyncio
+import collections
+import contextlib
 import errno
 import json
 import os
-from contextlib import closing
+import random
+from collections.abc import AsyncIterator
 from pathlib import Path
 
 import pytest
 
-from splitledger.concurrency import Waits
+from splitledger.concurrency import Waits, stop
+from splitledger.config.node import load_node
+from splitledger.errors import BadInputError
 from splitledger.hospital.diary import DiaryFiles
 from splitledger.hospital.history import History
+from splitledger.hospital.progress import HistoryFile
+from splitledger.protocol.entries import Joined, Saved
 from splitledger.protocol.steps import Step, StepId
+from tests.protocol.scripts import A, prepare, step
+
+START = StepId(A, 0, 0)
 
 
-def test_a_torn_line_does_not_spoil_the_next(tmp_path: Path) -> None:
-    history = tmp_path / "history.jsonl"
-    history.write_bytes(b'{"step_id": "first"}\n{"step_id": "to' + bytes(1244))
-    with closing(DiaryFiles(tmp_path, history, Waits())) as diary:
-        diary.tell("second", "saved", b"")
-    lines = map(json.loads, history.read_bytes().splitlines())
-    assert [line["step_id"] for line in lines] == ["first", "second"]
+class PowerCutError(Exception):
+    pass
 
 
-def test_servers_are_told_of_no_line_that_is_not_on_the_disk(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    history, durable = tmp_path / "history.jsonl", []
-    monkeypatch.setattr(os, "fdatasync", lambda _: durable.append(history.read_text()))
-    with closing(DiaryFiles(tmp_path, history, Waits())) as diary:
-        reports = History("run", diary)
-        reports.decided(0, Step(StepId("hospital-0", 1, 7), 7), "saved")
-        assert asyncio.run(reports.synced_memo()).heard == 1
-    assert "hospital-0/1/7" in durable[-1]
+class Disk:
+    """Stands between the history and the kernel, and knows which bytes a power cut would leave."""
 
+    def __init__(self, patch: pytest.MonkeyPatch, chance: random.Random) -> None:
+        self.calls_left = 10**9  # until the process ends
+        self.failing = 0.0  # the share of calls that fail
+        self.syncs = 0
+        self._chance, self._pwrite = chance, os.pwrite
+        self._durable: dict[Path, bytearray] = collections.defaultdict(bytearray)
+        self._dirty: dict[Path, list[tuple[int, bytes]]] = collections.defaultdict(list)
+        patch.setattr(os, "pwrite", self._write)
+        patch.setattr(os, "fdatasync", self._sync)
+        patch.setattr("splitledger.hospital.progress.sync_folder", lambda _: None)
 
-def test_a_line_that_a_full_disk_cuts_short_is_finished_later(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    history, write, room_bytes = tmp_path / "history.jsonl", os.write, [10]
+    def lose_power(self) -> None:
+        """Any unsynced write is kept, lost, or torn."""
+        for path in {*self._durable, *self._dirty}:
+            for offset, data in self._dirty.pop(path, []):
+                kept = self._chance.choice([0, len(data), self._chance.randrange(len(data))])
+                self._settle(path, offset, data[:kept])
+            path.write_bytes(self._durable[path])
 
-    def write_until_full(descriptor: int, data: bytes) -> int:
-        if not room_bytes:
+    def _settle(self, path: Path, offset: int, data: bytes) -> None:
+        if data:
+            durable = self._durable[path]
+            durable += bytes(max(0, offset - len(durable)))
+            durable[offset : offset + len(data)] = data
+
+    def _call(self, descriptor: int) -> Path:
+        self.calls_left -= 1
+        if self.calls_left < 0:
+            raise PowerCutError
+        return Path(f"/proc/self/fd/{descriptor}").readlink()
+
+    def _write(self, descriptor: int, data: bytes, offset: int) -> int:
+        path = self._call(descriptor)
+        if self._chance.random() < self.failing:
             raise OSError(errno.ENOSPC, "No space left on device")
-        return write(descriptor, data[: room_bytes.pop()])
+        if self._chance.random() < self.failing:
+            data = data[: 1 + len(data) // 2]
+        self._dirty[path].append((offset, data))
+        return self._pwrite(descriptor, data, offset)
 
-    with closing(DiaryFiles(tmp_path, history, Waits())) as diary:
-        diary.tell("first", "saved", b"one")
-        with monkeypatch.context() as full:
-            full.setattr(os, "write", write_until_full)
-            diary.tell("second", "saved", b"two")
-            diary.tell("third", "saved", b"three")
-        assert diary.memo() == b"one"
-        asyncio.run(diary.sync())
-        assert diary.memo() == b"three"
-    lines = map(json.loads, history.read_bytes().splitlines())
-    assert [line["step_id"] for line in lines] == ["first", "second", "third"]
+    def _sync(self, descriptor: int) -> None:
+        path = self._call(descriptor)
+        self.syncs += 1
+        dirty = self._dirty.pop(path, [])
+        if self._chance.random() < self.failing:  # Linux then takes those pages for clean
+            raise OSError(errno.EIO, "Input/output error")
+        for offset, data in dirty:
+            self._settle(path, offset, data)
+
+
+def insisting(call, *arguments):
+    while True:
+        with contextlib.suppress(OSError):
+            return call(*arguments)
+
+
+def numbered(first: int, end: int) -> bytes:
+    return b"".join(b"%999d\n" % number for number in range(first, end))
+
+
+@pytest.mark.parametrize("failing", [0.0, 0.2])
+def test_every_line_is_there_once_wherever_the_power_goes(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, failing: float
+) -> None:
+    chance, path = random.Random(0), tmp_path / "history.jsonl"
+    disk, promised, shown = Disk(monkeypatch, chance), 0, b""
+    disk.failing = failing
+    for _ in range(300):
+        file, disk.calls_left = (
+            HistoryFile(path),
+            chance.choice([2, 5, 30]) + chance.randrange(-2, 3),
+        )
+        with contextlib.suppress(PowerCutError):
+            count = int(insisting(file.resume) or 0)
+            assert path.read_bytes() == numbered(0, count)
+            assert count >= promised and path.read_bytes().startswith(shown)
+            while True:
+                promised, count = count, count + chance.randint(1, 3)
+                insisting(file.append, numbered(promised, count), b"%d" % count)
+        with monkeypatch.context() as dead:
+            dead.setattr(os, "fdatasync", lambda _: None)
+            file.close()
+        if b"\0" not in (seen := path.read_bytes()):
+            shown = max(shown, seen, key=len)  # whoever reads it live is never contradicted
+        if chance.random() < 0.6:  # or else it was only killed
+            disk.lose_power()
+    assert promised > 300
+
+
+@contextlib.asynccontextmanager
+async def started(folder: Path, cursor: StepId = START, run: str = "run") -> AsyncIterator[History]:
+    with contextlib.closing(DiaryFiles(folder, folder / "history.jsonl", Waits())) as diary:
+        history = History(run, diary)
+        await history.resume(cursor)
+        writing = asyncio.create_task(history.keep_writing())
+        yield history
+        await history.sync()
+        await stop(writing)
+
+
+def saved(of: Step) -> Saved:
+    return Saved(prepare(of), 0, 1.0, 0.0)
+
+
+def told(folder: Path) -> list[str]:
+    lines = map(json.loads, (folder / "history.jsonl").read_bytes().splitlines())
+    return [f"{line['step_id'].rpartition('/')[2]} {line['event']}" for line in lines]
+
+
+def test_a_feed_that_is_heard_again_gives_each_step_one_outcome(tmp_path: Path) -> None:
+    feed = [Joined(A, 1, b""), saved(step(0)), saved(step(1)), Joined(A, 2, b"")]
+
+    async def live() -> None:
+        async with started(tmp_path) as history:
+            for sequence in range(3):
+                history.submitted(step(sequence))
+            history.hear(feed[1])
+        for _ in range(2):
+            async with started(tmp_path) as history:
+                for fact in feed:
+                    history.hear(fact)
+
+    asyncio.run(live())
+    assert told(tmp_path)[3:] == ["0 saved", "1 saved", "2 refused"]
+
+
+@pytest.mark.parametrize("later", [{"cursor": StepId(A, 1, 1)}, {"run": "another"}])
+def test_a_step_whose_outcome_it_will_not_hear_is_not_called_refused(tmp_path: Path, later) -> None:
+    async def live() -> None:
+        async with started(tmp_path) as history:
+            history.submitted(step(0))
+        async with started(tmp_path, **later) as history:
+            history.hear(Joined(A, 2, b""))
+
+    asyncio.run(live())
+    assert told(tmp_path) == ["0 submitted"]
+
+
+def test_an_outcome_and_the_next_submission_share_one_sync(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    disk = Disk(monkeypatch, random.Random(0))
+
+    async def live() -> None:
+        async with started(tmp_path) as history:
+            for sequence in range(1000):
+                history.hear(saved(step(sequence - 1)))
+                await asyncio.sleep(0)
+                history.submitted(step(sequence))
+                await asyncio.gather(history.sync(), history.sync())
+
+    asyncio.run(live())
+    assert 1000 < disk.syncs < 1030
+
+
+def test_a_history_that_was_moved_away_begins_again_without_a_hole(tmp_path: Path) -> None:
+    path = tmp_path / "history.jsonl"
+    with contextlib.closing(HistoryFile(path)) as file:
+        file.resume()
+        file.append(numbered(0, 10), b"")
+        file.append(numbered(10, 11), b"open")
+    path.unlink()
+    with contextlib.closing(HistoryFile(path)) as file:
+        assert file.resume() == b"open"
+        file.append(numbered(11, 12), b"")
+    assert path.read_bytes() == numbered(11, 12)
+
+
+def test_two_processes_cannot_write_one_history(tmp_path: Path) -> None:
+    path = tmp_path / "history.jsonl"
+    with contextlib.closing(HistoryFile(path)), pytest.raises(BadInputError, match="`history`"):
+        HistoryFile(path)
+
+
+def test_the_history_is_never_in_the_state_folder(tmp_path: Path) -> None:
+    path = tmp_path / "node.toml"
+    node = f'name="{A}"\nrun="r"\njob="job.toml"\ncredentials="keys"\nstate="state"\nservers={{}}\n'
+    path.write_text(node)
+    assert load_node(path).history_path == tmp_path / "keys/history.jsonl"
+    path.write_text(f'{node}history="state/history.jsonl"')
+    with pytest.raises(BadInputError, match="`history` is inside `state`"):
+        load_node(path)

@@ -6,7 +6,7 @@ import pytest
 
 from splitledger.hospital.ownership import take_over
 
-LEFT = {"records.sqlite", "records.sqlite-wal", "memo", "snapshots/0.safetensors"}
+LEFT = {"records.sqlite", "records.sqlite-wal", "snapshots/0.safetensors"}
 
 
 def files(folder: Path) -> set[str]:

@@ -87,12 +87,12 @@ class Desk:
     async def note(self, *_, **__) -> None:
         pass
 
-    sync = note
+    resume = tell = note
 
     def _forget(self, *_) -> None:
         pass
 
-    tell = memo = note_loss = note_scores = _forget
+    note_loss = note_scores = _forget
 
 
 class Storm:

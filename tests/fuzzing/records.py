@@ -12,13 +12,12 @@ import msgspec
 from msgspec import inspect
 
 from splitledger.concurrency import Waits
-from splitledger.hospital.diary import DiaryFiles
 from splitledger.hospital.egress import EgressFile, anchor_path, read_record
-from splitledger.hospital.history import History
+from splitledger.hospital.progress import HistoryFile, progress_path
 from splitledger.protocol.entries import Entry, Fact, Mark, Part, Retire, concerned, encode
 from splitledger.protocol.ports import DamagedError, Departure
 from splitledger.protocol.state import State
-from splitledger.protocol.steps import Blob, Step, StepId, digest
+from splitledger.protocol.steps import Blob, digest
 from splitledger.storage.blobs import BlobFiles, BlobStore, blob_at, blob_path
 from splitledger.storage.records import SqliteRecords, records_path, set_aside
 from tests.fuzzing.frames import JOB, RUN
@@ -71,15 +70,18 @@ async def blobs(folder: Path, chance: random.Random, count: int) -> None:
         assert await files.read(blob) in (None, content)
 
 
-async def memos(folder: Path, chance: random.Random, count: int) -> None:
-    with contextlib.closing(DiaryFiles(folder, folder / "history", Waits())) as diary:
-        reports = History(RUN, diary)
-        for sequence in range(40):
-            reports.submitted(Step(StepId("hospital-0", 1, sequence), sequence))
-        mutator, whole = Mutator(chance), (folder / "memo").read_bytes().rstrip(b"\0")
-        for _ in range(count):
-            (folder / "memo").write_bytes(mutator.raw(whole))
-            assert History(RUN, diary).memo.open in ((), reports.memo.open)
+async def progress_records(folder: Path, chance: random.Random, count: int) -> None:
+    path, open_steps = folder / "history", chance.randbytes(100)
+    with contextlib.closing(HistoryFile(path)) as history:
+        history.resume()
+        history.append(b"first\n", b"")
+        history.append(b"second\n", open_steps)
+    mutator, whole = Mutator(chance), progress_path(path).read_bytes()[:200].rstrip(b"\0")
+    for _ in range(count):
+        progress_path(path).write_bytes(mutator.raw(whole))
+        with contextlib.closing(HistoryFile(path)) as history:
+            assert history.resume() in (b"", open_steps)
+        assert path.read_bytes() == b"first\nsecond\n"
 
 
 async def egress_records(folder: Path, chance: random.Random, count: int) -> None:
@@ -102,4 +104,9 @@ async def egress_records(folder: Path, chance: random.Random, count: int) -> Non
             assert is_only_longer
 
 
-ON_DISK = {"databases": databases, "blobs": blobs, "memos": memos, "egress records": egress_records}
+ON_DISK = {
+    "databases": databases,
+    "blobs": blobs,
+    "progress records": progress_records,
+    "egress records": egress_records,
+}

@@ -19,8 +19,8 @@ RSS_SLACK_MIB = 256  # versions, sums and kernels, none of which grow with the l
 _STEP = r"\[\[H N N\] N\]"
 _STEPS = rf"\[({_STEP} ?){{0,64}}\]"
 _SAYINGS = re.compile(
-    rf"\[(Ask {_STEP} N|Borrow N N (True|False)|Activations|FeatureGradient|Vote {_STEP} N D N"
-    rf"|Follow N N D \[heard N open {_STEPS}\]|AskRevoked|AskSnapshots|Failure R"
+    rf"\[(Ask {_STEP} N|Borrow N N (True|False)|Activations|FeatureGradient|Vote {_STEP} N D"
+    r"|Follow N N D|AskRevoked|AskSnapshots|Failure R"
     rf"|Propose \[(Refuse {_STEP} R|Part N H N D|Join H N D {_STEPS})\])\]"
 )
 _SCORE = "[Propose [Score H N N]]"  # only if its policy allows

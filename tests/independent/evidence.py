@@ -136,7 +136,7 @@ def gather(root: Path) -> Evidence:
         addresses={} if has_moved else {n: _numeric(c["servers"]) for n, c in configs.items()},
         logs={name: _log(root / "nodes" / name / "records.sqlite") for name in job.servers},
         printed=[json.loads(line) for line in printed.splitlines()],
-        histories={name: _lines(root / f"history/{name}.jsonl") for name in job.hospitals},
+        histories={name: _history(root, name) for name in job.hospitals},
         files={name: _files(root / "nodes" / name) for name in job.hospitals + job.servers},
         said={path.stem: path.read_text(errors="replace") for path in root.glob("logs/*.log")},
         fired=launcher.get("fired", []),
@@ -157,6 +157,12 @@ def _lines(path: Path) -> list[dict]:
     """A last line that was cut short is left out."""
     whole = path.read_text().split("\n")[:-1] if path.exists() else []
     return [json.loads(line) for line in whole]
+
+
+def _history(root: Path, hospital: str) -> list[dict]:
+    """With its twin's, which has incarnations of its own."""
+    own, twin = (_lines(root / f"{each}history/{hospital}.jsonl") for each in ("", "twin-"))
+    return sorted(own + twin, key=lambda line: int(line["step_id"].split("/")[2])) if twin else own
 
 
 def _files(state: Path) -> dict[str, Path]:

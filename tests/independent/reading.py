@@ -17,7 +17,6 @@ class Save(NamedTuple):
     private_version: int
     trunk_digest: str
     private_digest: str
-    heard: int
     activation_bytes: int
     gradient_bytes: int
     size: float
@@ -72,7 +71,7 @@ class Reading:
         self.addresses: set[str] = set()  # of the servers that were added
         self.pauses: list[list[float]] = []  # the positions at which each began and ended
         self.counted: dict[tuple, int] = {}  # the position of each round and change
-        self._cursors = dict.fromkeys(self._job.grown(()).hospitals, (0, 0))
+        self.cursors = dict.fromkeys(self._job.grown(()).hospitals, (0, 0))
         self._stages = dict.fromkeys(self._job.grown(()).servers, ("serving", 0))
         self._lineups = [(0, set(self._stages))]  # the servers that count, from each position on
         self._batches: set[tuple[str, int]] = set()
@@ -109,14 +108,14 @@ class Reading:
         self.counted.setdefault(what, self._position)
 
     def _steps_left(self) -> int:
-        active = (name for name in self._cursors if name not in self.retired)
+        active = (name for name in self.cursors if name not in self.retired)
         return sum(self._job.steps_of(name) - self._counts[name] for name in active)
 
     def _decide(self, step: list, save: Save | None) -> None:
         (hospital, *cursor), batch = step
-        if hospital in self.retired or self._cursors[hospital] != tuple(cursor):
+        if hospital in self.retired or self.cursors[hospital] != tuple(cursor):
             return
-        self._cursors[hospital] = (cursor[0], cursor[1] + 1)
+        self.cursors[hospital] = (cursor[0], cursor[1] + 1)
         self.decided.append(
             Decided(self._position, step_id(self._run, step), hospital, batch, None)
         )
@@ -147,10 +146,10 @@ class Reading:
         self._decide(step, None)
 
     def _join(self, hospital: str, incarnation: int, nonce: str, left_open: list) -> None:
-        if hospital not in self.retired and incarnation == self._cursors[hospital][0] + 1:
+        if hospital not in self.retired and incarnation == self.cursors[hospital][0] + 1:
             for step in left_open:
                 self._decide(step, None)
-            self._cursors[hospital] = (incarnation, 0)
+            self.cursors[hospital] = (incarnation, 0)
 
     def _round(self, *fields) -> None:
         closing, applied = Round(*fields), self.rounds[-1].steps if self.rounds else 0
@@ -162,11 +161,11 @@ class Reading:
 
     def _mark(self, number: int) -> None:
         if number == len(self.snapshots) and not self.is_trained:
-            parties = {"trunk", *self._cursors} - self.retired
+            parties = {"trunk", *self.cursors} - self.retired
             self.snapshots.append(Snapshot(len(self.saved), len(self.rounds), parties))
 
     def _part(self, number: int, party: str, incarnation: int, content: str) -> None:
-        is_current = party == "trunk" or incarnation == self._cursors[party][0]
+        is_current = party == "trunk" or incarnation == self.cursors[party][0]
         if is_current and number < len(self.snapshots):
             snapshot = self.snapshots[number]
             if party in self.awaited(snapshot):
@@ -186,9 +185,9 @@ class Reading:
         return [server for server, (at, _) in self._stages.items() if at == stage]
 
     def _admit(self, hospital: str, studies: int) -> None:
-        if hospital == f"hospital-{len(self._cursors)}" and not self.is_trained:
+        if hospital == f"hospital-{len(self.cursors)}" and not self.is_trained:
             assert studies == self._job.studies_of(hospital)
-            self._cursors[hospital] = (0, 0)
+            self.cursors[hospital] = (0, 0)
             self._count("admit", hospital)
 
     def _add(self, server: str, address: str) -> None:

@@ -51,13 +51,15 @@ async def start_a_twin(cluster: Cluster) -> None:
     own = cluster.folder.node_file("hospital-0")
     twin = own.with_suffix(".twin")
     elsewhere = own.read_text().replace("nodes/hospital-0", "twin")
+    elsewhere = elsewhere.replace("history/hospital-0", "twin-history/hospital-0")
+    history = cluster.folder.root / "twin-history/hospital-0.jsonl"
     twin.write_text(elsewhere.replace("egress/hospital-0", "egress/twin"))
     with cluster.folder.log("twin").open("ab") as log:
         command = tapped(cluster.folder.root, "hospital-0", twin)
         process = await asyncio.create_subprocess_exec(*command, stderr=log)
     try:
         async with cluster.nodes["hospital-0"].paused():
-            while "/hospital-0/2/5" not in cluster.folder.history("hospital-0").read_text():
+            while not history.exists() or "/hospital-0/2/5" not in history.read_text():
                 await asyncio.sleep(0.05)
         await asyncio.Future()
     finally:

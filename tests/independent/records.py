@@ -6,7 +6,7 @@ from collections import Counter
 
 import safetensors.numpy
 
-from tests.independent.evidence import Evidence, Note, digest, keyed
+from tests.independent.evidence import Evidence, digest, keyed
 from tests.independent.reading import Reading
 from tests.independent.retraining import Retraining
 
@@ -65,10 +65,12 @@ def exactly_once(evidence: Evidence, reading: Reading, _):
 
 def told_the_truth(evidence: Evidence, reading: Reading, _):
     outcomes = {step.step_id: step.outcome for step in reading.decided}
-    for history in evidence.histories.values():
+    for name, history in evidence.histories.items():
         seen = set()
         for line in history:
             step, event = line["step_id"], line["event"]
+            if name in reading.retired or int(step.split("/")[2]) < reading.cursors[name][0]:
+                outcomes.setdefault(step, "refused")  # fenced, whether or not the log names it
             if event == "submitted" and (step, event) in seen:
                 yield f"{step} was submitted twice"
             elif event != "submitted" and outcomes.get(step) != event:
@@ -76,12 +78,11 @@ def told_the_truth(evidence: Evidence, reading: Reading, _):
             elif event != "submitted" and (step, "submitted") not in seen:
                 yield f"{step} was reported {event} before it was submitted"
             elif (step, event) in seen:
-                yield Note("an outcome was reported again")
+                yield f"{step} was reported twice"
             seen.add((step, event))
 
 
 def told_everything(evidence: Evidence, reading: Reading, _):
-    """A hospital that loses its disk cannot know which steps it had submitted and not yet sent."""
     for name, history in evidence.histories.items():
         submitted = {line["step_id"] for line in history if line["event"] == "submitted"}
         told = {line["step_id"] for line in history if line["event"] != "submitted"}
@@ -91,10 +92,7 @@ def told_everything(evidence: Evidence, reading: Reading, _):
         )
         if reading.is_finished and name not in reading.retired:
             yield from (f"{step} was decided, but never reported" for step in decided - told)
-            newest = max(int(step.split("/")[2]) for step in submitted)
-            for step in submitted - decided:
-                is_fenced = int(step.split("/")[2]) < newest
-                yield Note("a step was fenced with no outcome") if is_fenced else f"{step} is open"
+            yield from (f"{step} has no outcome" for step in submitted - decided - told)
 
 
 def in_order(evidence: Evidence, reading: Reading, _):

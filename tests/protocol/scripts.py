@@ -24,7 +24,7 @@ def step(sequence: int, batch: int | None = None, hospital: str = A, incarnation
 
 
 def prepare(of: Step, private_version: int = 0, version: int = 0) -> Save:
-    return Save(of, "trunk-0", ("trunk-0",), version, 0, private_version, DIGEST, DIGEST, 0, 0, 0)
+    return Save(of, "trunk-0", ("trunk-0",), version, 0, private_version, DIGEST, DIGEST, 0, 0)
 
 
 def sealed(prepared: Save) -> Bundle:

@@ -76,7 +76,7 @@ def _apply(change: Change, contents: Contents) -> None:
 class Disk:
     def __init__(self, world: World, sync_s: float) -> None:
         self.world = world
-        self.shelves = self.records, self.blobs, self.parts, self.memo = [Shelf() for _ in range(4)]
+        self.shelves = self.records, self.blobs, self.parts = [Shelf() for _ in range(3)]
         self.slowness = 1.0
         self.failing = 0  # full, or its fsyncs fail
         self.was_damaged = False

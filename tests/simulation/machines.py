@@ -4,7 +4,7 @@ import asyncio
 import functools
 import random
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from splitledger.concurrency import Waits, first_cause, now_s
 from splitledger.config.policy import Policy
@@ -13,7 +13,7 @@ from splitledger.hospital.home import PrunedError
 from splitledger.hospital.node import Hospital, HospitalPorts
 from splitledger.protocol.entries import Begin
 from splitledger.protocol.models import Scores
-from splitledger.protocol.ports import Args, DamagedError, Departure, R
+from splitledger.protocol.ports import Args, DamagedError, Departure, HistoryLine, R
 from splitledger.storage.blobs import BlobStore
 from splitledger.trunk.server import ServerPorts, TrunkServer
 from tests.simulation.disk import Disk, FakeBlobFiles, FakeParts, FakeRecords
@@ -82,6 +82,7 @@ class Machine:
         self.slots = alliance.shape.slots
         self.passes = lambda process: FakeWorkers(process, self, alliance.shape.compute_s)
         self.disk = Disk(alliance.world, alliance.shape.sync_s)
+        self.open_steps = b""  # kept with its history, which is not on that disk
         self.process: Process | None = None
         self.network: FakeNetwork | None = None
         self.file = alliance.oracle.replay.job.servers  # those that its node file names
@@ -105,7 +106,6 @@ class Machine:
         if power:
             self._alliance.wires.dark.add(self.host)
             self.disk.lose_power()
-            self.forget()
         self._end_process()
 
     def come_up(self) -> None:
@@ -113,11 +113,6 @@ class Machine:
         if not self._outages and not self.is_gone:
             self._world.note(self.host, "starts")
             self.start()
-
-    def forget(self) -> None:
-        """Its memo is not to be relied on, so its history may repeat or lack the last few steps."""
-        if not self.is_server:
-            self._oracle.histories[self.name].is_exact = False
 
     def _end_process(self) -> None:
         if self.process:
@@ -135,6 +130,7 @@ class Machine:
         else:
             if process.alive:
                 self._world.note(self.host, "has finished")
+                self._oracle.check_nothing_open(self.name, self.host)
                 self._end_process()
 
     def _stopped_by(self, cause: BaseException) -> None:
@@ -146,6 +142,8 @@ class Machine:
             self.start()
         elif excuse := isinstance(cause, FatalError) and self._excuse(cause):
             self._world.seen[excuse] += 1
+            if not isinstance(cause, PrunedError):
+                self._oracle.check_nothing_open(self.name, self.host)
             self.is_gone = True
         else:
             story = "".join(traceback.format_exception(cause))
@@ -191,7 +189,7 @@ class Machine:
             network=self._connect(process),
             records=FakeRecords(process, self.disk),
             parts=FakeParts(process, self.disk),
-            diary=FakeDiary(process, self.disk, self._oracle),
+            diary=FakeDiary(process, self, self._oracle),
             egress=FakeEgress(self._world, alliance.shape.sync_s),
             passes=workers,
             updates=workers,
@@ -239,22 +237,24 @@ class FakeEgress:
 
 
 class FakeDiary:
-    def __init__(self, process: Process, disk: Disk, oracle: Oracle) -> None:
+    """A write is lost whole if the process ends in its first half, and kept whole after that."""
+
+    def __init__(self, process: Process, machine: Machine, oracle: Oracle) -> None:
         self._process = process
-        self._memo = disk.memo
+        self._machine = machine
         self._oracle = oracle
 
-    def tell(self, step_id: str, event: str, memo: bytes) -> None:
+    async def resume(self) -> bytes:
+        return self._machine.open_steps
+
+    async def tell(self, lines: Sequence[HistoryLine], open_steps: bytes) -> None:
+        machine = self._machine
+        await asyncio.sleep(machine.disk.delay_s() / 2)
         if self._process.alive:
-            self._oracle.reported(self._process.name, step_id, event)
-            self._memo.change({"memo": memo})
-
-    async def sync(self) -> None:
-        await asyncio.sleep(0.001)
-
-    def memo(self) -> bytes | None:
-        memo = self._memo.visible.get("memo")
-        return memo if isinstance(memo, bytes) else None
+            machine.open_steps = open_steps
+            for line in lines:
+                self._oracle.reported(machine.name, machine.host, line.step_id, line.event)
+        await asyncio.sleep(machine.disk.delay_s() / 2)
 
     def note_loss(self, index: int, loss: float) -> None:
         pass

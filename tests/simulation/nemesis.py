@@ -166,7 +166,6 @@ class Nemesis:
                 twin.disk.restore(machine.disk.image())
             self._alliance.hospitals.append(twin)
             self._alliance.lost_disks.add(machine.name)
-            twin.forget()
             twin.start()
 
     def vanish(self, machine: Machine) -> None:
@@ -300,7 +299,6 @@ class Nemesis:
             machine.go_down(power=False)
             machine.disk.restore(image)
             self._alliance.lost_disks.add(machine.name)
-            machine.forget()
             self._later(machine.come_up)
 
     def _may_lose(self, machine: Machine) -> bool:

@@ -15,6 +15,7 @@ from splitledger.protocol.entries import (
     Entry,
     Leave,
     Part,
+    Refuse,
     Refused,
     Retire,
     Round,
@@ -48,10 +49,10 @@ _CHATTER = (messages.Heartbeat, messages.Witness, messages.Follow, messages.Insp
 
 @dataclass
 class History:
-    submitted: dict[StepId, None] = field(default_factory=dict)
-    told: dict[StepId, None] = field(default_factory=dict)
+    submitted: set[StepId] = field(default_factory=set)
+    # By machine, as a twin has a history of its own.
+    open: dict[str, list[StepId]] = field(default_factory=lambda: collections.defaultdict(list))
     saved_s: list[float] = field(default_factory=list)
-    is_exact: bool = True  # until its memo is lost, or it has a twin
     is_scored: bool = False
 
 
@@ -82,6 +83,7 @@ class Oracle:
             self._world.note(end.process.host, "to", end.peer, message)
         if end.process.name.startswith("hospital"):
             self._left_hospital(end.process.name, message, payload)
+            self._check_submitted(message)
         match message:
             case messages.Heartbeat():
                 pass
@@ -113,6 +115,12 @@ class Oracle:
             and PRIVATE not in encode(message) + payload,
             f"boundary: {name} sent {type(message).__name__} with something of its own",
         )
+
+    def _check_submitted(self, message: Message) -> None:
+        match message:
+            case Ask(step=step) | messages.Propose(entry=Refuse(step=step)):
+                is_submitted = step.id in self.histories[step.id.hospital].submitted
+                self._require(is_submitted, f"history: {step.id} leaves before it is in there")
 
     def _granted(self, end: End) -> None:
         server, request = end.process, end.opening
@@ -283,22 +291,31 @@ class Oracle:
             f"replay: {hospital} has weights that the log does not give",
         )
 
-    def reported(self, hospital: str, step_id: str, event: str) -> None:
+    def reported(self, hospital: str, host: str, step_id: str, event: str) -> None:
         history = self.histories[hospital]
         step = StepId(hospital, *map(int, step_id.split("/")[2:]))
         self._world.note(hospital, "reports", step_id, event)
         if event == "submitted":
             self._require(step not in history.submitted, f"history: {step} is submitted twice")
-            history.submitted[step] = None
+            history.submitted.add(step)
+            history.open[host].append(step)
             return
-        self._check_outcome(step, event)
-        self._require(step in history.submitted, f"history: {step} was never submitted")
-        if history.is_exact and history.told:
-            last = next(reversed(history.told))
-            self._require(last < step, f"history: {step} is reported after {last}")
-        history.told[step] = None
+        if event == "saved" or step in self.replay.outcomes or not self._is_fenced(step):
+            self._check_outcome(step, event)
+        is_next = history.open[host][:1] == [step]
+        self._require(is_next, f"history: {step} is reported, but {history.open[host]} are open")
+        history.open[host] = history.open[host][1:]
         if event == "saved":
             history.saved_s.append(self._world.now_s)
+
+    def _is_fenced(self, step: StepId) -> bool:
+        site = self.replay.sites[step.hospital]
+        return step.hospital in self.replay.retired or step.incarnation < site.cursor[0]
+
+    def check_nothing_open(self, name: str, host: str) -> None:
+        if name in self.histories:
+            left = self.histories[name].open[host]
+            self._require(not left, f"history: {left} are never reported")
 
     def scored(self, hospital: str, epochs: int, version: int, final: bool, scores: Scores) -> None:
         replay, site = self.replay, self.replay.sites[hospital]
@@ -339,7 +356,7 @@ class Oracle:
                 )
         for name in hospitals:
             history = self.histories[name]
-            decided = [step for step in replay.outcomes if step.hospital == name]
-            for step in history.submitted if history.is_exact else decided:
-                self._require(step in history.told, f"history: {step} is never reported")
+            for step in replay.outcomes:
+                is_known = step.hospital != name or step in history.submitted
+                self._require(is_known, f"history: {step} was never submitted")
             self._require(history.is_scored, f"progress: {name} is never scored")

@@ -18,7 +18,7 @@ from splitledger.hospital.node import Hospital
 from splitledger.hospital.snapshots import OwnParts
 from splitledger.hospital.standing import Standing
 from splitledger.hospital.store import Store
-from splitledger.protocol.entries import Refuse
+from splitledger.protocol.entries import Refuse, Refused, Saved
 from splitledger.protocol.lease import Lease
 from splitledger.protocol.room import Room
 from splitledger.protocol.rounds import by_summer
@@ -178,10 +178,26 @@ def apply_before_decision(patch: Patch) -> None:
 
 @breaks("history")
 def outcomes_reported_again_after_a_restart(patch: Patch) -> None:
-    @around(patch, History, "decided")
-    def _(true, self, fact_number, step, outcome):
-        self.memo = msgspec.structs.replace(self.memo, heard=0)
-        true(fact_number, step, outcome)
+    @around(patch, History, "hear")
+    def _(true, self, fact):
+        if isinstance(fact, Saved) and fact.save.step not in self.open:
+            self.open.append(fact.save.step)
+        true(fact)
+
+
+@breaks("history")
+def steps_leave_before_the_history_is_durable(patch: Patch) -> None:
+    @around(patch, Hospital, "_make")
+    async def _(true, self, attempt, uplink_free):
+        await self._attempts.make(attempt, uplink_free)
+
+
+@breaks("history")
+def fenced_steps_reported_only_if_the_log_names_them(patch: Patch) -> None:
+    @around(patch, History, "hear")
+    def _(true, self, fact):
+        if isinstance(fact, Saved | Refused):
+            true(fact)
 
 
 # Replay and snapshots.

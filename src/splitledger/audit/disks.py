@@ -6,7 +6,7 @@ Any of it may be missing or damaged, so each reader says how it tells of that.
 import contextlib
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Literal, TypeVar
+from typing import TypeVar
 
 import msgspec
 
@@ -20,14 +20,6 @@ from splitledger.storage.files import part_path
 from splitledger.storage.records import RecordReader, records_path
 
 T = TypeVar("T")
-
-
-class HistoryLine(msgspec.Struct):
-    """What a hospital submitted, or was told."""
-
-    time: float
-    step_id: str
-    event: Literal["submitted", "saved", "refused"]
 
 
 def read_file(path: Path) -> bytes | None:

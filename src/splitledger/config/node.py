@@ -61,8 +61,13 @@ class NodeConfig(Section, frozen=True, kw_only=True):
         return msgspec.structs.replace(job, scans=self.scans)
 
     @property
-    def egress_path(self) -> Path:
+    def history_path(self) -> Path:
         """By default with the credentials, as it too must outlast the state folder."""
+        return Path(self.history or Path(self.credentials, "history.jsonl"))
+
+    @property
+    def egress_path(self) -> Path:
+        """Likewise."""
         return Path(self.egress or Path(self.credentials, "egress.log"))
 
     @property
@@ -79,6 +84,11 @@ def load_node(path: Path) -> NodeConfig:
         for field in ("job", "credentials", "state", "history", "egress")
         if (value := getattr(node, field)) is not None
     }
+    if "history" in paths and Path(paths["history"]).is_relative_to(paths["state"]):
+        raise BadInputError(
+            f"{path}: `history` is inside `state`, and would be lost with it. "
+            "Name a file outside that folder."
+        )
     scans = node.scans and node.scans.cached_in(Path("../cache", node.name)).within(path.parent)
     return msgspec.structs.replace(node, scans=scans, **paths)
 

@@ -5,5 +5,6 @@
 * What it knows: `standing.py`, which `store.py` keeps on disk and `rebuilding.py` computes again.
 * Beside steps: `home.py` fetches news and proposes entries; `snapshots.py`; `scoring.py`.
 * For its own people: `history.py` and `diary.py` say what happened, `gauges.py` how it is doing.
+  `progress.py` takes the history through a loss of power.
 * `process.py` gives it real sockets, disks and PyTorch.
 """

@@ -42,7 +42,6 @@ class Attempt:
     step: Step
     state: bytes  # the hospital's weights when it was submitted
     private_version: int  # how many saved steps those hold
-    reported: int  # how many facts the history then covered
     loss: float = 0.0
     is_decided: bool = False
     # Steps go up one at a time and in order. Then none holds a lease while an earlier one waits
@@ -133,4 +132,4 @@ class Attempts:
         await self._store.record(attempt.step.id, gradient)
         reach("hospital.recorded")
         digest = self._store.digest(gradient)
-        await exchange.vote(Vote(attempt.step, attempt.private_version, digest, attempt.reported))
+        await exchange.vote(Vote(attempt.step, attempt.private_version, digest))

@@ -216,10 +216,7 @@ class Boundary:
     async def follow(self, server: str, follow: Follow) -> News:
         async with self._dial(server, {}) as (outlet, channel):
             await outlet.send(follow)
-            news = await channel.receive(News)
-        if any(step.hospital != self._hospital for step in _step_ids(news.memo)):
-            raise LinkError(f"{server} sent another hospital's memo")
-        return news
+            return await channel.receive(News)
 
     async def propose(self, server: str, entry: Join | Refuse | Part | Score) -> None:
         if isinstance(entry, Score) and not self._policy.share_scores:

@@ -1,30 +1,29 @@
 """The files in which a hospital tells its own people how it is doing: history, metrics and curves.
 
-The history must have every line. Those that a full disk refuses are held, and `sync` waits until
-the disk has taken them. The hospital asks for no news meanwhile, so few are ever held. A loss or a
-score that the disk refuses is dropped, with a warning.
+The history must have every line, so `tell` waits until the disk has taken them: see `progress.py`.
+A loss or a score that the disk refuses is dropped, with a warning.
 """
 
-import asyncio
 import collections
-import contextlib
 import logging
 import os
-import time
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Literal
+from typing import TypeVar
 
 import msgspec
 
-from splitledger.concurrency import Waits
+from splitledger.concurrency import Waits, to_the_end
+from splitledger.hospital.progress import HistoryFile
 from splitledger.monitoring.curves import Curves
 from splitledger.protocol.models import Scores
-from splitledger.protocol.steps import digest
+from splitledger.protocol.ports import HistoryLine
 from splitledger.storage.files import insist
 
 log = logging.getLogger(__name__)
 
-_MEMO_BYTES = 4096  # written over in place, so that it takes one call and no new space
+T = TypeVar("T")
 
 
 class DiaryFiles:
@@ -32,41 +31,21 @@ class DiaryFiles:
 
     def __init__(self, state: Path, history: Path, waits: Waits) -> None:
         self._waits = waits
-        history.parent.mkdir(parents=True, exist_ok=True)
-        self._history = _open_lines(history)
+        self._history = HistoryFile(history)
+        self._writer = ThreadPoolExecutor(1, "history")
         self._metrics = _open_lines(metrics_path(state))
-        self._memo = os.open(state / "memo", os.O_RDWR | os.O_CREAT, 0o644)
         self._curves = Curves(state / "tensorboard")
-        self._unwritten = b""  # of the history
-        self._newest_memo = b""
         self.told: collections.Counter[str] = collections.Counter()
         self.loss: float | None = None
         self.auroc: float | None = None
 
-    def tell(
-        self, step_id: str, event: Literal["submitted", "saved", "refused"], memo: bytes
-    ) -> None:
-        self.told[event] += 1
-        self._unwritten += _line({"time": time.time(), "step_id": step_id, "event": event})
-        self._newest_memo = memo
-        with contextlib.suppress(OSError):  # `sync` tries again
-            self._write_history()
+    async def resume(self) -> bytes:
+        return await self._insist(self._history.resume)
 
-    async def sync(self) -> None:
-        async def write() -> None:
-            self._write_history()
-
-        if self._unwritten:
-            await insist(write, self._waits)
-        try:
-            await asyncio.to_thread(os.fdatasync, self._history)
-        except OSError as error:
-            log.warning("could not sync the history: %s", error)
-
-    def memo(self) -> bytes | None:
-        sealed = os.pread(self._memo, _MEMO_BYTES, 0)
-        memo = sealed[18 : 18 + int.from_bytes(sealed[16:18])]
-        return memo if digest(memo) == sealed[:16] else None
+    async def tell(self, lines: Sequence[HistoryLine], open_steps: bytes) -> None:
+        text = b"".join(map(_line, lines))
+        await self._insist(lambda: self._history.append(text, open_steps))
+        self.told.update(line.event for line in lines)
 
     def note_loss(self, index: int, loss: float) -> None:
         _append(self._metrics, {"step": index, "loss": loss})
@@ -86,19 +65,12 @@ class DiaryFiles:
 
     def close(self) -> None:
         self._curves.close()
-        for descriptor in (self._history, self._metrics, self._memo):
-            os.close(descriptor)
+        self._writer.shutdown()
+        self._history.close()
+        os.close(self._metrics)
 
-    def _write_history(self) -> None:
-        """The memo last, since after a restart nothing that it covers is told again."""
-        while self._unwritten:
-            self._unwritten = self._unwritten[os.write(self._history, self._unwritten) :]
-        memo = self._newest_memo
-        sealed = digest(memo) + len(memo).to_bytes(2) + memo
-        try:
-            os.pwrite(self._memo, sealed.ljust(_MEMO_BYTES, b"\0"), 0)
-        except OSError as error:
-            log.warning("could not keep the memo: %s", error)
+    async def _insist(self, write: Callable[[], T]) -> T:
+        return await insist(lambda: to_the_end(self._writer.submit(write)), self._waits)
 
 
 def metrics_path(state: Path) -> Path:
@@ -116,7 +88,7 @@ def _open_lines(path: Path) -> int:
     return descriptor
 
 
-def _line(fields: dict[str, object]) -> bytes:
+def _line(fields: object) -> bytes:
     return msgspec.json.encode(fields) + b"\n"
 
 

@@ -1,58 +1,87 @@
-"""A hospital's history: which steps it submitted, and what became of each.
+"""A hospital's history: which steps it submitted, and the one outcome of each.
 
-A *memo* says how far the history has come and which steps are open, so that a restart reports no
-outcome twice and leaves none out. It is kept beside the history and, against the loss of the disk,
-in the trunk servers' memory. No decision rests on it: if both are lost, the last few outcomes may
-be repeated, and steps that were open are fenced without being named.
+An outcome is told only of a step that is *open*, and closes it. The diary keeps the open steps and
+the lines together, all or nothing, and apart from the state folder. So the feed may be heard again
+from any point, after any loss of that folder, and nothing is told twice. Nothing is left out, as
+the hospital waits for `sync` before a step leaves, and before a checkpoint passes over a fact.
 """
 
 import logging
+import time
 from typing import Literal
 
 import msgspec
 
-from splitledger.protocol.entries import encode
-from splitledger.protocol.messages import Memo
-from splitledger.protocol.ports import Diary
-from splitledger.protocol.steps import Reason, Step
+from splitledger.concurrency import Signal
+from splitledger.protocol.entries import Fact, Joined, Refused, Retired, Save, Saved, encode
+from splitledger.protocol.ports import Diary, HistoryLine
+from splitledger.protocol.steps import Reason, Step, StepId
 
 log = logging.getLogger(__name__)
+
+_decode = msgspec.msgpack.Decoder(tuple[str, list[Step]]).decode
 
 
 class History:
     def __init__(self, run: str, diary: Diary) -> None:
         self._run = run
         self._diary = diary
-        stored = diary.memo()
-        self.memo = msgspec.msgpack.decode(stored, type=Memo) if stored else Memo()
-        self._synced = Memo()
+        self.open: list[Step] = []  # submitted, and with no outcome yet
+        self._unwritten: list[HistoryLine] = []
+        self._written = self._wanted = 0  # lines, since it started
+        self._changed = Signal()
 
-    async def synced_memo(self) -> Memo:
-        """For the servers, once the lines that it covers would survive a loss of power."""
-        if (memo := self.memo) != self._synced:
-            await self._diary.sync()
-            self._synced = memo
-        return memo
+    async def resume(self, cursor: StepId) -> None:
+        """`cursor` is that of the checkpoint, from which the feed is about to be heard."""
+        stored = await self._diary.resume()
+        run, steps = _decode(stored) if stored else (self._run, [])
+        own = [step for step in steps if (run, step.id.hospital) == (self._run, cursor.hospital)]
+        self.open = [step for step in own if step.id >= cursor]
+        if len(self.open) < len(own):  # they may have been saved, so they must not be fenced
+            log.warning("its history is older than its state: it lacks %s", own[0].id.local_text)
 
     def left_open(self, incarnation: int) -> tuple[Step, ...]:
-        return tuple(step for step in self.memo.open if step.id.incarnation == incarnation)
-
-    def recall(self, memo: Memo) -> None:
-        self.memo = self.memo.or_later(memo)
+        return tuple(step for step in self.open if step.id.incarnation == incarnation)
 
     def submitted(self, step: Step) -> None:
-        earlier = (other for other in self.left_open(step.id.incarnation) if other.id < step.id)
-        self.memo = Memo(self.memo.heard, (*earlier, step)[-64:])
-        self._diary.tell(step.id.text(self._run), "submitted", encode(self.memo))
+        self.open.append(step)
+        self._add(step, "submitted")
 
-    def refused(self, fact_number: int, step: Step, reason: Reason) -> None:
-        if fact_number >= self.memo.heard:
+    def hear(self, fact: Fact) -> None:
+        """The log names the steps that a fence refuses only if their own hospital has set it."""
+        match fact:
+            case Saved(save=Save(step=step)) if step in self.open:
+                self.open.remove(step)
+                self._add(step, "saved")
+            case Refused(step=step, reason=reason) if step in self.open:
+                self._refuse([step], reason)
+            case Joined(incarnation=newer):
+                self._refuse([step for step in self.open if step.id.incarnation < newer], "fenced")
+            case Retired():
+                self._refuse(list(self.open), "fenced")
+
+    async def sync(self) -> None:
+        """Returns once all that it has been told so far would survive a loss of power."""
+        self._wanted = wanted = self._written + len(self._unwritten)
+        self._changed.notify()
+        await self._changed.until(lambda: self._written >= wanted)
+
+    async def keep_writing(self) -> None:
+        """Only when asked, so that an outcome shares a write with the submission that follows."""
+        while True:
+            await self._changed.until(lambda: self._wanted > self._written)
+            lines = list(self._unwritten)
+            await self._diary.tell(lines, encode((self._run, self.open)))
+            del self._unwritten[: len(lines)]
+            self._written += len(lines)
+            self._changed.notify()
+
+    def _refuse(self, steps: list[Step], reason: Reason) -> None:
+        for step in steps:
             extra = {"step_id": step.id.text(self._run), "reason": reason}
             log.info("step %(step_id)s is refused: %(reason)s", extra, extra=extra)
-        self.decided(fact_number, step, "refused")
+            self.open.remove(step)
+            self._add(step, "refused")
 
-    def decided(self, fact_number: int, step: Step, outcome: Literal["saved", "refused"]) -> None:
-        if fact_number >= self.memo.heard:
-            still_open = tuple(other for other in self.memo.open if other.id != step.id)
-            self.memo = Memo(fact_number + 1, still_open)
-            self._diary.tell(step.id.text(self._run), outcome, encode(self.memo))
+    def _add(self, step: Step, event: Literal["submitted", "saved", "refused"]) -> None:
+        self._unwritten.append(HistoryLine(time.time(), step.id.text(self._run), event))

@@ -15,7 +15,7 @@ import random
 from collections.abc import Iterable
 from dataclasses import dataclass
 
-from splitledger.concurrency import Signal, Waits, now_s, race
+from splitledger.concurrency import Signal, Waits, both, now_s, race
 from splitledger.config.job import Job
 from splitledger.config.policy import Policy
 from splitledger.errors import FatalError
@@ -116,6 +116,10 @@ class Hospital:
         await self._parts.check_files()
         if self.standing.scored:
             return
+        await self._history.resume(self.standing.cursor(self._name))
+        await race(self._train(), self._history.keep_writing())
+
+    async def _train(self) -> None:
         async with self._tasks, self._rebuilder, contextlib.AsyncExitStack() as ending:
             ending.callback(self._end_rebuild_wait)
             await race(
@@ -146,16 +150,27 @@ class Hospital:
         for sequence in itertools.count():
             await self._changed.until(self._may_submit)
             step = Step(StepId(self._name, standing.incarnation, sequence), self._next_batch())
-            attempt = Attempt(step, standing.states[-1], standing.applied, self._history.memo.heard)
+            attempt = Attempt(step, standing.states[-1], standing.applied)
             self._history.submitted(step)
             reach("hospital.submitted")
-            task = self._tasks.create_task(self._attempts.make(attempt, uplink_free))
+            task = self._tasks.create_task(self._make(attempt, uplink_free))
             self._open[step.id] = attempt, task
             uplink_free = attempt.uplink_free
 
+    async def _make(self, attempt: Attempt, uplink_free: asyncio.Event) -> None:
+        """Its bottom runs while its submission is synced, but nothing leaves before that is."""
+        its_turn = asyncio.Event()
+
+        async def give_turn() -> None:
+            await self._history.sync()
+            await uplink_free.wait()
+            its_turn.set()
+
+        await both(give_turn(), self._attempts.make(attempt, its_turn))
+
     def _may_submit(self) -> bool:
         most = min(self._job.in_flight, self.standing.batches.left)
-        return len(self._open) < most and not self.standing.paused
+        return self._has_joined and len(self._open) < most and not self.standing.paused
 
     def _next_batch(self) -> int:
         batches = self.standing.batches
@@ -168,21 +183,18 @@ class Hospital:
     async def _follow(self) -> None:
         standing = self.standing
         while True:
-            asked_s, memo = now_s(), await self._history.synced_memo()
-            news = await self._home.news(
-                Follow(standing.heard, standing.position, standing.link, memo)
-            )
+            asked_s = now_s()
+            await self._history.sync()
+            news = await self._home.news(Follow(standing.heard, standing.position, standing.link))
             standing.addresses = news.addresses
             self._ports.network.learn(news.addresses)
             self._servers.heard(news.loads)
-            if not self._has_joined:
-                self._history.recall(news.memo)
             await self._hear(news.items)
             if not news.more:
                 self._is_caught_up = True
                 self._end_rebuild_wait()
             self._changed.notify()
-            # It yields in any case, so that the steps submitted on this news are in the next memo.
+            # It yields in any case, so that the steps submitted on this news are in the next sync.
             await asyncio.sleep(max(0, asked_s + _FOLLOW_S - now_s()))
 
     async def _hear(self, items: Iterable[Item]) -> None:
@@ -202,11 +214,14 @@ class Hospital:
                 await self._checkpoint()
 
     async def _act_on(self, item: Item) -> None:
+        self._history.hear(item.fact)
         match item.fact:
             case Saved() as saved:
                 await self._apply(saved)
             case Refused() as refused:
                 self._drop(refused)
+            case Joined() if self._has_joined:
+                await self._stop("Another process has joined as this hospital, so this one stops.")
             case Joined() as joined:
                 self._note_joined(joined)
             case Marked() as marked:
@@ -220,12 +235,17 @@ class Hospital:
             case Paused(paused=paused):
                 self._note_pause(paused)
             case Retired():
-                raise FatalError("This hospital has been retired from the run.")
+                await self._stop("This hospital has been retired from the run.")
+
+    async def _stop(self, why: str) -> None:
+        """It is fenced. It submits no more, and its history must show the steps that this ends."""
+        self._has_joined = False
+        await self._history.sync()
+        raise FatalError(why)
 
     async def _apply(self, saved: Saved) -> None:
         """The one place where a hospital's weights change."""
         standing, save = self.standing, saved.save
-        self._history.decided(standing.heard, save.step, "saved")
         reach("hospital.told")
         gradient = self._store.gradient(save) or await self._recompute(save)
         state = await self._ports.updates.run(
@@ -241,6 +261,8 @@ class Hospital:
     async def _recompute(self, save: Save) -> bytes:
         later = (item.fact.save for item in self._unheard if isinstance(item.fact, Saved))
         lost = (each for each in later if not self._store.gradient(each))
+        if not self._rebuild_wait and not self._has_joined:
+            await self._report_ahead()
         self._begin_rebuild_wait()
         gradient, _ = await self._rebuilder.recompute(save, lost)
         if self._store.digest(gradient) != save.private_digest:
@@ -249,6 +271,18 @@ class Hospital:
                 "what it gave when it was saved. Restore this hospital's studies and its secret."
             )
         return gradient
+
+    async def _report_ahead(self) -> None:
+        """Outcomes do not wait for a rebuild, which is long, and may turn out to be impossible."""
+        follow, more = Follow(self.standing.heard, self.standing.position, self.standing.link), True
+        while self._history.open and more:
+            news = await self._home.news(follow)
+            for item in news.items:
+                self._history.hear(item.fact)
+                follow = Follow(follow.heard + 1, item.position, item.link)
+            more = news.more
+            await asyncio.sleep(_FOLLOW_S)
+        await self._history.sync()
 
     def _begin_rebuild_wait(self) -> None:
         """One wait spans all the steps, since each alone is too short to be reported."""
@@ -262,7 +296,6 @@ class Hospital:
         self._rebuild_wait = None
 
     def _drop(self, refused: Refused) -> None:
-        self._history.refused(self.standing.heard, refused.step, refused.reason)
         if self._close(refused.step, cancel=True):
             self._refusals.note_refused(refused)
 
@@ -279,8 +312,6 @@ class Hospital:
         return attempt
 
     def _note_joined(self, joined: Joined) -> None:
-        if self._has_joined:
-            raise FatalError("Another process has joined as this hospital, so this one stops.")
         self.standing.incarnation, self.standing.sequence = joined.incarnation, 0
         self._has_joined = joined.nonce == self._nonce
 
@@ -299,7 +330,7 @@ class Hospital:
         self.standing.paused = paused
 
     async def _checkpoint(self, snapshot: int | None = None) -> None:
-        await self._history.synced_memo()  # no fact before a checkpoint is ever heard again
+        await self._history.sync()  # no fact before a checkpoint is ever heard again
         await self._store.checkpoint(snapshot)
 
     async def _distrust_home(self) -> None:

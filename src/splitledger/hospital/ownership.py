@@ -14,7 +14,7 @@ from splitledger.storage.files import make_folder, sync_folder, write_durably
 
 log = logging.getLogger(__name__)
 
-_WRITTEN = ("records.*", "memo", "snapshots", "history.jsonl", "metrics.jsonl", "tensorboard")
+_WRITTEN = ("records.*", "snapshots", "metrics.jsonl", "tensorboard")
 
 
 def take_over(state: Path, hospital: str, run: str) -> None:

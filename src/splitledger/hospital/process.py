@@ -38,7 +38,6 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
     if job.privacy.label_epsilon is None:
         log.warning("this job does not protect labels: a trunk server could infer them")
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
-    history = Path(config.history) if config.history else state / "history.jsonl"
     secret = credentials.secret()
     studies = open_unchanged(job, config.name, secret, credentials.studies, is_training=True)
     model = BottomAndHead(job, config.name, secret, studies, credentials.starting_weights())
@@ -53,7 +52,7 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
         with (
             closing(SqliteRecords(state, waits)) as records,
             closing(TlsNetwork(credentials, config.servers, proxy=config.proxy)) as network,
-            closing(DiaryFiles(state, history, waits)) as diary,
+            closing(DiaryFiles(state, config.history_path, waits)) as diary,
             closing(EgressFile(config.egress_path, secret, waits)) as egress,
         ):
             parts, chance = PartFiles(state, waits), random.Random()

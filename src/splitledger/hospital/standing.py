@@ -33,6 +33,9 @@ class Standing(msgspec.Struct):
     def applied(self) -> int:
         return self.batches.saved
 
+    def cursor(self, hospital: str) -> StepId:
+        return StepId(hospital, self.incarnation, self.sequence)
+
     def state_after(self, applied: int) -> bytes:
         return self.states[applied - self.applied - 1]
 
@@ -54,7 +57,7 @@ class Standing(msgspec.Struct):
         """
         if item.position < self.position:
             return False
-        cursor = StepId(hospital, self.incarnation, self.sequence)
+        cursor = self.cursor(hospital)
         match item.fact:
             case Saved(save=save, progress=progress):
                 return save.step.id == cursor and self.can_compute(save) and 0 <= progress <= 1

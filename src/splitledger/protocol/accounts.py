@@ -38,7 +38,6 @@ class Account(msgspec.Struct):
     studies: int
     incarnation: int = 0  # with `sequence`, its cursor; 0 until it first joins
     sequence: int = 0  # of its oldest undecided step
-    heard: int = 0  # how many of its facts it had reported, by the latest `Save` to say
     prepared: dict[int, Save] = {}  # of its undecided steps, by sequence
     usual_size: float | None = None  # a running mean of the norms of its trunk gradients
     score: Score | None = None

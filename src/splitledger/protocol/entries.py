@@ -82,7 +82,6 @@ class Save(Tagged, frozen=True):
     private_version: int  # how many of its own steps the hospital had applied
     trunk_digest: Digest
     private_digest: bytes  # of the bottom's and head's gradients, keyed
-    heard: int  # how many of its facts the hospital had reported
     activation_bytes: int
     gradient_bytes: int
     size: Annotated[float, msgspec.Meta(ge=0, le=1e30)] = 0.0  # the trunk gradient's norm

@@ -98,7 +98,6 @@ class Vote(Tagged, frozen=True):
     step: Step
     private_version: Number
     private_digest: Digest
-    heard: Number
 
 
 class Propose(Tagged, frozen=True):
@@ -107,21 +106,10 @@ class Propose(Tagged, frozen=True):
     entry: Join | Refuse | Part | Score | Order
 
 
-class Memo(msgspec.Struct, frozen=True):
-    """How far a hospital's history has come."""
-
-    heard: Number = 0  # the outcomes among this many facts have been reported
-    open: Annotated[tuple[Step, ...], msgspec.Meta(max_length=64)] = ()
-
-    def or_later(self, other: "Memo") -> "Memo":
-        return max(self, other, key=lambda memo: (memo.heard, [step.id for step in memo.open]))
-
-
 class Follow(Tagged, frozen=True):
     heard: Number  # how many of its facts the hospital has
     position: Number  # of the last of them in the log
     link: Digest
-    memo: Memo
 
 
 class Item(msgspec.Struct, frozen=True, array_like=True):
@@ -135,7 +123,6 @@ class Item(msgspec.Struct, frozen=True, array_like=True):
 class News(Tagged, frozen=True):
     items: list[Item]
     more: bool
-    memo: Memo  # the latest that the server knows of
     loads: dict[str, float]  # of the servers that are ready for steps
     addresses: dict[str, Address] = {}  # of the servers that were added to the run
 
@@ -167,7 +154,7 @@ class Heartbeat(Tagged, frozen=True):
     link: bytes
     ready: bool
     load: float
-    hospitals: dict[str, Memo] = {}  # that have lately followed the log
+    hospitals: list[str] = []  # that have lately followed the log
     servers: dict[str, tuple[float, Health]] = {}  # how many seconds ago each said this
     address: str | None = None  # of the sender, if it was added to the run
     members: tuple[str, ...] = ()  # the addresses of ledger members that have moved
@@ -346,7 +333,7 @@ class LookAround(Tagged, frozen=True):
 
 
 class Surroundings(Tagged, frozen=True):
-    hospitals: dict[str, Memo]  # that have lately followed the log, at any server
+    hospitals: list[str]  # that have lately followed the log, at any server
     members: dict[str, Office]  # whose etcd answers
 
 

@@ -16,6 +16,8 @@ from collections.abc import (
 from contextlib import AbstractAsyncContextManager, contextmanager
 from typing import Literal, NamedTuple, Protocol, TypeVar, TypeVarTuple
 
+import msgspec
+
 from splitledger.protocol.messages import Message, Office
 from splitledger.protocol.models import Buffer, NonFiniteError, Scores
 from splitledger.protocol.steps import Blob, Reason
@@ -189,18 +191,20 @@ class Egress(Protocol):
         """Returns once it is recorded. It waits out a full or failing disk."""
 
 
+class HistoryLine(msgspec.Struct):
+    time: float
+    step_id: str
+    event: Literal["submitted", "saved", "refused"]
+
+
 class Diary(Protocol):
     """What a hospital tells its own people. None of it crosses the boundary."""
 
-    def tell(
-        self, step_id: str, event: Literal["submitted", "saved", "refused"], memo: bytes
-    ) -> None:
-        """Adds to the history, and at once keeps `memo`, which may not survive a loss of power."""
+    async def resume(self) -> bytes:
+        """Before any `tell`. The `open_steps` that go with the history's last line, or nothing."""
 
-    async def sync(self) -> None:
-        """What has been added to the history so far will survive one. It waits out a full disk."""
-
-    def memo(self) -> bytes | None: ...
+    async def tell(self, lines: Sequence[HistoryLine], open_steps: bytes) -> None:
+        """Durable on return, and both or neither. It waits out a full or failing disk."""
 
     def note_loss(self, index: int, loss: float) -> None:
         """`index` is the step's place among all saved steps of the job."""

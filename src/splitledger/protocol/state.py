@@ -172,7 +172,6 @@ class State(msgspec.Struct):
         account = self.accounts[save.step.id.hospital]
         account.move_on()
         account.batches.add(save.step.batch)
-        account.heard = max(account.heard, save.heard)
         progress = self.saved / (self.saved + self.steps_left)
         saved = Saved(save, self.saved, self._weigh(save, account), progress)
         self.saved += 1

@@ -6,6 +6,7 @@ import logging
 import os
 from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
+from typing import TypeVar
 
 import filelock
 
@@ -14,6 +15,8 @@ from splitledger.errors import BadInputError
 from splitledger.protocol.models import Buffer
 
 log = logging.getLogger(__name__)
+
+T = TypeVar("T")
 
 
 def write_durably(path: Path, data: Buffer, spare: Path | None = None) -> None:
@@ -51,7 +54,7 @@ def make_folder(folder: Path) -> Path:
     return folder
 
 
-async def insist(write: Callable[[], Awaitable[None]], waits: Waits) -> None:
+async def insist(write: Callable[[], Awaitable[T]], waits: Waits) -> T:
     """Tries a write until the disk takes it."""
     with waits.on("its disk to take a write (is it full, slow or failing?)"):
         while True:

@@ -1,4 +1,4 @@
-"""What the trunk servers know of hospitals apart from the log: who is there, and their memos.
+"""What the trunk servers know of hospitals apart from the log: who is there.
 
 It is hearsay, held in memory and passed on in heartbeats. No step's outcome rests on it.
 
@@ -8,84 +8,57 @@ retired.
 """
 
 import asyncio
-import collections
 import contextlib
 import math
 from collections.abc import Awaitable, Callable, Iterator
 
 from splitledger.concurrency import now_s
-from splitledger.protocol.messages import Memo
 from splitledger.protocol.state import State
 
 _LATELY_S = 1.5
-_MEMOS_AT_ONCE = 40  # in a hub's answer
 
 
 class Attendance:
     def __init__(self, state: State) -> None:
         self._state = state
-        self._memos: dict[str, Memo] = {}
         self._seen_s: dict[str, float] = {}  # when each hospital was last seen by any server
         self._told_s: dict[str, float] = {}  # by this one, or by one that said so itself
         self._here_s: dict[str, float] = {}  # by this one
-        self._pages_told: collections.Counter[str] = collections.Counter()  # to each server
         self._borrowers: list[str] = []  # a hospital for each pass that it has borrowed
 
-    def came(self, hospital: str, memo: Memo) -> None:
+    def came(self, hospital: str) -> None:
         self._here_s[hospital] = now_s()
-        self.told_of({hospital: memo})
+        self.told_of([hospital])
 
     @contextlib.contextmanager
     def borrowing(self, hospital: str) -> Iterator[None]:
         """A hospital that is rebuilding its weights may ask for no news for a long time."""
-        self.came(hospital, Memo())
+        self.came(hospital)
         self._borrowers.append(hospital)
         try:
             yield
         finally:
             self._borrowers.remove(hospital)
 
-    def told_of(self, memos: dict[str, Memo]) -> None:
+    def told_of(self, hospitals: list[str]) -> None:
         """At first hand. A hub passes on nothing else, or a rumour could go round for ever."""
-        self._told_s |= dict.fromkeys(memos, now_s())
-        self.heard_of(memos)
+        self._told_s |= dict.fromkeys(hospitals, now_s())
+        self.heard_of(hospitals)
 
-    def heard_of(self, memos: dict[str, Memo]) -> None:
-        self._seen_s |= dict.fromkeys(memos, now_s())
-        for hospital, memo in memos.items():
-            known = self._memos.get(hospital)
-            if known is None or memo.heard > known.heard:
-                self._memos[hospital] = memo
-            elif memo.heard == known.heard and memo != known:
-                self._memos[hospital] = memo.or_later(known)
+    def heard_of(self, hospitals: list[str]) -> None:
+        self._seen_s |= dict.fromkeys(hospitals, now_s())
 
     def is_here(self, hospital: str) -> bool:
         return now_s() - self._here_s.get(hospital, -math.inf) < _LATELY_S
 
-    def lately_here(self) -> dict[str, Memo]:
-        return self._lately(self._here_s)
+    def lately_here(self) -> list[str]:
+        return _lately(self._here_s)
 
-    def next_page(self, server: str) -> dict[str, Memo]:
-        """Of those that it was lately told of. A hub could not tell all servers all, every time."""
-        pages = _pages(self._told_s)
-        self._pages_told[server] += 1
-        page = list(self._told_s.items())[self._pages_told[server] % pages :: pages]
-        return self._lately(dict(page), _LATELY_S * pages)
+    def lately_told(self) -> list[str]:
+        return _lately(self._told_s)
 
-    def lately_seen(self) -> dict[str, Memo]:
-        """The log may show a hospital before any memo of it has come, as when it is admitted."""
-        seen_s = {name: at_s for name, at_s in self._seen_s.items() if name in self._memos}
-        return self._lately(seen_s, _LATELY_S * _pages(self._seen_s))
-
-    def _lately(self, times_s: dict[str, float], within_s: float = _LATELY_S) -> dict[str, Memo]:
-        since_s = now_s() - within_s
-        return {name: self._memos[name] for name, at_s in times_s.items() if at_s > since_s}
-
-    def memo(self, hospital: str) -> Memo:
-        """If every server has forgotten, the log still shows roughly how far it had come."""
-        return self._memos.get(hospital, Memo()).or_later(
-            Memo(self._state.accounts[hospital].heard)
-        )
+    def lately_seen(self) -> list[str]:
+        return _lately(self._seen_s)
 
     async def watch(
         self,
@@ -99,7 +72,7 @@ class Attendance:
             before_s, left = now_s(), {name: of.batches.left for name, of in accounts.items()}
             await asyncio.sleep(1)
             for hospital in self._borrowers:
-                self.came(hospital, Memo())
+                self.came(hospital)
             was_paused = now_s() - before_s > 1 + _LATELY_S
             if was_paused or self._state.paused or not is_watching():
                 since_s = now_s()
@@ -111,5 +84,6 @@ class Attendance:
                     await retire(hospital)
 
 
-def _pages(times_s: dict[str, float]) -> int:
-    return math.ceil(len(times_s) / _MEMOS_AT_ONCE) or 1
+def _lately(times_s: dict[str, float]) -> list[str]:
+    since_s = now_s() - _LATELY_S
+    return [hospital for hospital, at_s in times_s.items() if at_s > since_s]

@@ -30,8 +30,6 @@ class Feeds:
     _shares: Shares
 
     async def news(self, hospital: str, follow: Follow) -> News:
-        if any(step.id.hospital != hospital for step in follow.memo.open):
-            raise DeclinedError("forbidden")
         await self._until_there_is_news(hospital, follow)
         await self._require_same_log(hospital, follow)
         items = self._archive.feed(hospital, follow.heard, _NEWS_ITEMS)
@@ -41,7 +39,6 @@ class Feeds:
         return News(
             items=items,
             more=self._archive.feed_lengths[hospital] > follow.heard + len(items),
-            memo=self._attendance.memo(hospital),
             loads=self._loads(),
             addresses=self._archive.state.roster.addresses,
         )
@@ -56,7 +53,7 @@ class Feeds:
     async def _until_there_is_news(self, hospital: str, follow: Follow) -> None:
         """A fact, or a change in which servers are ready. A newcomer is answered soon anyway."""
         is_regular = self._attendance.is_here(hospital) and self._follower.ready
-        self._attendance.came(hospital, follow.memo)
+        self._attendance.came(hospital)
         lengths, ready = self._archive.feed_lengths, self._peers.ready
         await self._archive.changed.until(
             lambda: lengths[hospital] > follow.heard or self._peers.ready is not ready,

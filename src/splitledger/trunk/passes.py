@@ -125,7 +125,6 @@ class Passes:
             private_version=vote.private_version,
             trunk_digest=kept.gradient.digest,
             private_digest=vote.private_digest,
-            heard=vote.heard,
             activation_bytes=channel.payload_bytes_received - features_bytes,
             gradient_bytes=channel.payload_bytes_sent - features_bytes,
             size=kept.norm,

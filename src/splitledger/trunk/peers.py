@@ -18,7 +18,7 @@ from dataclasses import dataclass
 
 from splitledger.concurrency import now_s
 from splitledger.errors import FatalError
-from splitledger.protocol.messages import Health, Heartbeat, Memo, Witness
+from splitledger.protocol.messages import Health, Heartbeat, Witness
 from splitledger.protocol.ports import Channel, LinkError, Network
 from splitledger.trunk.archive import Archive
 from splitledger.trunk.attendance import Attendance
@@ -151,13 +151,13 @@ class Peers:
         self._note(channel.peer, message)
         self._attendance.told_of(message.hospitals)
         if self.name in self._hubs():
-            heartbeat = self.heartbeat(self._attendance.next_page(channel.peer), self._hearsay())
+            heartbeat = self.heartbeat(self._attendance.lately_told(), self._hearsay())
         else:
             heartbeat = self.heartbeat(self._attendance.lately_here(), {})
         await channel.send(heartbeat)
 
     def heartbeat(
-        self, hospitals: dict[str, Memo], servers: dict[str, tuple[float, Health]]
+        self, hospitals: list[str], servers: dict[str, tuple[float, Health]]
     ) -> Heartbeat:
         own = self.own_health()
         link = self._archive.link_at(own.durable)

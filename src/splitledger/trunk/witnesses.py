@@ -48,7 +48,7 @@ class Witnesses:
         archive = self._archive
         archive.hurry(request.position)
         await archive.changed.until(lambda: archive.durable >= request.position, SLOW_S)
-        await channel.send(self._peers.heartbeat({}, {}))
+        await channel.send(self._peers.heartbeat([], {}))
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as requests:

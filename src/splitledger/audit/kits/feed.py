@@ -17,7 +17,7 @@ from splitledger.protocol.entries import (
     Retired,
     Saved,
 )
-from splitledger.protocol.messages import Follow, Item, Memo
+from splitledger.protocol.messages import Follow, Item
 from splitledger.protocol.ports import LinkError
 from splitledger.protocol.snapshots import Snapshot
 from splitledger.protocol.state import State
@@ -50,7 +50,7 @@ async def _feed_from(network: TlsNetwork, boundary: Boundary, run: str, server: 
     feed: list[Item] = []
     position, link = 0, first_link(run)
     while True:
-        news = await boundary.follow(server, Follow(len(feed), position, link, Memo()))
+        news = await boundary.follow(server, Follow(len(feed), position, link))
         network.learn(news.addresses)
         feed += news.items
         if not (news.more and feed):

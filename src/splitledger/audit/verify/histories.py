@@ -1,25 +1,22 @@
 """Holds what a hospital submitted and was told to what the log decided.
 
-A hospital reports its outcomes in the log's order and leaves none out, so its history must tell a
-beginning of that list, and all of it once the run has finished. Two things look wrong and are not,
-and both need a restart, which shows in the log as a new incarnation:
-
-- Outcomes told again. A process that was killed or lost its disk may not know how far it had
-  reported. It finds out before it submits anything, so a repeat followed by a submission of the
-  same incarnation is false.
-- Steps that are never decided. The new incarnation fences them, whether or not it knows of them.
+Every step that it submits has exactly one outcome, in the order of submission, whatever it has lost
+meanwhile. That is the log's outcome. A step that the log fences without naming it, as a retirement
+does, is refused. Once the run has finished no step is open, unless the hospital was retired and has
+not come back to hear of it.
 
 Times are not compared, because clocks may jump.
 """
 
+import collections
 from pathlib import Path
 
 import msgspec
 
-from splitledger.audit.disks import HistoryLine
 from splitledger.audit.log import Log
 from splitledger.audit.verify.findings import Findings
 from splitledger.protocol.entries import Refused, Save, Saved
+from splitledger.protocol.ports import HistoryLine
 from splitledger.protocol.steps import StepId
 
 _decode_line = msgspec.json.Decoder(HistoryLine).decode
@@ -45,12 +42,10 @@ def check_history(log: Log, hospital: str, path: Path, text: bytes, findings: Fi
     except _FalseLineError as error:
         findings.problems.append(f"{place}: {error}")
         return
-    if reader.repeats:
-        findings.notes.append(f"{hospital} was told {reader.repeats} outcomes again on restarting")
-    if fenced := reader.fenced():
+    if reader.open and hospital in log.state.retired:
         findings.notes.append(
-            f"{hospital} lost track of {len(fenced)} open steps, from {fenced[0]} on: "
-            "they were fenced, and never applied"
+            f"{hospital} has not been back to hear the outcomes of {len(reader.open)} steps, "
+            f"from {reader.open[0]} on"
         )
 
 
@@ -58,24 +53,20 @@ class _Reader:
     """Goes through one history, line by line, beside the outcomes that the log has for it."""
 
     def __init__(self, log: Log, hospital: str) -> None:
-        self.repeats = 0
+        self.open: collections.deque[str] = collections.deque()
         self._log = log
         self._hospital = hospital
         self._incarnation = log.state.accounts[hospital].incarnation
         self._is_retired = hospital in log.state.retired
-        self._outcomes: list[tuple[str, str]] = []
+        self._untold: dict[str, str] = {}  # the log's outcomes, in its order
         for item in log.feeds[hospital]:
             match item.fact:
                 case Saved(save=Save(step=step)):
-                    self._outcomes.append((step.id.text(log.run), "saved"))
+                    self._untold[step.id.text(log.run)] = "saved"
                 case Refused(step=step):
-                    self._outcomes.append((step.id.text(log.run), "refused"))
-        self._places = {step: place for place, (step, _) in enumerate(self._outcomes)}
+                    self._untold[step.id.text(log.run)] = "refused"
         self._submitted: dict[str, StepId] = {}
         self._last = StepId(hospital, 0, 0)  # submitted
-        self._open: set[str] = set()  # of that incarnation
-        self._told = 0  # how many of the outcomes
-        self._repeated: str | None = None  # since the last submission
 
     def read(self, data: bytes) -> None:
         try:
@@ -90,57 +81,36 @@ class _Reader:
     def end(self) -> None:
         if self._is_retired or not self._log.state.finished:
             return
-        if self._told < len(self._outcomes):
-            step, outcome = self._outcomes[self._told]
+        for step, outcome in self._untold.items():
             raise _FalseLineError(f"step {step} was {outcome}, but the hospital was never told")
-        if self._last.incarnation == self._incarnation:
-            self._require_no_repeat()
-            if self._open:
-                raise _FalseLineError(f"step {min(self._open)} was submitted and never decided")
-
-    def fenced(self) -> list[str]:
-        """The steps that it submitted, and that the log has not decided and never will."""
-        return [
-            text
-            for text, step in self._submitted.items()
-            if text not in self._places
-            and (self._is_retired or step.incarnation < self._incarnation)
-        ]
+        if self.open:
+            raise _FalseLineError(f"step {self.open[0]} was submitted and never decided")
 
     def _submit(self, text: str) -> None:
         if text in self._submitted:
             raise _FalseLineError(f"step {text} is submitted twice")
         last, step = self._last, self._parse(text)
-        if step.incarnation > last.incarnation and step.sequence == 0:
-            self._open, self._repeated = set(), None
-        elif (step.incarnation, step.sequence) != (last.incarnation, last.sequence + 1):
+        is_first = step.incarnation > last.incarnation and step.sequence == 0
+        if not is_first and step != StepId(last.hospital, last.incarnation, last.sequence + 1):
             raise _FalseLineError(f"step {text} is submitted out of turn")
-        self._require_no_repeat()
+        if len(self.open) >= (1 if is_first else self._log.job.in_flight):
+            raise _FalseLineError(f"step {text} is submitted before {self.open[0]} is told")
         self._submitted[text] = self._last = step
-        self._open.add(text)
-        if len(self._open) > self._log.job.in_flight:
-            raise _FalseLineError(f"step {text} is submitted before {min(self._open)} is told")
+        self.open.append(text)
 
     def _tell(self, step: str, outcome: str) -> None:
-        place = self._places.get(step)
-        if place is None:
+        if step in self._submitted and step not in self.open:
+            raise _FalseLineError(f"step {step} is told twice")
+        is_fenced = self._is_retired or self._parse(step).incarnation < self._incarnation
+        decided = self._untold.pop(step, "refused" if is_fenced else None)
+        if decided is None:
             raise _FalseLineError(f"step {step} is told {outcome}, but the log has not decided it")
-        if outcome != (decided := self._outcomes[place][1]):
+        if outcome != decided:
             raise _FalseLineError(f"step {step} is told {outcome}, but the log says {decided}")
         if step not in self._submitted:
             raise _FalseLineError(f"step {step} is told {outcome}, but has not been submitted")
-        if place > self._told:
-            skipped = self._outcomes[self._told][0]
-            raise _FalseLineError(f"step {step} is told before {skipped}, which was decided first")
-        if place < self._told:
-            self.repeats += 1
-            self._repeated = self._repeated or step
-        self._told = max(self._told, place + 1)
-        self._open.discard(step)
-
-    def _require_no_repeat(self) -> None:
-        if self._repeated:
-            raise _FalseLineError(f"step {self._repeated} was told twice, with no restart between")
+        if step != (first := self.open.popleft()):
+            raise _FalseLineError(f"step {step} is told before {first}, which was decided first")
 
     def _parse(self, text: str) -> StepId:
         numbers = text.rsplit("/", 2)[1:]

@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 import numpy
 
-from splitledger.audit.disks import HistoryLine, read_lines
+from splitledger.audit.disks import read_lines
 from splitledger.audit.log import Log, read_facts
 from splitledger.cluster.logbook import EVERY_NODE, Logbook
 from splitledger.config.folder import RunFolder
@@ -17,6 +17,7 @@ from splitledger.config.job import Job
 from splitledger.config.node import role_of
 from splitledger.console.report import scores, timing
 from splitledger.protocol.entries import Closed, Refused, Saved
+from splitledger.protocol.ports import HistoryLine
 from splitledger.storage.files import write_durably
 
 Report = dict[str, Any]

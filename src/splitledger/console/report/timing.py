@@ -6,8 +6,8 @@ Only time within a *stretch*, while a launcher kept the nodes going, is counted.
 import math
 from collections.abc import Iterable, Iterator
 
-from splitledger.audit.disks import HistoryLine
 from splitledger.cluster.logbook import Outage, Stretch
+from splitledger.protocol.ports import HistoryLine
 
 Span = tuple[float, float]
 

@@ -11,7 +11,7 @@ import msgspec
 from splitledger.config.job import Job
 from splitledger.console.web.chronicle import Chronicle, Decided, Event, Look, Sample
 from splitledger.protocol.messages import Office, Vitals
-from splitledger.protocol.steps import Reason, Step
+from splitledger.protocol.steps import Reason
 
 GRACE_S = 5.0  # for failing over, and for the console's own delay
 LATEST_SNAPSHOTS = 50
@@ -46,7 +46,6 @@ class Hospital(msgspec.Struct):
     quiet_since: float
     auroc: float | None
     cursor: tuple[int, int]
-    open: list[Step]
 
 
 class Server(msgspec.Struct):
@@ -205,7 +204,6 @@ def _health(name: str, chronicle: Chronicle, look: Look, patience_s: float) -> H
 def _hospital(name: str, chronicle: Chronicle, look: Look, patience_s: float) -> Hospital:
     state, activity = chronicle.state, chronicle.activity(name)
     account = state.accounts[name]
-    memo = look.surroundings and look.surroundings.hospitals.get(name)
     return Hospital(
         name=name,
         health=_health(name, chronicle, look, patience_s),
@@ -218,5 +216,4 @@ def _hospital(name: str, chronicle: Chronicle, look: Look, patience_s: float) ->
         quiet_since=activity.quiet_since or look.time,
         auroc=account.score.auroc_thousandths / 1000 if account.score else None,
         cursor=(account.incarnation, account.sequence),
-        open=[step for step in memo.open if not state.is_over(step.id)] if memo else [],
     )

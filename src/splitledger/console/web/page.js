@@ -275,12 +275,10 @@ function decidedLife([, , , batch, position, time, reason, place, server, shard,
 function undecidedLife(name, incarnation, sequence) {
   const hospital = overview.hospitals.find((each) => each.name === name);
   if (!hospital) return [["wary", "Unknown", `This run has no ${name}.`]];
-  const open = hospital.open.find(([id]) => id[1] === incarnation && id[2] === sequence);
-  if (open) return [["plain", "In flight", `Submitted for batch ${count(open[1])}, and not yet decided.`]];
   if (incarnation < hospital.cursor[0] || hospital.health === "retired") {
     return [["idle", "Never saved", "The log does not name it, and its incarnation is fenced, so it never will."]];
   }
-  return [["idle", "Not decided", "The log does not name it so far."]];
+  return [["idle", "Not decided", "The log does not name it so far. It may be in flight."]];
 }
 
 async function lifeOf(text) {

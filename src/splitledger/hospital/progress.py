@@ -1,0 +1,119 @@
+"""Writes the history so that a loss of power neither takes a line nor repeats one.
+
+Lines go first into a *progress record* beside the history, with the offset at which they belong
+and the steps that are then open. Once that is synced, they are written into the history, which is
+synced only now and then. A hospital that starts writes the record's lines again at their offset:
+that changes nothing if they are there, and mends the history if they are missing or torn. So the
+history is never read, and a batch of lines costs one sync.
+
+The record's file has two slots, written in turn, so a torn write leaves the record before it.
+Every method blocks, and one that has raised `OSError` can be called again.
+"""
+
+import contextlib
+import fcntl
+import logging
+import os
+from pathlib import Path
+
+import msgspec
+
+from splitledger.errors import BadInputError
+from splitledger.protocol.entries import encode
+from splitledger.protocol.steps import digest
+from splitledger.storage.files import make_folder, sync_folder
+
+log = logging.getLogger(__name__)
+
+_SLOT_BYTES = 1 << 18  # many times the largest record; what is not used takes no room on the disk
+_UNSYNCED_BYTES = 8192  # of the history, beyond which that is synced itself
+
+
+class _Record(msgspec.Struct, frozen=True, array_like=True):
+    number: int
+    offset: int  # the history is durable up to here
+    lines: bytes  # and goes on with these
+    open_steps: bytes
+
+    @property
+    def end(self) -> int:
+        return self.offset + len(self.lines)
+
+
+class HistoryFile:
+    def __init__(self, path: Path) -> None:
+        make_folder(path.parent)
+        self._path = path
+        self._slots = os.open(progress_path(path), os.O_RDWR | os.O_CREAT, 0o644)
+        try:
+            fcntl.flock(self._slots, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            os.close(self._slots)
+            raise BadInputError(
+                f"{path} is being written by another process. "
+                "Stop that one, or name another `history` in this node file."
+            ) from None
+        self._history = os.open(path, os.O_WRONLY | os.O_CREAT, 0o644)
+        self._record: _Record
+
+    def resume(self) -> bytes:
+        """Mends the history, and returns the open steps that were last given to `append`."""
+        sync_folder(self._path.parent)
+        size_bytes = os.fstat(self._history).st_size
+        found = [record for slot in (0, 1) if (record := self._read(slot))]
+        record = max(found, key=lambda each: each.number, default=_Record(0, 0, b"", b""))
+        self._keep(record)  # a process that was killed may have left it in the page cache alone
+        if not record.offset <= size_bytes <= record.end:
+            log.warning(
+                "%s is not as long as %s says, so one of them was replaced or damaged: "
+                "outcomes from before this start may be missing or repeated",
+                *(self._path, progress_path(self._path)),
+            )
+            record = _Record(record.number + 1, size_bytes, b"", record.open_steps)
+            self._keep(record)
+        _write(self._history, record.lines, record.offset)
+        self._record = record
+        return record.open_steps
+
+    def append(self, lines: bytes, open_steps: bytes) -> None:
+        last = self._record
+        if len(last.lines) > _UNSYNCED_BYTES:
+            self._sync_history()
+            last = self._record = _Record(last.number, last.end, b"", last.open_steps)
+        record = _Record(last.number + 1, last.offset, last.lines + lines, open_steps)
+        self._keep(record)
+        _write(self._history, lines, last.end)
+        self._record = record
+
+    def close(self) -> None:
+        with contextlib.suppress(OSError):  # the next start writes the same lines again
+            os.fdatasync(self._history)
+        os.close(self._history)
+        os.close(self._slots)
+
+    def _sync_history(self) -> None:
+        """A sync that fails leaves its pages marked clean, so they are always written first."""
+        _write(self._history, self._record.lines, self._record.offset)
+        os.fdatasync(self._history)
+
+    def _keep(self, record: _Record) -> None:
+        body = encode(record)
+        sealed = digest(body) + len(body).to_bytes(4) + body
+        assert len(sealed) <= _SLOT_BYTES
+        _write(self._slots, sealed, record.number % 2 * _SLOT_BYTES)
+        os.fdatasync(self._slots)
+
+    def _read(self, slot: int) -> _Record | None:
+        sealed = os.pread(self._slots, _SLOT_BYTES, slot * _SLOT_BYTES)
+        body = sealed[20 : 20 + int.from_bytes(sealed[16:20])]
+        return msgspec.msgpack.decode(body, type=_Record) if digest(body) == sealed[:16] else None
+
+
+def progress_path(history: Path) -> Path:
+    return history.with_name(f"{history.name.removesuffix('.jsonl')}.progress")
+
+
+def _write(descriptor: int, data: bytes, offset: int) -> None:
+    while data:
+        written = os.pwrite(descriptor, data, offset)
+        data, offset = data[written:], offset + written
