@@ -5,5 +5,6 @@ Start with `opening.py`, which gives a hospital whichever of three kinds its job
     made up         synthetic.py, from the shapes in chest.py
     a public set    medmnist.py
     its own         own_studies.py. sources.py lists them, images.py and decoders.py decode them,
-                    cache.py keeps the results, and fingerprint.py notices a later change.
+                    cache.py keeps the results, split.py holds some out, and fingerprint.py
+                    notices a later change.
 """

@@ -1,8 +1,9 @@
 """Decoded scans, a file for each, so that a step decodes nothing and memory holds one batch.
 
-A file is a stamp of what it was made from, the digest of the scan, and the scan. Nothing is synced
-and nothing is trusted: a scan is handed out only if it has the digest that is asked for. So any
-number of processes may share the cache, and to lose or damage it costs only time.
+A file is a stamp of what it was made from, the digests of the scan and of its patient's ID, and the
+scan. Nothing is synced and nothing is trusted: a scan is handed out only if it has the digest that
+is asked for. So any number of processes may share the cache, and to lose or damage it costs only
+time.
 """
 
 import atexit
@@ -11,6 +12,7 @@ import os
 import shutil
 import tempfile
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 from blake3 import blake3
@@ -19,6 +21,13 @@ from splitledger.errors import BadInputError
 from splitledger.learning.studies import Floats
 
 _DIGEST_BYTES = 16
+_HEADER_BYTES = 3 * _DIGEST_BYTES
+_NOBODY = bytes(_DIGEST_BYTES)
+
+
+class Known(NamedTuple):
+    digest: bytes  # of the decoded scan
+    patient: bytes | None  # the digest of the ID in its file's header
 
 
 def digest_of(content: bytes) -> bytes:
@@ -33,28 +42,28 @@ class Cache:
             atexit.register(shutil.rmtree, folder, ignore_errors=True)
         self._folder = Path(folder)
 
-    def known(self, name: str, stamp: bytes) -> bytes | None:
-        """The digest of the scan that was made from the source with this stamp."""
-        header = self._content(name, 2 * _DIGEST_BYTES)
-        digest = header[_DIGEST_BYTES:]
-        return digest if header == _header(stamp, digest) else None
+    def known(self, name: str, stamp: bytes) -> Known | None:
+        """Of the scan that was made from the source with this stamp."""
+        header = self._content(name, _HEADER_BYTES)
+        digest, patient = header[_DIGEST_BYTES:-_DIGEST_BYTES], header[-_DIGEST_BYTES:]
+        known = Known(digest, None if patient == _NOBODY else patient)
+        return known if header == _header(stamp, known) else None
 
     def read(self, name: str, digest: bytes) -> Floats | None:
         """As a flat array."""
-        scan = self._content(name)[2 * _DIGEST_BYTES :]
+        scan = self._content(name)[_HEADER_BYTES:]
         return np.frombuffer(scan, np.float32) if digest_of(scan) == digest else None
 
-    def write(self, name: str, stamp: bytes, scan: Floats) -> bytes:
-        """Returns the scan's digest."""
+    def write(self, name: str, stamp: bytes, scan: Floats, patient: bytes | None) -> Known:
         path, content = self._path(name), scan.tobytes()
-        digest = digest_of(content)
+        known = Known(digest_of(content), patient)
         try:
             self._folder.mkdir(0o700, parents=True, exist_ok=True)  # it holds patient data
             path.parent.mkdir(exist_ok=True)
             descriptor, draft = tempfile.mkstemp(dir=path.parent)
             try:
                 with os.fdopen(descriptor, "wb") as file:
-                    file.write(_header(stamp, digest) + content)
+                    file.write(_header(stamp, known) + content)
                 Path(draft).replace(path)
             finally:
                 Path(draft).unlink(missing_ok=True)  # or a full disk would gain a file each try
@@ -63,7 +72,7 @@ class Cache:
                 f"{self._folder}: {error.strerror}. Set `scans.cache` to a folder that this user "
                 f"can write to, with {len(content) // 1024} KiB free for each study."
             ) from None
-        return digest
+        return known
 
     def _content(self, name: str, length_bytes: int = -1) -> bytes:
         with contextlib.suppress(OSError), self._path(name).open("rb", buffering=0) as file:
@@ -75,6 +84,7 @@ class Cache:
         return self._folder / spelt[:2] / spelt[2:]
 
 
-def _header(stamp: bytes, digest: bytes) -> bytes:
-    """The stamp is digested with the digest, so that a damaged header matches no source."""
-    return digest_of(stamp + digest) + digest
+def _header(stamp: bytes, known: Known) -> bytes:
+    """The stamp is digested with the rest, so that a damaged header matches no source."""
+    rest = known.digest + (known.patient or _NOBODY)
+    return digest_of(stamp + rest) + rest

@@ -53,7 +53,7 @@ def take(path: Path, own: OwnStudies, secret: bytes) -> None:
 def _fingerprint(own: OwnStudies, secret: bytes) -> _Fingerprint:
     return {
         study.name: (
-            private_digest(secret, own.digests[study.name]),
+            private_digest(secret, own.known[study.name].digest),
             private_digest(secret, study.name.encode() + study.labels.tobytes() + use),
         )
         for use, studies in ((b"training", own.training), (b"held out", own.held_out))

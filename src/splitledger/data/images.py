@@ -43,6 +43,14 @@ def read_scan(path: Path, shape: Shape) -> Floats:
     return 4 * resized(planes, shape) - 2
 
 
+def patient_id(path: Path) -> str:
+    """Empty unless it is a DICOM file that has one."""
+    if not _is_dicom(path):
+        return ""
+    header = pydicom.dcmread(path, force=True, stop_before_pixels=True, specific_tags=["PatientID"])
+    return str(header.get("PatientID") or "").strip()
+
+
 def resized(planes: list[Any], shape: Shape) -> Floats:
     """Averages over all the pixels that a new one covers."""
     pictures = (Image.fromarray(np.asarray(plane, np.float32)) for plane in planes)

@@ -14,18 +14,19 @@ import numpy as np
 
 from splitledger.config.job import Job
 from splitledger.config.scans import Scans
-from splitledger.data import sources
-from splitledger.data.cache import Cache, digest_of
+from splitledger.data import sources, split
+from splitledger.data.cache import Cache, Known, digest_of
 from splitledger.data.decoders import decoded, why
 from splitledger.data.images import Shape
 from splitledger.data.sources import Study
 from splitledger.errors import BadInputError, FatalError
-from splitledger.learning import draws
 from splitledger.learning.studies import Batch, Floats, Indices, Studies
 
 log = logging.getLogger(__name__)
 
 _SAY_EVERY_S = 10
+_OVERRULE = "If headers or paths do not tell patients apart, add a column `patient` to the labels."
+_BY_HAND = "say which are held out, as no draw of whole patients gives that number"
 
 
 class OwnStudies:
@@ -39,12 +40,14 @@ class OwnStudies:
             if scans.folder
             else sources.list_dataset(scans, hospital, job.data.findings, shape)
         )
-        self.digests: dict[str, bytes] = {}  # of the decoded scans, by the study's name
+        self.known: dict[str, Known] = {}  # by the study's name
         problems += self._decode_all(listed, in_parallel=scans.folder is not None)
         if problems:
             heading = f"{self.origin}: {len(problems):,} of {hospital}'s studies cannot be used."
             raise BadInputError("\n  ".join([heading, *problems]))
-        self.training, self.held_out = _divide(listed, scans.held_out_share)
+        self._listed = listed
+        self.training, self.held_out = split.divide(listed, self.known, scans.held_out_share)
+        self._check_overlap(is_folder=scans.folder is not None)
 
     def studies(self) -> Studies:
         self._check_count()
@@ -60,8 +63,8 @@ class OwnStudies:
         lacking = []
         for study in listed:
             stamp = study.stamp() if study.stamp else b""
-            if digest := stamp and self._cache.known(self._key(study), stamp):
-                self.digests[study.name] = digest
+            if stamp and (known := self._cache.known(self._key(study), stamp)):
+                self.known[study.name] = known
             else:
                 lacking.append((study, stamp))
         scans = decoded([study.decode for study, _ in lacking], in_parallel)
@@ -70,22 +73,42 @@ class OwnStudies:
             if isinstance(scan, str):
                 yield f"{study.name}: cannot be read ({scan}). Replace it, or leave it out."
             else:
-                self.digests[study.name] = self._cache.write(self._key(study), stamp, scan)
+                patient = study.read_patient()
+                self.known[study.name] = self._cache.write(self._key(study), stamp, scan, patient)
             if time.monotonic() - said_s > _SAY_EVERY_S:
                 said_s = time.monotonic()
                 # A warning, so that `preflight` and `run`, which keep no log, show it too.
-                log.warning("read %d of %d scans", len(self.digests), len(listed))
+                log.warning("read %d of %d scans", len(self.known), len(listed))
+
+    def _check_overlap(self, is_folder: bool) -> None:
+        if overlaps := list(split.overlaps(self.training, self.held_out, self.known)):
+            mend = (
+                "Give all of a patient's studies, and all copies of a scan, the same `held_out`, "
+                f"or remove that column to have them divided by patient. {_OVERRULE}"
+                if is_folder
+                else "Put all copies of a scan in the same `Dataset`, or return one to be divided."
+            )
+            heading = (
+                f"{self.origin}: {len(overlaps):,} of {self._hospital}'s held-out studies overlap "
+                f"with those to train on, so its score would be too good. {mend}"
+            )
+            raise BadInputError("\n  ".join([heading, *overlaps]))
 
     def _check_count(self) -> None:
         wanted = self._job.studies_of(self._hospital)
         has, spare = len(self.training), len(self.held_out)
-        is_by_share = any(study.is_held_out is None for study in self.training + self.held_out)
+        is_by_share = any(study.is_held_out is None for study in self._listed)
         if not spare:
-            raise BadInputError(f"{self.origin}: no study is held out. Hold some out to score on.")
+            mend = "Hold some out to score on."
+            if is_by_share:
+                mend = f"Raise `scans.held_out_share` to take a whole patient. {_OVERRULE}"
+            raise BadInputError(f"{self.origin}: no study is held out. {mend}")
         if has != wanted:
             mend = f"add {wanted - has:,}" if has < wanted else f"hold out {has - wanted:,} more"
             if is_by_share and wanted < has + spare:
-                mend = f"set `scans.held_out_share = {1 - wanted / (has + spare):.7g}`"
+                share = 1 - wanted / (has + spare)
+                fits = len(split.divide(self._listed, self.known, share)[0]) == wanted
+                mend = f"set `scans.held_out_share = {share:.7g}`" if fits else _BY_HAND
             raise BadInputError(
                 f"{self.origin}: {self._hospital} has {has:,} studies to train on, beside "
                 f"{spare:,} held out, but the job's `studies` says {wanted:,}. "
@@ -101,7 +124,7 @@ class OwnStudies:
         )
 
     def _scan(self, study: Study) -> Floats:
-        key, digest = self._key(study), self.digests[study.name]
+        key, (digest, patient) = self._key(study), self.known[study.name]
         if (scan := self._cache.read(key, digest)) is not None:
             return scan
         try:
@@ -111,19 +134,10 @@ class OwnStudies:
         else:
             if digest_of(scan.tobytes()) == digest:
                 with contextlib.suppress(BadInputError):  # a full disk must cost only time
-                    self._cache.write(key, stamp, scan)
+                    self._cache.write(key, stamp, scan, patient)
                 return scan
             problem = "has changed since training began"
         raise FatalError(f"{self.origin}: {study.name} {problem}. Restore it, and start again.")
 
     def _key(self, study: Study) -> str:
         return f"{self._hospital}/{study.name}"
-
-
-def _divide(studies: list[Study], share: float) -> tuple[list[Study], list[Study]]:
-    """Those to train on, and those held out."""
-    drawn = set(draws.permutation(len(studies), "held out")[: round(share * len(studies))].tolist())
-    parts: tuple[list[Study], list[Study]] = ([], [])
-    for index, study in enumerate(studies):
-        parts[index in drawn if study.is_held_out is None else study.is_held_out].append(study)
-    return parts

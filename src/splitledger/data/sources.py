@@ -5,6 +5,7 @@ import functools
 import importlib
 import math
 import os
+import re
 import sys
 from collections.abc import Callable
 from pathlib import Path
@@ -14,6 +15,7 @@ import numpy as np
 
 from splitledger.config.scans import Scans
 from splitledger.data import images
+from splitledger.data.cache import digest_of
 from splitledger.data.decoders import Decode, why
 from splitledger.data.images import Shape
 from splitledger.errors import BadInputError
@@ -21,6 +23,8 @@ from splitledger.learning.studies import Floats
 
 _LABELS = {"1": 1.0, "1.0": 1.0, "0": 0.0, "0.0": 0.0, "": math.nan, "na": math.nan}
 _IS_HELD_OUT = {"1": True, "true": True, "0": False, "false": False, "": False}
+_PATIENT_COLUMN = re.compile(r"patient([ _-]?id)?|subject[ _-]?id", re.IGNORECASE)
+_PATIENT_FOLDER = re.compile(r"(?:^|/)(patient[_-]?\d+)/", re.IGNORECASE)  # as in CheXpert
 
 
 class Study(NamedTuple):
@@ -29,6 +33,8 @@ class Study(NamedTuple):
     is_held_out: bool | None  # None leaves it to `held_out_share`
     decode: Decode
     stamp: Callable[[], bytes] | None  # changes if the scan does, and is quicker than decoding
+    patient: bytes | None = None  # the digest of an ID, if the listing has one
+    read_patient: Callable[[], bytes | None] = lambda: None  # the same, from the file's header
 
 
 class Listing(NamedTuple):
@@ -63,6 +69,8 @@ def list_folder(scans: Scans, findings: tuple[str, ...], shape: Shape) -> Listin
                 _IS_HELD_OUT[row["held_out"].lower()] if "held_out" in row else None,
                 functools.partial(images.read_scan, path, shape),
                 functools.partial(_stamp, path, shape),
+                _listed_patient(row),
+                functools.partial(_patient_in, path),
             )
     return Listing(str(table), [studies[name] for name in sorted(studies)], problems)
 
@@ -90,6 +98,17 @@ def _rows(table: Path, findings: tuple[str, ...]) -> list[tuple[int, dict[str, s
         )
     blanks = [""] * len(columns)
     return [(n, dict(zip(columns, row + blanks, strict=False))) for n, row in rows if any(row)]
+
+
+def _listed_patient(row: dict[str, str]) -> bytes | None:
+    cells = [cell for column, cell in row.items() if _PATIENT_COLUMN.fullmatch(column)]
+    given = [cell for cell in cells if cell.lower() not in ("", "na")]
+    given += _PATIENT_FOLDER.findall(row["file"])
+    return digest_of(given[0].encode()) if given else None
+
+
+def _patient_in(path: Path) -> bytes | None:
+    return digest_of(given.encode()) if (given := images.patient_id(path)) else None
 
 
 def _stamp(path: Path, shape: Shape) -> bytes:
