@@ -13,8 +13,9 @@ from PIL import Image
 from splitledger.config.job import Job
 from splitledger.config.scans import Scans
 from splitledger.data import images
-from splitledger.data.opening import open_studies, open_unchanged
+from splitledger.data.opening import open_held, open_studies, open_unchanged
 from splitledger.errors import BadInputError, FatalError
+from splitledger.protocol.accounts import Batches
 from tests.scans.sites import numbers, small_site
 
 ALL, NAME = np.arange(9), "hospital-0"
@@ -129,23 +130,28 @@ def test_the_fingerprint_names_each_change_and_no_other(tmp_path: Path) -> None:
     job, folder, kept = small_site(tmp_path), tmp_path / "scans", tmp_path / "fingerprint"
     open_unchanged(job, NAME, b"secret", kept)
     assert not kept.exists()
-    open_unchanged(job, NAME, b"secret", kept, is_training=True)
+    start(job, kept, Batches(1))
     with pytest.raises(BadInputError, match="has another picture"):
         open_unchanged(job, NAME, b"another secret", kept)
 
     header, *rows = (folder / "labels.csv").read_text().splitlines()
     (folder / "labels.csv").write_text("\n".join([header, *reversed(rows)]))
     Image.new("L", (20, 30), 10).save(folder / "1.png", compress_level=0)
-    open_unchanged(job, NAME, b"secret", kept, is_training=True)
+    start(job, kept, Batches(1, below=1))
 
     was = (folder / "1.png").stat()
     Image.new("L", (20, 30), 11).save(folder / "1.png", compress_level=0)
     os.utime(folder / "1.png", ns=(was.st_atime_ns, was.st_mtime_ns))
     edit(folder / "labels.csv", "4.png,0", "4.png,1")
     with pytest.raises(BadInputError, match="Put them back") as raised:
-        open_unchanged(job, NAME, b"secret", kept, is_training=True)
+        start(job, kept, Batches(1, below=1))
     picture, labels = str(raised.value).splitlines()[1:]
     assert "1.png: has another picture" in picture and "4.png: has other labels" in labels
+
+
+def start(job: Job, kept: Path, saved: Batches) -> None:
+    _, fingerprint = open_held(job, NAME, b"secret", kept)
+    fingerprint.accept(saved)
 
 
 def dataset_job(home: Path, function: str) -> Job:

@@ -1,69 +1,117 @@
-"""What a hospital's studies were when it began, so that a later change is noticed and named.
+"""What a hospital's saved steps were computed from, so that a later change is noticed and named.
 
-A rebuild and a replay compute old steps again, and need the very same studies. The fingerprint has
-two digests for each study, of its decoded scan and of its labels. So a file may be moved or have
-its header rewritten, and another decoder is noticed if it changes a bit. The digests are keyed by
-the hospital's secret, and lie with its credentials, as they must outlast its state.
+A rebuild and a replay compute old steps again, and need the very same studies. For each place in
+the list to train on, the fingerprint has a digest of the decoded scan and one of the labels. So a
+file may be moved or have its header rewritten, and another decoder is noticed if it changes a bit.
+The digests are keyed by the hospital's secret, and lie with its credentials, as they must outlast
+its state.
+
+A study that no saved step has read may be corrected. Only the log knows which those are: the
+hospital's disk may be old or empty, and a step that was open when it stopped may yet be saved. So a
+correction is accepted once the hospital has heard of its own `Join`, which decides every earlier
+step, and before it submits another. Until then no pass may read the study.
 """
 
+import dataclasses
+import logging
+from collections.abc import Callable, Iterable
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
 from splitledger.data.own_studies import OwnStudies
 from splitledger.errors import BadInputError
+from splitledger.learning.studies import Batch, Indices, Studies
+from splitledger.protocol.accounts import Batches
 from splitledger.protocol.steps import private_digest
 from splitledger.storage.files import write_durably
 
-_Fingerprint = dict[str, tuple[bytes, bytes]]
+log = logging.getLogger(__name__)
 
 
-def hold_to(path: Path, own: OwnStudies, secret: bytes) -> None:
-    """Raises `BadInputError` if `path` holds the fingerprint of other studies."""
+class _Place(NamedTuple):
+    name: str
+    picture: bytes
+    labels: bytes
+
+
+class Fingerprint:
+    def __init__(
+        self, path: Path, own: OwnStudies, secret: bytes, places_in: Callable[[int], Indices]
+    ) -> None:
+        self._path, self._own, self._places_in = path, own, places_in
+        self._kept = _read(path)
+        self._now = [
+            _Place(
+                study.name,
+                private_digest(secret, own.known[study.name].digest),
+                private_digest(secret, study.labels.tobytes()),
+            )
+            for study in own.training
+        ]
+        pairs = enumerate(zip(self._kept, self._now, strict=False))
+        self.changes = {place: how for place, pair in pairs if (how := _change(*pair))}
+
+    def guarding(self, studies: Studies) -> Studies:
+        """Before the changes are accepted, only a saved step has cause to read a study."""
+
+        def read(places: Indices) -> Batch:
+            self._refuse(places.tolist())
+            return studies.training(places)
+
+        return dataclasses.replace(studies, training=read)
+
+    def require_unread(self, saved: Batches) -> None:
+        """Raises `BadInputError` if one of these batches has read a study that has changed."""
+        if self.changes:
+            # Any one epoch reads them all, and has no more batches than there are studies.
+            batches = [*range(min(saved.below, len(self._now))), *saved.above]
+            self._refuse(place for batch in batches for place in self._places_in(batch).tolist())
+
+    def accept(self, saved: Batches) -> None:
+        """`saved` must have every batch that can ever be saved with the studies as they were."""
+        self.require_unread(saved)
+        if self._kept != self._now:
+            try:
+                write_durably(self._path, msgspec.msgpack.encode(self._now))
+            except OSError as error:
+                mend = "Let this user write there."
+                raise BadInputError(f"{self._path}: {error.strerror}. {mend}") from None
+        for change in self.changes.values():
+            log.info("accepted, as no saved step has read it: %s", change)
+        self._kept, self.changes = self._now, {}
+
+    def names_in(self, batch: int) -> list[str]:
+        return sorted(self._now[place].name for place in self._places_in(batch))
+
+    def listed(self, heading: str, places: Iterable[int]) -> str:
+        lines = [self.changes[place] for place in sorted(places)]
+        return "\n  ".join([f"{self._own.origin}: {heading}", *lines])
+
+    def _refuse(self, read: Iterable[int]) -> None:
+        if changed := self.changes.keys() & read:
+            heading = (
+                "these studies have changed since saved steps read them. Put them back as they "
+                "were, and keep their corrections for the next run."
+            )
+            raise BadInputError(self.listed(heading, changed))
+
+
+def _read(path: Path) -> list[_Place]:
     try:
-        then = msgspec.msgpack.decode(path.read_bytes(), type=_Fingerprint)
+        return msgspec.msgpack.decode(path.read_bytes(), type=list[_Place])
     except FileNotFoundError:
-        return
+        return []
     except (OSError, msgspec.DecodeError):
         raise BadInputError(
             f"{path} cannot be read. Restore it, or remove it if no study has changed."
         ) from None
-    now = _fingerprint(own, secret)
-    names = sorted(then.keys() | now.keys())
-    changes = [f"{n}: {how}" for n in names if (how := _change(then.get(n), now.get(n)))]
-    if changes:
-        heading = (
-            f"{own.origin}: these studies have changed since this hospital began. Put them back as "
-            f"they were, and keep corrections for the next run. Only if it has not yet saved a "
-            f"step, remove {path} instead."
-        )
-        raise BadInputError("\n  ".join([heading, *changes]))
 
 
-def take(path: Path, own: OwnStudies, secret: bytes) -> None:
-    """Unless it has been taken."""
-    if path.exists():
-        return
-    try:
-        write_durably(path, msgspec.msgpack.encode(_fingerprint(own, secret)))
-    except OSError as error:
-        raise BadInputError(f"{path}: {error.strerror}. Let this user write there.") from None
-
-
-def _fingerprint(own: OwnStudies, secret: bytes) -> _Fingerprint:
-    return {
-        study.name: (
-            private_digest(secret, own.known[study.name].digest),
-            private_digest(secret, study.name.encode() + study.labels.tobytes() + use),
-        )
-        for use, studies in ((b"training", own.training), (b"held out", own.held_out))
-        for study in studies
-    }
-
-
-def _change(then: tuple[bytes, bytes] | None, now: tuple[bytes, bytes] | None) -> str | None:
-    if then is None or now is None:
-        return "is new" if then is None else "is gone"
-    if then[0] != now[0]:
-        return "has another picture"
-    return "has other labels, or is held out differently" if then[1] != now[1] else None
+def _change(then: _Place, now: _Place) -> str | None:
+    if (then.picture, then.labels) == (now.picture, now.labels):
+        return None
+    if then.name != now.name:
+        return f"{now.name}: is trained on in the place of {then.name}"
+    return f"{now.name}: has {'another picture' if then.picture != now.picture else 'other labels'}"

@@ -1,5 +1,6 @@
 """Joins a hospital's model to the studies that its job names."""
 
+import functools
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -9,6 +10,7 @@ from splitledger.errors import BadInputError
 from splitledger.learning.studies import Studies
 
 if TYPE_CHECKING:
+    from splitledger.data.fingerprint import Fingerprint
     from splitledger.data.own_studies import OwnStudies
     from splitledger.learning.hospital import BottomAndHead
 
@@ -32,19 +34,30 @@ def findings_of(job: Job, name: str) -> tuple[str, ...]:
     return job.data.findings or open_studies(job, name).findings
 
 
-def open_unchanged(
-    job: Job, name: str, secret: bytes, kept: Path, is_training: bool = False
-) -> Studies:
-    """Holds its own studies to the fingerprint in `kept`, which is taken as training begins."""
+def open_held(
+    job: Job, name: str, secret: bytes, kept: Path
+) -> tuple[Studies, "Fingerprint | None"]:
+    """A hospital's own studies come with the fingerprint in `kept`, and are held to it."""
     if not job.data.findings:
-        return open_studies(job, name)
-    from splitledger.data import fingerprint
+        return open_studies(job, name), None
+    from splitledger.data.fingerprint import Fingerprint
+    from splitledger.learning.hospital import SampleOrder
 
     own = _open_own(job, name)
-    fingerprint.hold_to(kept, own, secret)
     studies = own.studies()
-    if is_training:
-        fingerprint.take(kept, own, secret)
+    fingerprint = Fingerprint(kept, own, secret, SampleOrder(job, name, secret).places_in)
+    return fingerprint.guarding(studies), fingerprint
+
+
+def open_unchanged(job: Job, name: str, secret: bytes, kept: Path) -> Studies:
+    """For those who check a run, and cannot accept a correction."""
+    studies, fingerprint = open_held(job, name, secret, kept)
+    if fingerprint and fingerprint.changes:
+        heading = (
+            f"these studies have changed since {name} last started. Put them back as they were, "
+            "or start it, and it will accept those that no saved step has read."
+        )
+        raise BadInputError(fingerprint.listed(heading, fingerprint.changes))
     return studies
 
 
@@ -59,11 +72,14 @@ def open_hospital(
 def _open_own(job: Job, name: str) -> "OwnStudies":
     from splitledger.data.own_studies import OwnStudies
     from splitledger.learning.network.building import network_of
+    from splitledger.learning.network.check import loss_takes
 
     if job.scans is None:
         raise BadInputError(
             f"The job has `data.findings`, but no `[scans]` says where {name}'s studies are. Add "
             "that table to its node file or, on one machine, to the job file: see docs/scans.md."
         )
-    shape = network_of(job, len(job.data.findings)).input_shape
-    return OwnStudies(job, name, job.scans.of(name), shape)
+    network = network_of(job, len(job.data.findings))
+    own = OwnStudies(job, name, job.scans.of(name), network.input_shape)
+    own.check_blank_labels(functools.partial(loss_takes, network))
+    return own

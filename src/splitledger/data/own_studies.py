@@ -8,11 +8,11 @@ import contextlib
 import functools
 import logging
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import numpy as np
 
-from splitledger.config.job import Job
+from splitledger.config.job import BATCH_STUDIES, Job
 from splitledger.config.scans import Scans
 from splitledger.data import sources, split
 from splitledger.data.cache import Cache, Known, digest_of
@@ -20,6 +20,7 @@ from splitledger.data.decoders import decoded, why
 from splitledger.data.images import Shape
 from splitledger.data.sources import Study
 from splitledger.errors import BadInputError, FatalError
+from splitledger.learning import draws
 from splitledger.learning.studies import Batch, Floats, Indices, Studies
 
 log = logging.getLogger(__name__)
@@ -57,6 +58,28 @@ class OwnStudies:
             held_out=functools.partial(self._read, self.held_out),
             held_out_count=len(self.held_out),
         )
+
+    def check_blank_labels(self, loss_takes: Callable[[Floats], bool]) -> None:
+        """Tries the loss on the real labels, a batch at a time, wherever one is missing."""
+        problems = []
+        for studies in (self.training, self.held_out):
+            # Shuffled as in training, or studies that lack a finding would fill a batch.
+            mixed = [studies[place] for place in draws.permutation(len(studies), "blank labels")]
+            size = BATCH_STUDIES if studies is self.training else max(len(studies), 1)
+            for batch in (mixed[start : start + size] for start in range(0, len(mixed), size)):
+                labels = np.stack([study.labels for study in batch])
+                if np.isnan(labels).any() and not loss_takes(labels):
+                    problems += [
+                        f"{batch[row].name}: `{self._job.data.findings[column]}` is missing."
+                        for row, column in np.argwhere(np.isnan(labels))
+                    ]
+        if problems:
+            heading = (
+                f"{self.origin}: the loss of {self._job.network.build} cannot take these missing "
+                "labels, which it is given as NaN. Fill them in, or ask for a network that leaves "
+                "`loss` out, as the default one skips them."
+            )
+            raise BadInputError("\n  ".join([heading, *sorted(problems)]))
 
     def _decode_all(self, listed: list[Study], in_parallel: bool) -> Iterator[str]:
         """Those that the cache lacks. Yields what is wrong with any."""

@@ -12,7 +12,7 @@ import contextlib
 import itertools
 import logging
 import random
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from splitledger.concurrency import Signal, Waits, both, now_s, race
@@ -29,6 +29,7 @@ from splitledger.hospital.scoring import Scorer
 from splitledger.hospital.servers import Servers
 from splitledger.hospital.snapshots import OwnParts
 from splitledger.hospital.store import Store
+from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import (
     Admitted,
     Begin,
@@ -65,6 +66,8 @@ class HospitalPorts:
     updates: Workers  # apart from `passes`, so that an outcome never queues behind a step
     waits: Waits
     chance: random.Random
+    # Is told which batches are saved, once that is certain and before a step is submitted.
+    accept_studies: Callable[[Batches], None] = lambda saved: None
 
 
 class Hospital:
@@ -138,6 +141,7 @@ class Hospital:
         await self._changed.until(lambda: self._is_caught_up)
         while not self._has_joined:
             await self._join(self.standing.incarnation)
+        self._ports.accept_studies(self.standing.batches)
         await race(self._submit(), self._parts.keep_filing())
 
     async def _join(self, last: int) -> None:

@@ -1,5 +1,6 @@
 """What `splitledger hospital` runs: a hospital on real sockets, disks and studies."""
 
+import dataclasses
 import logging
 import random
 from contextlib import closing
@@ -8,11 +9,13 @@ from pathlib import Path
 from splitledger.concurrency import Waits, race
 from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy
-from splitledger.data.opening import open_unchanged
+from splitledger.data.opening import open_held
+from splitledger.errors import FatalError
 from splitledger.hospital.diary import DiaryFiles
 from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.node import Hospital, HospitalPorts
 from splitledger.hospital.ownership import take_over
+from splitledger.hospital.refusals import UntrainableError
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.check import check_network
@@ -39,7 +42,7 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
         log.warning("this job does not protect labels: a trunk server could infer them")
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
     secret = credentials.secret()
-    studies = open_unchanged(job, config.name, secret, credentials.studies, is_training=True)
+    studies, fingerprint = open_held(job, config.name, secret, credentials.studies)
     model = BottomAndHead(job, config.name, secret, studies, credentials.starting_weights())
     check_network(job, len(model.findings), config.name)
     terms = own_terms(job)
@@ -59,7 +62,11 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
             ports = HospitalPorts(
                 network, records, parts, diary, egress, passes, updates, waits, chance
             )
+            if fingerprint:
+                ports = dataclasses.replace(ports, accept_studies=fingerprint.accept)
             hospital = Hospital(config.name, config.run, job, terms, model, secret, ports, policy)
+            if fingerprint:  # what its own disk shows need not wait for a server
+                fingerprint.require_unread(hospital.standing.batches)
             work = [hospital.run(), keep_up(network, waits, hospital.boundary.revoked)]
             if metrics_file:
                 from splitledger.hospital.gauges import Gauges  # Prometheus is slow to import
@@ -71,4 +78,11 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
             await race(*work)
             log.info("its work is done, and its part of the final snapshot is filed")
 
-    await live_in(state, train)
+    try:
+        await live_in(state, train)
+    except UntrainableError as error:
+        if not fingerprint:
+            raise
+        raise FatalError(
+            f"{error} It has {', '.join(fingerprint.names_in(error.batch))}."
+        ) from None

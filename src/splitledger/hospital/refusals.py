@@ -15,6 +15,15 @@ _FIXES: dict[Reason, str] = {
 }
 
 
+class UntrainableError(FatalError):
+    def __init__(self, batch: int) -> None:
+        super().__init__(
+            f"Batch {batch} gave a non-finite loss or gradient {NON_FINITE_TRIES} times. Mend its "
+            "studies and start again, or start a run with lower rates."
+        )
+        self.batch = batch
+
+
 class Refusals:
     def __init__(self, changed: Signal, waits: Waits) -> None:
         self._changed = changed
@@ -32,11 +41,7 @@ class Refusals:
             batch = refused.step.batch
             self._non_finite[batch] += 1
             if self._non_finite[batch] == NON_FINITE_TRIES:
-                raise FatalError(
-                    f"Batch {batch} gave a non-finite loss or gradient {NON_FINITE_TRIES} "
-                    "times. Mend its studies, or start a run with lower rates, or with a loss "
-                    "that leaves out missing labels, which are NaN."
-                )
+                raise UntrainableError(batch)
 
     async def keep_explaining(self) -> None:
         """While every step is refused, the hospital says so, with the commonest reason."""

@@ -16,6 +16,22 @@ from splitledger.learning.tensors import Tensors, decode, encode, from_wire, req
 from splitledger.protocol.models import Buffer, HospitalPass, Scores
 
 
+class SampleOrder:
+    """Which studies make up each batch. Every epoch is shuffled anew, by the hospital's secret."""
+
+    def __init__(self, job: Job, name: str, secret: bytes) -> None:
+        self._job, self._name, self._secret = job, name, secret
+        self._order = functools.lru_cache(maxsize=2)(self._shuffle)
+
+    def places_in(self, batch: int) -> Indices:
+        epoch, place = divmod(batch, self._job.batches_of(self._name))
+        return self._order(epoch)[place * BATCH_STUDIES : (place + 1) * BATCH_STUDIES]
+
+    def _shuffle(self, epoch: int) -> Indices:
+        count = self._job.studies_of(self._name)
+        return draws.permutation(count, "sample order", self._job.seed, self._secret, epoch)
+
+
 class BottomAndHead:
     """Implements `HospitalModel`. Any number of threads may share it."""
 
@@ -31,7 +47,7 @@ class BottomAndHead:
         self._bottom = self._network.secret_bottom(secret)
         self.findings = studies.findings
         self.cut = self._network.cut
-        self._order = functools.lru_cache(maxsize=2)(self._shuffle)
+        self._order = SampleOrder(job, name, secret)
         self.held_out_batches = math.ceil(studies.held_out_count / BATCH_STUDIES)
 
     def initial_state(self) -> bytes:
@@ -41,9 +57,7 @@ class BottomAndHead:
 
     def read(self, batch: int) -> Batch:
         """A batch as it is trained, protected as the job says."""
-        epoch, place = divmod(batch, self._job.batches_of(self._name))
-        chosen = self._order(epoch)[place * BATCH_STUDIES : (place + 1) * BATCH_STUDIES]
-        true = self._studies.training(chosen)
+        true = self._studies.training(self._order.places_in(batch))
         return privacy.protect(true, self._studies.findings, self._job.privacy, self._secret)
 
     def begin(self, state: bytes, batch: int) -> HospitalPass:
@@ -84,10 +98,6 @@ class BottomAndHead:
     def _held_out(self, batch: int) -> Batch:
         end = min((batch + 1) * BATCH_STUDIES, self._studies.held_out_count)
         return self._studies.held_out(np.arange(batch * BATCH_STUDIES, end))
-
-    def _shuffle(self, epoch: int) -> Indices:
-        count = self._job.studies_of(self._name)
-        return draws.permutation(count, "sample order", self._job.seed, self._secret, epoch)
 
 
 class _Pass:

@@ -175,12 +175,22 @@ class _Machine:
         return f"allows this job, whose network is {code}"
 
     def _data(self) -> str:
-        from splitledger.data.opening import open_unchanged
+        from splitledger.audit.disks import read_standing
+        from splitledger.data.opening import open_held
+        from splitledger.hospital.standing import Standing
 
         job, name, kept = self._job, self._config.name, self._credentials.studies
         secret = self._credentials.secret() if kept.exists() else b""  # it may have none yet
-        studies = open_unchanged(job, name, secret, kept)
+        studies, fingerprint = open_held(job, name, secret, kept)
         self._findings = len(studies.findings)
+        if fingerprint and fingerprint.changes:
+            if isinstance(standing := read_standing(Path(self._config.state)), Standing):
+                fingerprint.require_unread(standing.batches)
+            heading = (
+                "these studies have changed. The hospital will accept them as it starts, if the "
+                "log shows that no saved step has read them."
+            )
+            raise DoubtError(fingerprint.listed(heading, fingerprint.changes))
         return f"{job.studies_of(name):,} studies, {self._findings} findings"
 
     def _network(self) -> str:

@@ -23,6 +23,7 @@ from splitledger.learning.network.building import (
     network_of,
 )
 from splitledger.learning.network.parts import Part
+from splitledger.learning.studies import Floats
 from splitledger.learning.tensors import Tensors, decode, encode
 
 log = logging.getLogger(__name__)
@@ -136,19 +137,23 @@ def _check_loss(network: BuiltNetwork, logits: Tensor) -> None:
 
 
 def _check_missing_labels(network: BuiltNetwork, logits: Tensor) -> None:
-    """Only a warning, since an alliance may have every label."""
-    labels = torch.zeros_like(logits)
-    labels[0, 0] = torch.nan
-    try:
-        value = network.loss(logits, labels)
-        bears_it = bool((value + torch.autograd.grad(value, logits)[0]).isfinite().all())
-    except (RuntimeError, ValueError):
-        bears_it = False
-    if not bears_it:
+    """Only a warning, since an alliance may have every label. Each hospital tries its own."""
+    labels = np.zeros(logits.shape, np.float32)
+    labels[0, 0] = np.nan
+    if not loss_takes(network, labels):
         log.warning(
-            "The loss cannot take a missing label, which is NaN, so one empty cell in a hospital's "
-            "labels will stop that hospital. Leave `loss` out, or give it only the known labels."
+            "The loss cannot take a missing label, which is NaN, so a hospital with one empty cell "
+            "in its labels will not start. Leave `loss` out, or give it only the known labels."
         )
+
+
+def loss_takes(network: BuiltNetwork, labels: Floats) -> bool:
+    logits = torch.full(labels.shape, 0.5, requires_grad=True)
+    try:
+        value = network.loss(logits, torch.tensor(labels))
+        return bool((value + torch.autograd.grad(value, logits)[0]).isfinite().all())
+    except Exception:
+        return False
 
 
 def _check_repeats(

@@ -1,0 +1,99 @@
+"""A label that would stop a hospital is found beforehand, and unread studies may be corrected."""
+
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from splitledger.config.folder import RunFolder
+from splitledger.config.job import load_job
+from splitledger.config.network import NetworkChoice
+from splitledger.data.opening import open_held, open_studies, open_unchanged
+from splitledger.errors import BadInputError
+from splitledger.protocol.accounts import Batches
+from tests.alliance.kits import Kits
+from tests.clusters import splitledger
+from tests.faults.strikes import Strikes
+from tests.repository import ROOT
+from tests.scans.sites import make_scans, small_site
+
+NAME = "hospital-0"
+PLAIN_LOSS = NetworkChoice(
+    build="networks:build", path=str(ROOT / "tests/learning"), options={"spoilt": "plain loss"}
+)
+
+
+@pytest.mark.parametrize("held_out", [0, 1])
+def test_a_blank_that_the_loss_cannot_take_is_named(tmp_path: Path, held_out: int) -> None:
+    job, table = replace(small_site(tmp_path, 1), network=PLAIN_LOSS), tmp_path / "scans/labels.csv"
+    rows = f"file,held_out,effusion,mass\n0.png,{1 - held_out},0,1\n1.png,{held_out},1,"
+    table.write_text(rows)
+    with pytest.raises(BadInputError, match=r"Fill them in.*\n  1.png: `mass` is missing.$"):
+        open_studies(job, NAME)
+    table.write_text(rows + "0")
+    open_studies(job, NAME)
+
+
+def flip_label(table: Path, name: str) -> None:
+    rows = [row.split(",") for row in table.read_text().splitlines()]
+    [row] = [row for row in rows if row[0] == name]
+    row[2] = str(1 - int(row[2]))
+    table.write_text("\n".join(map(",".join, rows)))
+
+
+def test_only_the_batches_that_are_saved_hold_their_studies(tmp_path: Path) -> None:
+    job = load_job(make_scans(tmp_path, "--hospitals", 1, "--studies", 96))
+    job = replace(job, scans=job.scans.cached_in(tmp_path / "cache"))
+    table, kept = tmp_path / NAME / "labels.csv", tmp_path / "fingerprint"
+    _, first = open_held(job, NAME, b"secret", kept)
+    first.accept(Batches(6))
+    flip_label(table, name := first.names_in(1)[0])
+    flip_label(table, "00096.dcm")  # which is held out
+    with pytest.raises(BadInputError, match=f"or start it.*\n  {name}: has other labels$"):
+        open_unchanged(job, NAME, b"secret", kept)
+
+    studies, fingerprint = open_held(job, NAME, b"secret", kept)
+    [next_epoch] = [batch for batch in (3, 4, 5) if name in first.names_in(batch)]
+    for saved in (Batches(6, 2), Batches(6, 0, [1]), Batches(6, 1, [next_epoch])):
+        with pytest.raises(BadInputError, match=f"Put them back.*\n  {name}: has other labels$"):
+            fingerprint.accept(saved)
+    with pytest.raises(BadInputError, match="Put them back"):
+        studies.training(np.arange(96))
+    fingerprint.accept(Batches(6, 1, [2]))
+    studies.training(np.arange(96))
+    open_unchanged(job, NAME, b"secret", kept)
+
+
+def test_the_log_decides_what_may_be_corrected_and_not_the_hospitals_disk(tmp_path: Path) -> None:
+    job = make_scans(tmp_path, "--hospitals", 1, "--studies", 96, "--epochs", 1)
+    with Kits(tmp_path, "trunk_servers = 1", "in_flight = 1", job.read_text()) as kits:
+        kits.provision("--trial")
+        kits.start(*kits.job.members, *kits.job.servers)
+        kit, credentials = RunFolder(kits.kit(NAME)), kits.credentials(NAME)
+        strikes = Strikes(tmp_path, signal.SIGKILL)
+        strikes.arm("hospital.told")  # batch 0 is saved, and no checkpoint shows it
+        subprocess.run([*strikes.program(NAME), "start", kit.root], timeout=200)
+        assert strikes.struck("hospital.told")
+
+        _, taken = open_held(
+            kit.node(NAME).own_job(), NAME, credentials.secret(), credentials.studies
+        )
+        table = kit.scans(NAME) / "labels.csv"
+        read, unread = taken.names_in(0)[0], taken.names_in(2)[0]
+        flip_label(table, read)
+        flip_label(table, unread)
+        assert f"{unread}: has other labels" in splitledger("preflight", kit.root).stdout
+        for _ in ("with its gradient on its disk", "with no disk"):
+            said = splitledger("start", kit.root, status=2).stderr
+            assert f"{read}: has other labels" in said and unread not in said
+            shutil.rmtree(kit.state(NAME))
+
+        flip_label(table, read)
+        assert f"no saved step has read it: {unread}" in splitledger("start", kit.root).stderr
+        splitledger("replay", kit.root)
+        flip_label(table, unread)
+        assert f"{unread}: has other labels" in splitledger("start", kit.root, status=2).stderr
