@@ -21,8 +21,9 @@ from splitledger.storage.records import SqliteRecords, records_path
 from splitledger.transport.network import TlsNetwork
 from tests.ledger.rig import running_rig
 from tests.simulation.disk import Disk, FakeBlobFiles, FakeParts, FakeRecords, Harm
-from tests.simulation.ledger import FakeLedger, Log
+from tests.simulation.ledger import FakeLedger
 from tests.simulation.network import FakeNetwork, Wires
+from tests.simulation.raft import MEMBERS, Drive, Log
 from tests.simulation.world import Process, World
 
 SERVER, CLIENT = "trunk-0", "hospital-0"
@@ -151,7 +152,10 @@ class FakeBench:
 
     @contextlib.asynccontextmanager
     async def ledger(self) -> AsyncIterator[Ledger]:
-        yield FakeLedger(Log(self._wires, onlooker=mock.Mock()), self._process)
+        log = Log(self._wires, onlooker=mock.Mock())
+        for member in MEMBERS:
+            log.start(Process(self._world, member), Drive(), log.cluster, votes=True)
+        yield FakeLedger(log, self._process)
 
     @contextlib.asynccontextmanager
     async def served_by(self, handler: Handler) -> AsyncIterator[Network]:

@@ -7,7 +7,9 @@ a torn write into a lost one, by a checksum or a rename, so here it is lost whol
 
 import asyncio
 import enum
+import errno
 import functools
+import os
 from collections.abc import Callable, Hashable, Sequence
 
 from splitledger.protocol.models import Buffer
@@ -79,11 +81,18 @@ class Disk:
         self.shelves = self.records, self.blobs, self.parts = [Shelf() for _ in range(3)]
         self.slowness = 1.0
         self.failing = 0  # full, or its fsyncs fail
+        self.unreadable = 0  # for now: there is no descriptor or no memory, or an I/O error
         self.was_damaged = False
         self._sync_s = sync_s
 
     def delay_s(self) -> float:
         return self.world.about(self._sync_s * self.slowness)
+
+    def try_reading(self, what: str) -> None:
+        if self.unreadable and self.world.chance.random() < 0.8:
+            self.world.seen[f"{what} unreadable for now"] += 1
+            code = self.world.chance.choice([errno.EMFILE, errno.ENOMEM, errno.EIO, None])
+            raise OSError(code, os.strerror(code)) if code else MemoryError()
 
     def lose_power(self) -> None:
         for shelf in self.shelves:
@@ -182,6 +191,7 @@ class FakeBlobFiles(_Store):
 
     async def read(self, blob: Blob) -> tuple[bytes, bytes]:
         await asyncio.sleep(self._disk.delay_s() / 4)
+        self._disk.try_reading("blob")
         data = self._shelf.visible.get(blob, Harm.MISSING)
         if data is Harm.MISSING:
             raise FileNotFoundError(f"{blob.kind} {blob.label}")

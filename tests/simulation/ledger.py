@@ -1,53 +1,19 @@
-"""A ledger that keeps its contract and nothing more.
+"""A trunk server's end of the ledger, as `ledger/client.py` has it, without the HTTP.
 
-It never loses or reorders an entry that has landed: that is the gate's promise, checked in `spec/`.
-But a proposal may land twice, or long after its sender was told that nothing is known.
+A proposal may land twice, or long after its sender was told that nothing is known. A watch stays
+with one member, which may deliver an entry seconds after it was committed, and even after the
+others have founded a new cluster without it. Only a fence stops that.
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Iterable
-from typing import Protocol
+from collections.abc import AsyncIterator, Iterable
 
+from splitledger.errors import FatalError
+from splitledger.ledger.client import GIVE_UP_S, HEDGE_S, QUIET_S, STUCK_S
 from splitledger.protocol.messages import Office
 from splitledger.protocol.ports import LedgerUnavailableError, TrimmedError
-from tests.simulation.network import Wires
-from tests.simulation.world import Process, wake
-
-HOST = "ledger"
-_GIVE_UP_S = 5.0
-_RETRY_S = 0.4
-
-
-class Onlooker(Protocol):
-    def proposed(self, process: Process, proposal: bytes) -> None: ...
-
-    def landed(self, entry: bytes) -> None: ...
-
-    def trimmed(self, through: int) -> None: ...
-
-
-class Log:
-    def __init__(self, wires: Wires, onlooker: Onlooker) -> None:
-        self.wires, self.world = wires, wires.world
-        self.onlooker = onlooker
-        self.entries: list[bytes] = []
-        self.trimmed = 0
-        self.outages = 0
-        self.flakiness = 0.0  # the share of appends that go wrong in each of three ways
-        self.watchers: list[Callable[[], None]] = []
-
-    def land(self, entry: bytes) -> int:
-        self.entries.append(entry)
-        self.onlooker.landed(entry)
-        watchers, self.watchers = self.watchers, []
-        for watcher in watchers:
-            watcher()
-        return len(self.entries)
-
-    def land_late(self, entry: bytes) -> None:
-        self.world.after(
-            self.world.chance.choice([0.05, 0.5, 3]) * self.world.about(1), self.land, entry
-        )
+from tests.simulation.raft import MEMBERS, Etcd, Log
+from tests.simulation.world import Process
 
 
 class FakeLedger:
@@ -55,23 +21,24 @@ class FakeLedger:
         self._log, self._world = log, log.world
         self._process = process
         self._fences = 0
+        self._members = list(MEMBERS)  # in the order in which they are tried
 
     async def append(self, proposal: bytes, until_s: float = 0) -> int:
         log, chance = self._log, self._world.chance
         if not self._process.alive:
             raise asyncio.CancelledError
         log.onlooker.proposed(self._process, proposal)
-        if not self._is_in_touch() and chance.random() < 0.3:
+        if not self._in_touch() and chance.random() < 0.3:
             log.land_late(proposal)
-        await self._get_in_touch()
+        etcd = await self._get_in_touch()
         if chance.random() < log.flakiness:
             log.land_late(proposal)
             if chance.random() < 0.5:
                 await self._give_up()
         answer = self._process.create_future()
-        self._world.after(self._delay_s(), self._land, proposal, answer)
+        self._world.after(self._delay_s(etcd), self._land, etcd, proposal, answer)
         position = await answer
-        if not self._is_in_touch() or chance.random() < log.flakiness:
+        if position is None or not self._in_touch() or chance.random() < log.flakiness:
             await self._give_up()
         return position
 
@@ -79,10 +46,10 @@ class FakeLedger:
         return _Watch(self, after)
 
     async def trim(self, through: int) -> None:
-        await self._get_in_touch()
+        etcd = await self._get_in_touch()
         if self._process.alive:
             self._log.onlooker.trimmed(through)
-            self._log.trimmed = max(self._log.trimmed, through)
+            etcd.cluster.trimmed = max(etcd.cluster.trimmed, through)
 
     async def offices(self) -> dict[str, Office]:
         return {}
@@ -93,19 +60,26 @@ class FakeLedger:
     def fence(self) -> None:
         self._fences += 1
 
-    def _land(self, proposal: bytes, answer: asyncio.Future[int]) -> None:
+    def _land(self, etcd: Etcd, proposal: bytes, answer: asyncio.Future[int | None]) -> None:
         position = self._log.land(proposal)
-        self._world.after(self._delay_s(), lambda: answer.done() or answer.set_result(position))
+        self._world.after(self._delay_s(etcd), lambda: answer.done() or answer.set_result(position))
 
-    def _is_in_touch(self) -> bool:
-        reaches, host = self._log.wires.reaches, self._process.host
-        return not self._log.outages and reaches(host, HOST) and reaches(HOST, host)
+    def _in_touch(self) -> Etcd | None:
+        """A member that would answer a write. It is tried first next time."""
+        log, host = self._log, self._process.host
+        quorum = [] if log.outages or log.wires.starved[host] else log.committing()
+        for name in self._members if quorum else ():
+            if (etcd := log.etcds[name]) in quorum and etcd.votes and log.are_linked(host, name):
+                if name != self._members[0]:
+                    self._members.sort(key=lambda other: other != name)
+                return etcd
+        return None
 
-    async def _get_in_touch(self) -> None:
-        for _ in range(round(_GIVE_UP_S / _RETRY_S)):
-            if self._is_in_touch():
-                return
-            await asyncio.sleep(_RETRY_S)
+    async def _get_in_touch(self) -> Etcd:
+        for _ in range(round(GIVE_UP_S / HEDGE_S)):
+            if etcd := self._in_touch():
+                return etcd
+            await asyncio.sleep(HEDGE_S)
         raise LedgerUnavailableError("no member answered")
 
     async def _give_up(self) -> None:
@@ -113,39 +87,76 @@ class FakeLedger:
         await asyncio.sleep(self._world.about(0.3))
         raise LedgerUnavailableError("no member answered")
 
-    def _delay_s(self) -> float:
-        return self._log.wires.delay_s(self._process.host, HOST)
+    def _delay_s(self, etcd: Etcd) -> float:
+        return self._log.wires.delay_s(self._process.host, etcd.process.host)
 
 
 class _Watch:
     def __init__(self, ledger: FakeLedger, after: int) -> None:
-        self._ledger = ledger
+        self._ledger, self._log, self._world = ledger, ledger._log, ledger._world
         self._position = after
         self._fences = ledger._fences
+        self._etcd: Etcd | None = None
 
     def __aiter__(self) -> "_Watch":
         return self
 
     async def __anext__(self) -> list[bytes]:
-        ledger, log, world = self._ledger, self._ledger._log, self._ledger._world
-        if not ledger._process.alive:
+        if not self._ledger._process.alive:
             raise asyncio.CancelledError
-        arrived = ledger._process.create_future()
+        etcd = self._etcd = self._etcd or await self._open()
+        in_touch_s = level_s = self._world.now_s
+        while True:
+            entries = await self._receive(etcd)
+            if self._fences != self._ledger._fences:
+                self._world.seen["entry stopped by a fence"] += bool(entries)
+                raise LedgerUnavailableError("the ledger was fenced")
+            if entries:
+                return self._take(etcd, entries)
+            now_s, other = self._world.now_s, self._ledger._in_touch()
+            in_touch_s = now_s if other else in_touch_s
+            level_s = level_s if other and len(other.cluster.entries) > self._position else now_s
+            is_stuck = now_s - level_s > STUCK_S or now_s - in_touch_s > QUIET_S + GIVE_UP_S
+            if is_stuck or not etcd.runs:
+                self._ledger._members.sort(key=lambda name: name == etcd.process.name)
+                raise LedgerUnavailableError("the watch is stuck")
 
-        def send() -> None:
-            world.after(ledger._delay_s(), wake, arrived)
+    async def _open(self) -> Etcd:
+        etcd = await self._ledger._get_in_touch()
+        if (end := len(etcd.cluster.entries)) < self._position:
+            raise FatalError(
+                f"The ledger ends at {end}, but this server has seen {self._position}."
+            )
+        return etcd
 
-        if self._position < len(log.entries):
-            send()
-        else:
-            log.watchers.append(send)
-        await arrived
-        await ledger._get_in_touch()
-        if self._fences != ledger._fences:
-            raise LedgerUnavailableError("the ledger was fenced")
-        if self._position < log.trimmed:
-            world.seen["log was trimmed"] += 1
-            raise TrimmedError(log.trimmed)
-        entries = log.entries[self._position : self._position + world.chance.choice([1, 8, 1000])]
+    def _take(self, etcd: Etcd, entries: list[bytes]) -> list[bytes]:
+        if self._position < etcd.cluster.trimmed:
+            self._world.seen["log was trimmed"] += 1
+            raise TrimmedError(etcd.cluster.trimmed)
         self._position += len(entries)
         return entries
+
+    def _receive(self, etcd: Etcd) -> asyncio.Future[list[bytes]]:
+        """What the member sends next, or nothing if a beat passes first."""
+        ledger, log, world = self._ledger, self._log, self._world
+        arrived = ledger._process.create_future()
+
+        def deliver() -> None:
+            is_clear = not log.outages and log.wires.reaches(
+                etcd.process.host, ledger._process.host
+            )
+            end = min(etcd.folder.held, self._position + world.chance.choice([1, 8, 1000]))
+            entries = etcd.cluster.entries[self._position : end]
+            if entries and not (is_clear and etcd.works):
+                world.after(0.1, lambda: arrived.done() or arrived.set_result([]))
+            elif not arrived.done():
+                arrived.set_result(entries)
+
+        def send() -> None:
+            world.after(ledger._delay_s(etcd), deliver)
+
+        if self._position < etcd.folder.held or not etcd.runs:
+            send()
+        else:
+            etcd.watchers.append(send)
+        return arrived

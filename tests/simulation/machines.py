@@ -5,6 +5,7 @@ import functools
 import random
 import traceback
 from collections.abc import Callable, Sequence
+from typing import TypeVar
 
 from splitledger.concurrency import Waits, first_cause, now_s
 from splitledger.config.policy import Policy
@@ -17,13 +18,17 @@ from splitledger.protocol.ports import Args, DamagedError, Departure, HistoryLin
 from splitledger.storage.blobs import BlobStore
 from splitledger.trunk.server import ServerPorts, TrunkServer
 from tests.simulation.disk import Disk, FakeBlobFiles, FakeParts, FakeRecords
-from tests.simulation.ledger import FakeLedger, Log
+from tests.simulation.ledger import FakeLedger
+from tests.simulation.members import Member
 from tests.simulation.model import HospitalHashes, Overflows, TrunkHashes
 from tests.simulation.network import FakeNetwork, Wires
 from tests.simulation.oracle import RUN, Oracle
+from tests.simulation.raft import MEMBERS, Log
 from tests.simulation.replay import secret_of
 from tests.simulation.shape import Shape
 from tests.simulation.world import Process, World
+
+Node = TypeVar("Node", bound="Machine | Member")
 
 _TERMS = Begin("job", "hashes")
 
@@ -41,6 +46,10 @@ class Alliance:
         self.processes: list[Process] = []
         self.servers = [Machine(self, name, name) for name in shape.job.servers]
         self.hospitals = [Machine(self, name, name) for name in shape.job.hospitals]
+        self.members: list[Member] = []
+        for name in MEMBERS:
+            self.members.append(Member(name, self.log, self.members, self.spawn, shape.job.servers))
+            self.members[-1].start(in_the_first_cluster=True)
 
     def spawn(self, name: str, host: str = "", clock_rate: float = 1.0) -> Process:
         self.processes.append(Process(self.world, name, host, clock_rate))
@@ -63,14 +72,14 @@ class Alliance:
         """What the operator must do for a node that knows of no server that is left."""
         left = {each.name for each in self.in_the_run(self.servers)}
         left &= set(self.oracle.replay.servers_at("serving"))
-        for machine in self.in_the_run(self.servers + self.hospitals):
+        for machine in self.in_the_run([*self.servers, *self.hospitals, *self.members]):
             if machine.process and machine.network and not left & set(machine.network.servers):
                 self.world.seen["node file renewed"] += 1
                 machine.file = self.oracle.replay.job.servers
                 machine.go_down(power=False)
                 machine.come_up()
 
-    def in_the_run(self, machines: list["Machine"]) -> list["Machine"]:
+    def in_the_run(self, machines: list[Node]) -> list[Node]:
         retired = self.oracle.replay.retired
         return [each for each in machines if not each.is_gone and each.name not in retired]
 

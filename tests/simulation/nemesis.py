@@ -6,15 +6,18 @@ when a node reaches one of the points of `protocol/points.py`.
 """
 
 import asyncio
+import collections
+import copy
 import typing
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from splitledger.protocol.points import Point
 from splitledger.protocol.steps import Blob
-from tests.simulation import ledger
 from tests.simulation.disk import Contents, Harm
 from tests.simulation.machines import Alliance, Machine
+from tests.simulation.members import Member
 from tests.simulation.outsiders import Operator
+from tests.simulation.raft import MEMBERS, Folder
 from tests.simulation.shape import Role
 
 POINTS: tuple[Point, ...] = typing.get_args(Point)
@@ -23,7 +26,7 @@ Fault = Callable[[Machine], None]
 
 
 class Nemesis:
-    def __init__(self, alliance: Alliance, operator: Operator) -> None:
+    def __init__(self, alliance: Alliance, operator: Operator, is_against_the_ledger: bool) -> None:
         self._alliance = alliance
         self._world, self._chance = alliance.world, alliance.world.chance
         self._wires, self._replay = alliance.wires, alliance.oracle.replay
@@ -33,6 +36,9 @@ class Nemesis:
         self._has_drained = False
         self._images: dict[Machine, list[list[Contents]]] = {}
         self._last_loss: tuple[Machine, list[Blob], int] | None = None
+        self._half_retired: Machine | None = None  # by an order that may still take effect
+        self._member_images: dict[Member, list[list[Folder]]] = collections.defaultdict(list)
+        self._last_member_loss: Member | None = None
         self.victim: Machine | None = None  # of the last strike at a point
         self.stalls: list[Fault] = [self.kill, self.power, self.pause, self.isolate, self.fill_disk]
         self.faults: list[Fault] = [
@@ -42,8 +48,13 @@ class Nemesis:
             *(self.wipe, self.roll_back, self.damage, self.vanish, self.retire, self.twin),
             *(self.blackout, self.ledger_outage, self.flaky_ledger, self.snapshot, self.testimony),
             *(self.admit, self.add_server, self.drain, self.pause_run, self.prune),
-            self.retire_with_steps_on_their_way,
+            *(self.retire_with_steps_on_their_way, self.starve, self.starve_the_servers),
         ]
+        of_the_ledger = [self.strike_a_member, self.break_the_quorum, self.half_retire]
+        if is_against_the_ledger:
+            self.faults = [*of_the_ledger * 3, self.kill, self.pause, self.wipe, self.cut_link]
+        else:
+            self.faults += of_the_ledger
 
     async def rage(self) -> None:
         """Returns when every fault is over."""
@@ -55,6 +66,8 @@ class Nemesis:
             machines = self._alliance.in_the_run(self._alliance.servers + self._alliance.hospitals)
             for machine in machines:
                 self._images.setdefault(machine, []).append(machine.disk.image())
+            for member in self._alliance.members:
+                self._member_images[member].append(member.image())
             if chance.random() < 0.35:
                 self._armed[chance.choice(POINTS)] = chance.choice(kinds + self.stalls[:3])
             else:
@@ -106,6 +119,7 @@ class Nemesis:
         while self._unmended:
             await asyncio.sleep(0.1)
         self._armed.clear()
+        self._operator.is_calm = True
 
     def _strike(self, fault: Fault, machine: Machine) -> None:
         self._world.note("NEMESIS", fault.__name__, machine.host)
@@ -129,11 +143,11 @@ class Nemesis:
 
     # Processes.
 
-    def kill(self, machine: Machine) -> None:
+    def kill(self, machine: Machine | Member) -> None:
         machine.go_down(power=False)
         self._later(machine.come_up)
 
-    def power(self, machine: Machine) -> None:
+    def power(self, machine: Machine | Member) -> None:
         machine.go_down(power=True)
         self._later(machine.come_up)
 
@@ -144,11 +158,11 @@ class Nemesis:
         self._later(lambda: self.power(machine))
 
     def blackout(self, _: Machine) -> None:
-        self.ledger_outage(_)
-        for machine in self._alliance.servers + self._alliance.hospitals:
+        alliance = self._alliance
+        for machine in [*alliance.members, *alliance.servers, *alliance.hospitals]:
             self.power(machine)
 
-    def pause(self, machine: Machine) -> None:
+    def pause(self, machine: Machine | Member) -> None:
         if process := machine.process:
             process.pause()
             self._later(process.resume)
@@ -158,6 +172,23 @@ class Nemesis:
 
     def hang(self, machine: Machine) -> None:
         self._for_a_while(machine, "slowness", 1000)
+
+    def starve(self, machine: Machine) -> None:
+        """For a while it has no descriptors or no memory, or its disk gives I/O errors."""
+        chance = self._chance
+        self._for_a_while(machine.disk, "unreadable", 1)
+        if chance.random() < 0.5:
+            self.fill_disk(machine)
+        if chance.random() < 0.5:
+            self.take_descriptors(machine)
+
+    def starve_the_servers(self, _: Machine) -> None:
+        for server in self._alliance.servers:
+            self.starve(server)
+
+    def take_descriptors(self, machine: Machine | Member) -> None:
+        self._wires.starved[machine.host] += 1
+        self._later(lambda: self._wires.starved.subtract([machine.host]))
 
     def twin(self, machine: Machine) -> None:
         if not machine.is_server:
@@ -197,33 +228,46 @@ class Nemesis:
 
         self._armed["hospital.recorded"] = overtake
 
+    def half_retire(self, _: Machine) -> None:
+        """The operator gives a server up, often while the ledger is down, and then relents."""
+        servers = self._alliance.servers
+        server = self._chance.choice(servers)
+        if any(each.is_gone for each in servers) or not self._may_lose(server):
+            return
+        self._half_retired = server
+        if self._chance.random() < 0.7:
+            self.ledger_outage(server)
+        self._operator.think_better_of_retiring(server.name)
+
     # Links.
 
-    def isolate(self, machine: Machine) -> None:
+    def isolate(self, machine: Machine | Member) -> None:
         self._cut([machine.host], self._hosts())
 
     def leave_only_the_ledger(self, machine: Machine) -> None:
-        self._cut([machine.host], [host for host in self._hosts() if host != ledger.HOST])
+        self._cut([machine.host], [host for host in self._hosts() if host not in MEMBERS])
 
     def lose_the_ledger(self, machine: Machine) -> None:
-        self._cut([machine.host], [ledger.HOST])
+        self._cut([machine.host], list(MEMBERS))
 
     def lose_the_peers(self, machine: Machine) -> None:
         self._cut([machine.host], self._servers())
 
-    def cut_link(self, machine: Machine) -> None:
-        self._cut([machine.host], [self._chance.choice([*self._servers(), ledger.HOST])])
+    def cut_link(self, machine: Machine | Member) -> None:
+        self._cut(
+            [machine.host], self._chance.choice([*zip([*self._servers(), *MEMBERS]), MEMBERS])
+        )
 
     def partition(self, _: Machine) -> None:
         side = [host for host in self._hosts() if self._chance.random() < 0.5]
         self._cut(side, [host for host in self._hosts() if host not in side])
 
-    def slow_link(self, machine: Machine) -> None:
+    def slow_link(self, machine: Machine | Member) -> None:
         slowness, more = self._wires.slowness, self._chance.choice([5, 30])
         slowness[machine.host] += more
         self._later(lambda: slowness.update({machine.host: slowness[machine.host] - more}))
 
-    def _cut(self, near: list[str], far: list[str]) -> None:
+    def _cut(self, near: list[str], far: Sequence[str]) -> None:
         outward = [(one, other) for one in near for other in far if one != other]
         inward = [(other, one) for one, other in outward]
         links = self._chance.choice([outward + inward, outward + inward, outward, inward])
@@ -234,7 +278,7 @@ class Nemesis:
         return [server.name for server in self._alliance.servers]
 
     def _hosts(self) -> list[str]:
-        return [ledger.HOST, *self._servers(), *(each.host for each in self._alliance.hospitals)]
+        return [*MEMBERS, *self._servers(), *(each.host for each in self._alliance.hospitals)]
 
     # The ledger, and the operator.
 
@@ -243,6 +287,52 @@ class Nemesis:
 
     def flaky_ledger(self, _: Machine) -> None:
         self._for_a_while(self._alliance.log, "flakiness", 0.25)
+
+    def strike_a_member(self, _: Machine) -> None:
+        faults = [self.kill, self.power, self.pause, self.isolate, self.cut_link, self.slow_link]
+        faults += [self.fill_disk, self.slow_disk, self.take_descriptors, self.end_member]
+        faults += [self.swap_member_disk] * 3
+        self._strike(self._chance.choice(faults), self._chance.choice(self._alliance.members))
+
+    def break_the_quorum(self, _: Machine) -> None:
+        """Just as an entry is committed, which one member may not have yet, and no server."""
+        silent, lost, late = self._chance.sample(self._alliance.members, 3)
+        self.slow_disk(late)
+
+        def strike() -> None:
+            if self._operator.is_calm:
+                return
+            for member, faults in [
+                (silent, [self.pause, self.pause, self.isolate, self.power]),
+                (lost, [self.swap_member_disk, self.swap_member_disk, self.power]),
+                (late, [self.kill, self.kill, self.power, self.pause]),
+            ]:
+                self._strike(self._chance.choice(faults), member)
+
+        self._alliance.log.on_commit.append(strike)
+
+    def swap_member_disk(self, member: Member) -> None:
+        """For one that is empty, old or damaged."""
+        if self._may_lose_member(member):
+            old = self._chance.choice([[], *self._member_images[member]])
+            image = self._chance.choice([[], old, member.damaged_image()])
+            self.kill(member)
+            member.disk.folders = [copy.copy(folder) for folder in image]
+
+    def end_member(self, member: Member) -> None:
+        if self._may_lose_member(member):
+            member.is_gone = True
+            member.go_down(power=True)
+
+    def _may_lose_member(self, member: Member) -> bool:
+        """One between repairs. It is repaired when it votes again, and has the log."""
+        if last := self._last_member_loss:
+            quorum = self._alliance.log.committing()
+            if not any(e.process is last.process and e.votes and e.folder.term for e in quorum):
+                return False
+            self._world.seen["second ledger disk lost"] += 1
+        self._last_member_loss = member
+        return True
 
     def testimony(self, _: Machine) -> None:
         self._operator.take_testimony()
@@ -276,10 +366,10 @@ class Nemesis:
 
     # Disks.
 
-    def fill_disk(self, machine: Machine) -> None:
+    def fill_disk(self, machine: Machine | Member) -> None:
         self._for_a_while(machine.disk, "failing", 1)
 
-    def slow_disk(self, machine: Machine) -> None:
+    def slow_disk(self, machine: Machine | Member) -> None:
         self._for_a_while(machine.disk, "slowness", self._chance.choice([20, 200]))
 
     def hang_disk(self, machine: Machine) -> None:
@@ -305,6 +395,13 @@ class Nemesis:
         """Any hospital may lose its disk, and one trunk server between repairs."""
         if not machine.is_server:
             return True
+        if half := self._half_retired:
+            if half.name in self._replay.retired:
+                half.is_gone = True
+                self._last_loss = half, list(half.disk.blobs.visible), self._replay.position
+            elif half.name in self._alliance.oracle.proposed_retired or self._operator.is_heard:
+                return False
+            self._half_retired = None
         others = [server for server in self._staying() if server is not machine]
         was_alone = self._replay.fewest_servers == 1  # and so has things that are on one disk only
         if machine.is_gone or not others or was_alone or not self._is_repaired():

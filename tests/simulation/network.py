@@ -43,6 +43,7 @@ class Wires:
         self.cuts: collections.Counter[tuple[str, str]] = collections.Counter()
         self.slowness: dict[str, float] = collections.defaultdict(lambda: 1.0)
         self.dark: set[str] = set()  # hosts without power, which do not even hang up
+        self.starved: collections.Counter[str] = collections.Counter()  # hosts without descriptors
         self.ends: dict[End, None] = {}
         self._latency_s = latency_s
 
@@ -237,6 +238,12 @@ class FakeNetwork:
             is_refused = peer not in wires.dark and wires.reaches(peer, process.host)
             await asyncio.sleep(0.005 if is_refused else SILENCE_S)
             raise LinkError(f"cannot reach {peer}")
+        if (
+            wires.starved[process.host] or wires.starved[peer]
+        ) and wires.world.chance.random() < 0.5:
+            wires.world.seen["no descriptor for a connection"] += 1  # and none to use again
+            await asyncio.sleep(0.001 if wires.starved[process.host] else SILENCE_S)
+            raise LinkError(f"cannot reach {peer}: too many open files")
         near = End(wires, process, peer, SILENCE_S)
         far = End(wires, listener._process, process.name, SERVER_SILENCE_S)
         near.other, far.other, far.on_first_frame = far, near, listener._accept

@@ -4,6 +4,7 @@ It never asks a node what it believes. Each complaint begins with the promise th
 """
 
 import collections
+import itertools
 from dataclasses import dataclass, field
 
 from splitledger.config.job import Job
@@ -61,8 +62,14 @@ class Oracle:
         self.replay = Replay(world, job)
         self.disks: dict[str, list[Disk]] = collections.defaultdict(list)  # a twin has its own
         self.histories = collections.defaultdict(History, {n: History() for n in job.hospitals})
+        self.proposed_retired: set[str] = set()
         self._world, self._require = world, world.require
         self._links = [first_link(RUN)]
+        self._landed: list[tuple[bytes, float]] = []  # and when
+        self._first_job = job
+        self._relied_on = (
+            0  # the furthest position that a hospital or an operator was told is final
+        )
         self._grants: dict[StepId, tuple[Process, float]] = {}
         self._in_time: set[StepId] = set()  # whose Save the ledger took while the lease ran
         self._dismissed: set[str] = set()  # by the operator
@@ -104,10 +111,13 @@ class Oracle:
             case messages.Log() if message.entries:
                 self._world.seen["log copied from a peer"] += 1
             case Testimony():
-                is_true = all(self._links[at] == link for at, link in message.links.items())
+                is_true = end.process.name in self.replay.retired or all(
+                    self._links[at : at + 1] == [link] for at, link in message.links.items()
+                )
                 self._require(is_true, f"witness: {end.process.name} testifies to another log")
             case Status():
                 self._check_snapshots(message)
+                self._relied_on = max(self._relied_on, message.witnessed[0])
 
     def _left_hospital(self, name: str, message: Message, payload: bytes) -> None:
         self._require(
@@ -140,6 +150,7 @@ class Oracle:
 
     def _told(self, news: News) -> None:
         for item in news.items:
+            self._relied_on = max(self._relied_on, item.position)
             self._require(
                 self._logged_on(item.position) >= self._enough(2),
                 f"witness: a hospital is told of entry {item.position}, which too few disks have",
@@ -168,7 +179,9 @@ class Oracle:
     # The ledger.
 
     def proposed(self, process: Process, proposal: bytes) -> None:
-        match decode_entry(proposal):
+        if isinstance(entry := decode_entry(proposal), Retire):
+            self.proposed_retired.add(entry.node)
+        match entry:
             case Retire(node=node) if node not in self._dismissed:
                 self._check_absence(node, process.name)
 
@@ -196,6 +209,7 @@ class Oracle:
 
     def landed(self, data: bytes) -> None:
         entry = decode_entry(data)
+        self._landed.append((data, self._world.now_s))
         self._links.append(next_link(self._links[-1], data))
         self.replay.position += 1
         if isinstance(entry, Bundle):
@@ -232,6 +246,40 @@ class Oracle:
                     f"durable: {entry.party} files a part that is not on its disk",
                 )
         replay.read(entry)
+
+    def founded(self, entries: list[bytes]) -> None:
+        """A new cluster may lack what was committed but never witnessed, and may have a tail."""
+        pairs = zip(self._landed, entries, strict=False)
+        kept = len(list(itertools.takewhile(lambda pair: pair[0][0] == pair[1], pairs)))
+        if kept < len(self._landed):
+            self._world.seen["committed entry lost at a founding"] += 1
+            self._world.note("ledger", "loses all after", kept)
+            self._require(
+                self._relied_on <= kept and self._logged_on(kept + 1) < self._enough(2),
+                f"durable: the ledger is founded without entry {kept + 1}, which was witnessed",
+            )
+            self._go_back_to(kept)
+        self._world.seen["tail carried over by a founding"] += kept < len(entries)
+        for entry in entries[kept:]:
+            self.landed(entry)
+
+    def _go_back_to(self, position: int) -> None:
+        """Reads the log again from its start, and sees that nothing was deleted too soon."""
+        world, landed = self._world, self._landed[:position]
+        outside = world.now_s, world.trace, world.seen
+        world.trace, world.seen = None, collections.Counter()
+        self.replay.__init__(world, self._first_job)  # in place, as others hold it
+        self._landed, self._links = [], self._links[:1]
+        self._read = self.replay.read  # what was true of the disks then need not be now
+        for entry, world.now_s in landed:
+            self.landed(entry)
+        del self._read
+        world.now_s, world.trace, world.seen = outside
+        for disk in self._disks_of(list(self.replay.stages)):
+            lost = disk.records.lost
+            disk.records.lost = {k: v for k, v in lost.items() if k[0] != "log" or k[1] <= position}
+        for blob in self.replay.needed:
+            self._check_copies(blob)
 
     def trimmed(self, through: int) -> None:
         self._require(

@@ -1,109 +1,120 @@
-"""Whoever speaks to the trunk servers from outside: the operator, and a ledger member's gate."""
+"""The operator, who gives the production commands of `operations/`, each in a process of its own.
+
+A command may be killed or time out at any moment, and may be given twice at once. Most are then
+given again until they succeed, as their error messages advise. Some never are.
+"""
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import Any, Literal
+from unittest import mock
 
-from splitledger.protocol.entries import (
-    Add,
-    Admit,
-    Drain,
-    Mark,
-    Order,
-    Pause,
-    Prune,
-    Resume,
-    Retire,
-)
-from splitledger.protocol.messages import (
-    Done,
-    Inspect,
-    Message,
-    Propose,
-    Status,
-    Testify,
-    Testimony,
-)
+from splitledger.errors import BadInputError, FatalError
+from splitledger.operations import operator as connection
+from splitledger.operations import orders
+from splitledger.protocol.messages import Inspect, Message, Status, Testify, Testimony
 from splitledger.protocol.ports import LinkError, M
 from tests.simulation.machines import Alliance
 from tests.simulation.network import FakeNetwork
+from tests.simulation.world import Process
+
+Order = Callable[..., Awaitable[object]]
+Ending = Literal["done", "refused", "cut short"]
 
 
 class Operator:
     def __init__(self, alliance: Alliance) -> None:
         self._alliance = alliance
-        self._replay = alliance.oracle.replay
+        self._world, self._replay = alliance.world, alliance.oracle.replay
         self._desk = alliance.spawn("operator")
         self._gate = alliance.spawn("ledger-0")
         self.holds = 0  # pauses that it has yet to try to end
+        self.is_calm = False  # from then on it cuts no command short
+        self._given_up: Process | None = None  # the last `retire` that it thought better of
         self._errands: list[asyncio.Task[object]] = []
+        self._retiring: set[str] = set()
 
     def snapshot(self) -> None:
-        replay, number = self._replay, len(self._replay.markers)
-        self._insist(Mark(number), lambda: len(replay.markers) > number or replay.is_closing)
+        self._begin(self._give(orders.snapshot, 0))
 
     def retire(self, node: str) -> None:
-        self._insist(Retire(node), lambda: node in self._replay.retired)
+        if node not in self._retiring:
+            self._retiring.add(node)
+            self._begin(self._insist(lambda: False, orders.retire, node))
+
+    def think_better_of_retiring(self, node: str) -> None:
+        """Gives the command, stops it, and never gives it again. It may have taken effect."""
+        self._given_up = process = self._alliance.spawn("operator")
+        self._begin(self._run_in(process, self._world.about(1.5), orders.retire, node))
+
+    @property
+    def is_heard(self) -> bool:
+        """Whether that command still runs, or a server may have something of it to act on."""
+        process, servers = self._given_up, self._alliance.servers
+        return (
+            process.alive
+            or any(process in (end.process, end.other.process) for end in self._alliance.wires.ends)
+            or any(server.process and server.process.pauses for server in servers)
+        )
 
     def admit(self, studies: int) -> None:
         replay, name = self._replay, f"hospital-{len(self._replay.sites)}"
-        self._insist(Admit(name, studies), lambda: name in replay.sites or replay.is_closing)
-        self._errands.append(self._desk.create_task(self._welcome(name)))
+
+        async def admit() -> None:
+            await self._insist(
+                lambda: name in replay.sites or replay.is_closing, orders.admit, name, studies
+            )
+            if name in replay.sites:
+                self._alliance.welcome(name)
+
+        self._begin(admit())
 
     def add_server(self) -> None:
         replay, name = self._replay, f"trunk-{len(self._replay.stages)}"
-        self._insist(Add(name, f"{name}:1"), lambda: name in replay.stages)
+        self._begin(
+            self._insist(lambda: name in replay.stages, orders.add_server, name, f"{name}:1")
+        )
         self._alliance.welcome(name)  # perhaps before the log has heard of it
 
     def drain(self, server: str) -> None:
-        replay = self._replay
-        if (before := replay.stages.get(server)) and before[0] == "serving":
-            self._insist(
-                Drain(server, before[1]),
-                lambda: replay.stages[server] != before or len(replay.servers_at("serving")) <= 2,
-            )
+        self._begin(self._give(orders.drain, server))
 
     def pause(self, for_s: float) -> None:
-        replay, number = self._replay, self._replay.pauses
-
-        async def resume() -> None:
-            while replay.pauses == number:
-                await asyncio.sleep(0.1)
+        async def pause() -> None:
+            await self._give(orders.pause)
             self.holds += 1
             await asyncio.sleep(for_s)
             self.holds -= 1
-            self._insist(
-                Resume(number), lambda: replay.saved_in_pause is None or replay.pauses > number + 1
-            )
+            await self._insist(lambda: False, orders.resume)
 
-        if replay.saved_in_pause is None:
-            self._insist(Pause(number), lambda: replay.pauses > number)
-            self._errands.append(self._desk.create_task(resume()))
+        self._begin(pause())
 
     def prune(self) -> None:
-        """Takes a snapshot, and prunes to it as soon as it can, though not for ever after."""
-        replay, number = self._replay, len(self._replay.markers)
+        """Takes a snapshot, and prunes to it if that is soon complete."""
 
-        async def keep_asking() -> None:
-            for _ in range(20):
-                await asyncio.sleep(0.2)
-                if number < len(replay.markers):
-                    server = self._alliance.world.chance.choice(replay.job.servers)
-                    await self._ask(server, Propose(Prune(number)), Done)
+        async def prune(operator: connection.Operator) -> None:
+            await orders.snapshot(operator, 4.0)
+            await orders.prune(operator, orders.snapshot_to_prune_to(await operator.newest(), None))
 
-        self.snapshot()
-        self._errands.append(self._desk.create_task(keep_asking()))
-
-    async def _welcome(self, hospital: str) -> None:
-        while hospital not in self._replay.sites and not self._replay.is_closing:
-            await asyncio.sleep(0.1)
-        if hospital in self._replay.sites:
-            self._alliance.welcome(hospital)
+        self._begin(self._give(prune))
 
     def take_testimony(self) -> None:
         for server in self._replay.job.servers:
             question = Testify((self._replay.position // 2,))
             self._errands.append(self._gate.create_task(self._ask(server, question, Testimony)))
+
+    def look_after(self) -> None:
+        """Does what the nodes' own messages ask of an operator."""
+        alliance = self._alliance
+        alliance.renew_stale_files()
+        while alliance.beyond_rebuilding:
+            self.retire(alliance.beyond_rebuilding.pop())
+        for server in alliance.servers:
+            if server.is_gone and any(server.name in each.waits_for for each in alliance.members):
+                self.retire(server.name)
+        if self.is_idle and self._replay.saved_in_pause is not None:
+            self._begin(self._give(orders.resume))  # a pause that was cut short has landed
 
     @property
     def is_idle(self) -> bool:
@@ -126,16 +137,65 @@ class Operator:
             replay.pruned,
         )
 
-    def _insist(self, entry: Order, has_counted: Callable[[], bool]) -> None:
-        """Asks every server at once, so that the dead ones cost no time."""
+    def _begin(self, errand: Coroutine[Any, Any, object]) -> None:
+        self._errands.append(self._desk.create_task(errand))
 
-        async def insist(server: str) -> None:
-            while not has_counted():
-                await self._ask(server, Propose(entry), Done)
-                await asyncio.sleep(0.1)
+    async def _insist(self, is_moot: Callable[[], bool], order: Order, *arguments: object) -> None:
+        while (ending := await self._give(order, *arguments)) != "done":
+            if ending == "refused" and is_moot():
+                return
+            await asyncio.sleep(0.2)
 
-        for server in self._alliance.servers:
-            self._errands.append(self._desk.create_task(insist(server.name)))
+    async def _give(self, order: Order, *arguments: object) -> Ending:
+        def patience_s() -> float:
+            if self.is_calm or chance.random() < 0.6:
+                return orders.PATIENCE_S
+            return self._world.about(chance.choice([0.01, 0.05, 0.3, 2]))
+
+        chance = self._world.chance
+        if not self.is_calm and chance.random() < 0.25:
+            self._world.seen["command given twice"] += 1
+            self._begin(self._run(patience_s(), order, *arguments))
+        return await self._run(patience_s(), order, *arguments)
+
+    async def _run(self, patience_s: float, order: Order, *arguments: object) -> Ending:
+        return await self._run_in(self._alliance.spawn("operator"), patience_s, order, *arguments)
+
+    async def _run_in(
+        self, process: Process, patience_s: float, order: Order, *arguments: object
+    ) -> Ending:
+        self._world.note("operator", "gives", order.__name__, *arguments)
+        command = process.create_task(self._command(process, order, *arguments))
+        until_s = self._world.now_s + patience_s
+        while not command.done() and (left_s := until_s - self._world.now_s) > 0:
+            await asyncio.sleep(min(left_s, 0.05))
+        if not command.done() and self._world.chance.random() < 0.5:
+            process.call_soon(command.cancel)  # as by a timeout or Ctrl-C, which let it clean up
+            await asyncio.sleep(0.01)
+        process.kill()
+        self._alliance.wires.refresh()
+        ending = command.result() if command.done() and not command.cancelled() else "cut short"
+        self._world.note("operator", order.__name__, *arguments, "is", ending)
+        self._world.seen[f"command {ending}"] += 1
+        return ending
+
+    async def _command(self, process: Process, order: Order, *arguments: object) -> Ending:
+        """What `orders.give` does."""
+        network = FakeNetwork(self._alliance.wires, process, self._replay.job.servers)
+        with mock.patch.multiple(
+            connection, Credentials=mock.Mock(), TlsNetwork=lambda *_, **__: network
+        ):
+            operator = connection.Operator(mock.Mock(credentials=""))
+        try:
+            if not await operator.finds_a_server():
+                return "cut short"
+            await order(operator, *arguments)
+        except (BadInputError, FatalError) as error:
+            self._world.note("operator", error)
+            return "refused"
+        except Exception as error:
+            self._world.require(not process.alive, f"crash: {order.__name__} fails with {error!r}")
+        return "done"
 
     async def _ask(self, server: str, question: Message, answer: type[M]) -> M | None:
         network = FakeNetwork(self._alliance.wires, asyncio.get_running_loop(), [server])

@@ -4,7 +4,9 @@ import asyncio
 import collections
 import itertools
 from dataclasses import dataclass
+from unittest import mock
 
+from splitledger.ledger.member import whereabouts
 from splitledger.protocol import points
 from tests.simulation.machines import Alliance
 from tests.simulation.nemesis import Nemesis
@@ -13,6 +15,8 @@ from tests.simulation.shape import Role, Shape
 from tests.simulation.world import World
 
 STALLED: dict[int, Role] = {8: "trunk", 9: "hospital"}  # by the seed's last digit
+AGAINST_THE_LEDGER = 7  # likewise
+LARGE_EVERY = 250  # seeds, of which one has 40 hospitals and 16 servers
 STALL_COST_S = {"hospital": 2.0, "trunk": 5.0}
 RESUME_S = 15.0  # from the end of the last fault to the next saved step
 FINISH_S = 90.0  # and to the end of the job
@@ -30,15 +34,15 @@ class Result:
 
 def simulate(seed: int, tracing: bool = False) -> Result:
     world = World(seed, tracing)
-    shape = Shape.draw(world.chance, STALLED.get(seed % 10))
+    shape = Shape.draw(world.chance, STALLED.get(seed % 10), seed % LARGE_EVERY == 125)
     world.note("shape", shape)
     alliance = Alliance(world, shape)
     operator = Operator(alliance)
-    nemesis = Nemesis(alliance, operator)
+    nemesis = Nemesis(alliance, operator, seed % 10 == AGAINST_THE_LEDGER)
     story = alliance.spawn("operator").create_task(_story(alliance, operator, nemesis))
     points.observers.append(nemesis.reached)
     try:
-        with shape.constants_set():
+        with shape.constants_set(), mock.patch.object(whereabouts, "random", world.chance):
             world.run(is_over=story.done)
         gap_s = story.result() if story.done() else 0.0
         return Result(seed, world.failure, +world.seen, world.now_s, gap_s, world.trace)
@@ -63,9 +67,7 @@ async def _story(alliance: Alliance, operator: Operator, nemesis: Nemesis) -> fl
             world.now_s - calm_s < (FINISH_S if has_resumed else RESUME_S),
             f"progress: {world.now_s - calm_s:.0f} s after the faults, still waiting for {awaited}",
         )
-        alliance.renew_stale_files()
-        while alliance.beyond_rebuilding:
-            operator.retire(alliance.beyond_rebuilding.pop())
+        operator.look_after()
         await asyncio.sleep(0.25)
     alliance.oracle.check_end(
         [machine.name for machine in alliance.in_the_run(alliance.servers)],

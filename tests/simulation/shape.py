@@ -11,6 +11,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Literal
 
+import msgspec
+
 from splitledger.config.job import Job
 from splitledger.config.training import Training
 
@@ -49,15 +51,16 @@ class Shape:
     constants: dict[str, float]
 
     @classmethod
-    def draw(cls, chance: random.Random, stalled: Role | None) -> "Shape":
+    def draw(cls, chance: random.Random, stalled: Role | None, is_large: bool) -> "Shape":
         choice = chance.choice
         constants = {}
         for names, values in _CONSTANTS.items():
             constants |= dict.fromkeys(names, choice(values))
         length = choice([1] * 9 + [4])
+        job = _stall_job(chance, stalled) if stalled else _job(chance, 400 * length)
         return cls(
-            job=_stall_job(chance, stalled) if stalled else _job(chance, 400 * length),
-            faults=chance.randint(2, 12) * length,
+            job=_enlarged(job, chance) if is_large else job,
+            faults=chance.randint(2, 12) * (3 if is_large else length),
             slots=choice([1, 2, 8]),
             latency_s=0.002 if stalled else choice([0.001, 0.004, 0.012]),
             sync_s=0.002 if stalled else choice([0.001, 0.005, 0.02]),
@@ -95,6 +98,12 @@ def _job(chance: random.Random, most_studies: int) -> Job:
             round_steps=round_steps, staleness_steps=round_steps - 1 + choice([0, 2, 16])
         ),
     )
+
+
+def _enlarged(job: Job, chance: random.Random) -> Job:
+    """As many nodes as the main job has."""
+    studies = tuple(chance.randint(1, 400 // job.epochs) for _ in range(40))
+    return msgspec.structs.replace(job, studies=studies, trunk_servers=16)
 
 
 def _stall_job(chance: random.Random, stalled: Role) -> Job:

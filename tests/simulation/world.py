@@ -173,6 +173,13 @@ class Process(asyncio.AbstractEventLoop):
     def create_task(self, coro: Coroutine, **_: Any) -> asyncio.Task:
         return _Task(coro, self)
 
+    def run_in_executor(self, _: None, function: Callable[..., object], *args: object) -> Any:
+        async def compute() -> object:
+            await asyncio.sleep(self.world.about(0.005))
+            return function(*args)
+
+        return self.create_task(compute())
+
     def get_debug(self) -> bool:
         return False
 

@@ -1,0 +1,209 @@
+"""The ledger's members: the production gate, in front of the etcds of `raft.py`.
+
+Whether to found a cluster, and from which copy of the log, is decided by the real `Gate`, `Desk`
+and rules, on the real servers' testimony. What `member/process.py` does around them is modelled:
+it runs one etcd until that is of no use, and deletes older folders once that one votes.
+"""
+
+import asyncio
+import contextlib
+import copy
+import traceback
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from splitledger.concurrency import first_cause, now_s, race
+from splitledger.config import node
+from splitledger.ledger.member.desk import Desk, Desks, Invitation
+from splitledger.ledger.member.gate import RETRY_S, Admission, Gate
+from splitledger.ledger.member.process import PATIENCE_S
+from splitledger.ledger.member.rules import Copy
+from splitledger.ledger.member.whereabouts import Whereabouts
+from tests.simulation.network import FakeNetwork
+from tests.simulation.oracle import RUN
+from tests.simulation.raft import BEAT_S, MEMBERS, Drive, Etcd, Folder, Log
+from tests.simulation.world import Process
+
+_PLACES = {name: node.Member(client=f"{name}:1", peer=f"{name}:2") for name in MEMBERS}
+_ANSWER_S = 1.0
+_TURNS_APART = 4
+
+
+class Member:
+    def __init__(
+        self,
+        name: str,
+        log: Log,
+        members: list["Member"],
+        spawn: Callable[[str], Process],
+        file: Sequence[str],
+    ) -> None:
+        self.name = self.host = name
+        self.log = log
+        self.members = members
+        self.file = file  # the servers that its node file names
+        self.disk = Drive()
+        self.process: Process | None = None
+        self.network: FakeNetwork | None = None
+        self.desk: Desk | None = None
+        self.waits_for = ""
+        self.is_gone = False
+        self._world, self._spawn = log.world, spawn
+        self._outages = 0
+
+    def start(self, in_the_first_cluster: bool = False) -> None:
+        self.log.wires.dark.discard(self.host)
+        self.process = process = self._spawn(self.name)
+        etcd = None
+        if in_the_first_cluster:
+            etcd = self.log.start(process, self.disk, self.log.cluster, votes=True)
+        self._task = process.create_task(self._run(process, etcd))
+
+    def go_down(self, power: bool) -> None:
+        self._outages += 1
+        if power:
+            self.log.wires.dark.add(self.host)
+        if self.process:
+            self.process.kill()
+            self.process = self.desk = None
+            self.log.wires.refresh()
+
+    def come_up(self) -> None:
+        self._outages -= 1
+        if not self._outages and not self.is_gone:
+            self._world.note(self.host, "starts")
+            self.start()
+
+    def image(self) -> list[Folder]:
+        return [copy.copy(folder) for folder in self.disk.folders]
+
+    def damaged_image(self) -> list[Folder]:
+        """A folder that fails its checksums counts as lost, and a damaged log ends early."""
+        chance = self._world.chance
+        image = [folder for folder in self.image() if chance.random() < 0.7]
+        for folder in image:
+            folder.held, folder.tail = chance.randint(folder.trimmed, folder.held), ()
+        return image
+
+    def hears(self, other: "Member") -> bool:
+        is_awake = other.process is not None and not other.process.pauses
+        is_starved = self.log.wires.starved[self.host] or self.log.wires.starved[other.host]
+        return is_awake and not is_starved and self.log.are_linked(self.host, other.host)
+
+    async def _run(self, process: Process, etcd: Etcd | None) -> None:
+        self.network = network = FakeNetwork(self.log.wires, process, self.file)
+        servers = {server: f"{server}:1" for server in self.file}
+        paths = dict.fromkeys(["job", "credentials", "state"], "")
+        config = node.NodeConfig(name=self.name, run=RUN, servers=servers, members=_PLACES, **paths)
+        whereabouts = Whereabouts(config, network)
+        try:
+            await race(self._live(process, _Gate(self, whereabouts), etcd), whereabouts.run())
+        except Exception as error:
+            story = "".join(traceback.format_exception(cause := first_cause(error)))
+            complaint = f"crash: {self.host} stops with {cause!r}\n{story}"
+            self._world.require(not process.alive, complaint)
+
+    async def _live(self, process: Process, gate: Gate, etcd: Etcd | None) -> None:
+        while True:
+            if etcd:
+                await self._until_useless(etcd)
+                self._world.note(self.host, "gives its etcd up")
+                etcd.is_stopped = True
+            while self.disk.failing:
+                await asyncio.sleep(0.5)
+            self.desk = Desk(self.name, self._read_copies())
+            way_in = await gate.way_in(self.desk)
+            self.desk, self.waits_for = None, ""
+            etcd = self._start_etcd(process, way_in)
+
+    def _read_copies(self) -> list[Copy]:
+        folders = [folder for folder in self.disk.folders if folder.term]
+        self.disk.folders, useful = [], []
+        for folder in sorted(folders, key=lambda each: each.as_copy().rank, reverse=True):
+            if not any(other.descends_from(folder.as_copy()) for other in useful):
+                useful.append(folder.as_copy())
+                self.disk.folders.append(folder)
+        return useful
+
+    def _start_etcd(self, process: Process, way_in: Invitation | Admission) -> Etcd:
+        log = self.log
+        if isinstance(way_in, Admission):
+            self._world.note(self.host, "joins")
+            self._world.seen["member joined"] += 1
+            return log.start(process, self.disk, log.cluster, votes=False)
+        founding = way_in.founding
+        self._world.note(self.host, "founds at", founding.position, "with", *way_in.spells)
+        self._world.seen[f"ledger founded by {len(way_in.spells)}"] += 1
+        cluster = log.cluster_founded(founding.lineage, founding.trimmed, way_in.carried)
+        return log.start(process, self.disk, cluster, votes=True)
+
+    async def _until_useless(self, etcd: Etcd) -> None:
+        committed_s = now_s()
+        while True:
+            await asyncio.sleep(2 * BEAT_S)
+            if etcd in self.log.committing():
+                committed_s = now_s()
+                if etcd.votes and etcd.folder.term:
+                    self.disk.folders = [etcd.folder]
+                continue
+            others = [each for each in self.members if each is not self and self.hears(each)]
+            has_moved_on = self.log.committing() and self.log.cluster is not etcd.cluster
+            turns = 1 if has_moved_on or any(each.desk for each in others) else _TURNS_APART
+            if others and now_s() - committed_s > turns * PATIENCE_S:
+                return
+
+    def say_waiting(self, on: str) -> None:
+        if on != self.waits_for:
+            self._world.note(self.host, "waits for", on)
+        self.waits_for = on
+
+
+class _Gate(Gate):
+    def __init__(self, member: Member, whereabouts: Whereabouts) -> None:
+        super().__init__(whereabouts, None, member.network, member.say_waiting)
+        self.desks = _Desks(member, whereabouts)
+        self._member = member
+
+    async def _join(self) -> Admission:
+        member = self._member
+
+        def is_welcome() -> bool:
+            quorum = [etcd.process for etcd in member.log.committing()]
+            return any(member.hears(other) for other in member.members if other.process in quorum)
+
+        while True:
+            await asyncio.sleep(RETRY_S)
+            if is_welcome():
+                with contextlib.suppress(TimeoutError):
+                    await self._refresh()
+                    if is_welcome():
+                        return Admission(list(MEMBERS), 0)
+
+
+class _Desks(Desks):
+    def __init__(self, member: Member, whereabouts: Whereabouts) -> None:
+        super().__init__(whereabouts, None)
+        self._member = member
+
+    async def _ask(self, member: str, question: str, body: Any, *_: object) -> Any:
+        """The question may be lost, or else the answer to it."""
+        other = self._member.members[MEMBERS.index(member)]
+        if not await self._crosses_to(other) or not other.desk or other.desk.invitation.done():
+            return None
+        match question:
+            case "spell":
+                reply = other.desk.spell
+            case "copies":
+                reply = other.desk.copies if body == other.desk.spell else None
+            case "invitation":
+                reply = other.desk.accept(body)
+        return reply if await self._crosses_to(other) else None
+
+    async def _crosses_to(self, other: Member) -> bool:
+        wires = self._member.log.wires
+        await asyncio.sleep(wires.delay_s(self._member.host, other.host))
+        if self._member.hears(other):
+            return True
+        if other.process or other.host in wires.dark:
+            await asyncio.sleep(_ANSWER_S)
+        return False
