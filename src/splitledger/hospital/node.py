@@ -22,7 +22,7 @@ from splitledger.errors import FatalError
 from splitledger.hospital.attempt import Attempt, Attempts
 from splitledger.hospital.boundary import Boundary
 from splitledger.hospital.history import History
-from splitledger.hospital.home import HomeServer
+from splitledger.hospital.home import HomeServer, RetiredError
 from splitledger.hospital.rebuilding import Rebuilder
 from splitledger.hospital.refusals import Refusals
 from splitledger.hospital.scoring import Scorer
@@ -120,7 +120,16 @@ class Hospital:
         if self.standing.scored:
             return
         await self._history.resume(self.standing.cursor(self._name))
-        await race(self._train(), self._history.keep_writing())
+        await race(self._train_or_report(), self._history.keep_writing())
+
+    async def _train_or_report(self) -> None:
+        try:
+            await self._train()
+        except* RetiredError:
+            while self._history.open:  # only the feed knows which of them were saved
+                await self._report_ahead()
+            await self._history.sync()
+            raise
 
     async def _train(self) -> None:
         async with self._tasks, self._rebuilder, contextlib.AsyncExitStack() as ending:
