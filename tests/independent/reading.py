@@ -130,7 +130,7 @@ class Reading:
 
     def _save(self, *fields) -> None:
         (hospital, incarnation, sequence), _ = fields[0]
-        joined, oldest = self._cursors[hospital]
+        joined, oldest = self.cursors[hospital]
         if incarnation == joined and oldest <= sequence < oldest + self._job.in_flight:
             self._prepared.setdefault((hospital, incarnation, sequence), Save(*fields))
 
