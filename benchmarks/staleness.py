@@ -22,10 +22,11 @@ from splitledger.learning import numerics
 numerics.pin()  # before torch is imported
 
 # ruff: noqa: E402
-from splitledger.audit.baseline import THREADS, mock_secret, summarise
+from splitledger.audit.baseline import THREADS, mock_secret
 from splitledger.audit.models import evaluate, train_step
 from splitledger.config.job import Job, load_job
 from splitledger.data.opening import open_hospital
+from splitledger.learning.scores import summarise
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.models import HospitalModel, RoundFacts
 from splitledger.protocol.rounds import round_span, step_weight

@@ -5,7 +5,6 @@ computed side by side on the same weights, which makes it one large batch and us
 """
 
 import math
-import statistics
 from concurrent.futures import Executor, ThreadPoolExecutor
 from itertools import repeat
 from typing import Any
@@ -19,10 +18,11 @@ from splitledger.data.opening import open_studies
 from splitledger.errors import BadInputError
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.hyperparameters import hospital_rules
+from splitledger.learning.scores import summarise
 from splitledger.learning.studies import Batch, Indices, Studies
 from splitledger.learning.tensors import decode, encode
 from splitledger.learning.trunk import Trunk
-from splitledger.protocol.models import RoundFacts, Scores
+from splitledger.protocol.models import RoundFacts
 
 THREADS = 4  # more only queue for the interpreter's lock, and are slower
 
@@ -56,16 +56,6 @@ def check_hospital(job: Job, name: str | None, option: str) -> None:
 def mock_secret(job: Job, name: str) -> bytes:
     """Stands in for a hospital's secret where there is nobody to keep it from."""
     return f"{job.seed}/{name}".encode()
-
-
-def summarise(scores: dict[str, Scores]) -> dict[str, Any]:
-    """In the form of the report's `auroc`."""
-    known = [each.auroc for each in scores.values() if each.auroc is not None]
-    return {
-        "mean": statistics.fmean(known) if known else None,
-        "worst": min(known, default=None),
-        "hospitals": {name: each.auroc for name, each in scores.items()},
-    }
 
 
 def central_job(job: Job, studies: int) -> Job:

@@ -122,14 +122,15 @@ def baseline(
         raise BadInputError("Give either `--pooled` or `--alone hospital-N`.")
     numerics.pin()
     from splitledger.audit import baseline
+    from splitledger.learning.scores import describe
 
     auroc = baseline.baseline(job, alone)
     if as_json:
         print(json.dumps({"auroc": auroc}))
         return
-    scores = auroc["hospitals"] | {"worst": auroc["worst"], "mean": auroc["mean"]}
-    for name, score in scores.items():
-        print(f"{name:<13} AUROC", "undefined" if score is None else f"{score:.3f}")
+    for name, score in auroc["hospitals"].items():
+        print(f"{name:<13} AUROC {score:.3f}")
+    print(*describe(auroc), sep="\n")
 
 
 @contextlib.contextmanager

@@ -40,7 +40,7 @@ class Fingerprint:
     def __init__(
         self, path: Path, own: OwnStudies, secret: bytes, places_in: Callable[[int], Indices]
     ) -> None:
-        self._path, self._own, self._places_in = path, own, places_in
+        self._path, self.own, self._places_in = path, own, places_in
         self._kept = _read(path)
         self._now = [
             _Place(
@@ -87,7 +87,7 @@ class Fingerprint:
 
     def listed(self, heading: str, places: Iterable[int]) -> str:
         lines = [self.changes[place] for place in sorted(places)]
-        return "\n  ".join([f"{self._own.origin}: {heading}", *lines])
+        return "\n  ".join([f"{self.own.origin}: {heading}", *lines])
 
     def _refuse(self, read: Iterable[int]) -> None:
         if changed := self.changes.keys() & read:

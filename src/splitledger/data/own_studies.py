@@ -21,6 +21,7 @@ from splitledger.data.images import Shape
 from splitledger.data.sources import Study
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import draws
+from splitledger.learning.scores import counted
 from splitledger.learning.studies import Batch, Floats, Indices, Studies
 
 log = logging.getLogger(__name__)
@@ -58,6 +59,10 @@ class OwnStudies:
             held_out=functools.partial(self._read, self.held_out),
             held_out_count=len(self.held_out),
         )
+
+    def held_out_counts(self) -> dict[str, tuple[int, int]]:
+        columns = np.stack([study.labels for study in self.held_out]).T
+        return dict(zip(self._job.data.findings, map(counted, columns), strict=True))
 
     def check_blank_labels(self, loss_takes: Callable[[Floats], bool]) -> None:
         """Tries the loss on the real labels, a batch at a time, wherever one is missing."""

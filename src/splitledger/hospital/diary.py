@@ -16,6 +16,7 @@ import msgspec
 
 from splitledger.concurrency import Waits, to_the_end
 from splitledger.hospital.progress import HistoryFile
+from splitledger.learning.scores import coverage
 from splitledger.monitoring.curves import Curves
 from splitledger.protocol.models import Scores
 from splitledger.protocol.ports import HistoryLine
@@ -61,6 +62,7 @@ class DiaryFiles:
         self._curves.add(epochs, {tag: each for tag, each in scalars.items() if each is not None})
         self.auroc = scores.auroc
         auroc = "undefined" if scores.auroc is None else f"{scores.auroc:.3f}"
+        auroc += f" {coverage(scores.counts)}"
         log.info("after %d epochs: held-out AUROC %s, loss %.4f", epochs, auroc, scores.loss)
 
     def close(self) -> None:

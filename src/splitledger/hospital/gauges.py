@@ -58,5 +58,5 @@ class Gauges:
         if diary.loss is not None:
             metrics.gauge("loss", "Of its last saved step", diary.loss)
         if diary.auroc is not None:
-            metrics.gauge("auroc", "On its held-out studies, when last scored", diary.auroc)
+            metrics.gauge("auroc", "The last held-out mean: its log says over what", diary.auroc)
         return metrics.exposition()

@@ -93,7 +93,7 @@ class BottomAndHead:
         logits = network.head.infer(decode(state), received)
         truth = np.concatenate([self._held_out(batch).labels for batch in range(len(features))])
         loss = float(network.loss(logits, torch.tensor(truth)))
-        return scores.score(logits, truth, self._studies.findings, loss)
+        return scores.score(logits.numpy(), truth, self._studies.findings, loss)
 
     def _held_out(self, batch: int) -> Batch:
         end = min((batch + 1) * BATCH_STUDIES, self._studies.held_out_count)

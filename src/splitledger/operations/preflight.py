@@ -178,6 +178,7 @@ class _Machine:
         from splitledger.audit.disks import read_standing
         from splitledger.data.opening import open_held
         from splitledger.hospital.standing import Standing
+        from splitledger.learning.scores import coverage
 
         job, name, kept = self._job, self._config.name, self._credentials.studies
         secret = self._credentials.secret() if kept.exists() else b""  # it may have none yet
@@ -191,7 +192,10 @@ class _Machine:
                 "log shows that no saved step has read them."
             )
             raise DoubtError(fingerprint.listed(heading, fingerprint.changes))
-        return f"{job.studies_of(name):,} studies, {self._findings} findings"
+        words = f"{job.studies_of(name):,} studies, {self._findings} findings"
+        if fingerprint:
+            words += f". Its AUROC will be {coverage(fingerprint.own.held_out_counts())}"
+        return words
 
     def _network(self) -> str:
         from splitledger.learning.network.check import check_network

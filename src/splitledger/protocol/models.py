@@ -43,6 +43,7 @@ class Scores(msgspec.Struct, frozen=True):
     loss: float
     auroc: float | None  # the mean over the findings that have one
     auroc_by_finding: dict[str, float | None]  # None if the held-out studies all agree
+    counts: dict[str, tuple[int, int]] = {}  # each finding's positives and negatives
 
 
 class HospitalPass(Protocol):

@@ -16,6 +16,7 @@ from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.node import role_of
 from splitledger.console.report import scores, timing
+from splitledger.learning.scores import describe
 from splitledger.protocol.entries import Closed, Refused, Saved
 from splitledger.protocol.ports import HistoryLine
 from splitledger.storage.files import write_durably
@@ -61,8 +62,7 @@ def summary(report: Report) -> list[str]:
         f"{report['wall_s']:.1f} s: {report['steps_per_s']:.1f} steps/s.",
         f"The longest gap at a healthy hospital was {report['longest_healthy_gap_s']:.1f} s.",
     ]
-    if (auroc := report["auroc"])["mean"] is not None:
-        lines.append(f"Held-out AUROC: {auroc['mean']:.3f}, and {auroc['worst']:.3f} at the worst.")
+    lines += describe(report["auroc"])
     if report["retired"]:
         lines.append(f"It finished without {', '.join(report['retired'])}, now retired.")
     return lines

@@ -1,7 +1,5 @@
 """What the hospitals have noted of their learning, gathered from their folders, and its picture."""
 
-import collections
-import statistics
 from pathlib import Path
 from typing import Any
 
@@ -11,6 +9,7 @@ import numpy
 from splitledger.audit.disks import read_lines
 from splitledger.config.folder import RunFolder
 from splitledger.hospital.diary import metrics_path
+from splitledger.learning.scores import summarise
 from splitledger.protocol.models import Scores
 
 _CURVE_POINTS = 50
@@ -32,21 +31,8 @@ def read_notes(folder: RunFolder, hospitals: list[str]) -> dict[str, list[Note]]
 
 
 def final_auroc(notes: dict[str, list[Note]]) -> dict[str, Any]:
-    """A finding counts at a hospital only if its held-out studies include both answers."""
     finals = {name: n.scores for name in notes for n in notes[name] if n.final and n.scores}
-    areas = {name: scores.auroc for name, scores in finals.items() if scores.auroc is not None}
-    by_finding = collections.defaultdict(list)
-    for scores in finals.values():
-        for finding, area in scores.auroc_by_finding.items():
-            if area is not None:
-                by_finding[finding].append(area)
-    return {
-        "mean": statistics.fmean(areas.values()) if areas else None,
-        "worst": min(areas.values(), default=None),
-        "hospitals": areas,
-        "findings": {finding: statistics.fmean(each) for finding, each in by_finding.items()},
-        "hospitals_by_finding": {name: each.auroc_by_finding for name, each in finals.items()},
-    }
+    return summarise(finals)
 
 
 def draw_curves(notes: dict[str, list[Note]], path: Path) -> None:
@@ -69,6 +55,8 @@ def draw_curves(notes: dict[str, list[Note]], path: Path) -> None:
         for curve in filter(None, curves):  # a hospital may have been unable to score itself
             areas.plot(*zip(*sorted(curve.items()), strict=True), ".-", color=_STRONG, alpha=0.5)
         areas.set(title="Held-out AUROC at each hospital", xlabel="epochs")
+    if final_auroc(notes)["warnings"]:
+        areas.set_ylabel("few studies, or unlike findings: see report.json")
     areas.axhline(0.5, color="grey", linestyle=":")
     areas.locator_params(axis="x", integer=True, min_n_ticks=1)
     for axes in (losses, areas):

@@ -26,6 +26,8 @@ def describe(
         auroc = newest.auroc_by_hospital.get(name)
         score = "" if auroc is None else f", held-out AUROC {auroc:.3f}"
         yield f"{name}: saved {saved:,} of {job.steps_of(name):,} steps{score}{retired}"
+    if newest.auroc_by_hospital:
+        yield "each score is over that site's own findings and studies, however few: only it knows"
     for name, place in newest.roster.places.items():
         stage = "" if place.stage == "serving" else f"{place.stage}, "
         if name in newest.retired:

@@ -129,7 +129,7 @@ function drawFigures() {
     working.length && outOf("Hospitals saving", working, (each) => each.health === "saving", hasBad ? "bad" : ""),
     !isOver() && outOf("Trunk servers ready", servers.filter(isServing), (each) => each.vitals?.ready, "wary"),
     !isOver() && outOf("Ledger members voting", members, (each) => ["leader", "follower"].includes(each.office), "wary"),
-    scores.length && figure("Mean shared AUROC", score.toFixed(3), `from ${scores.length}`),
+    scores.length && figure("Mean shared AUROC", score.toFixed(3), `from ${scores.length}, each over its own findings, however few their studies`),
   ].filter(Boolean));
 }
 
