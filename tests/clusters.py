@@ -16,10 +16,11 @@ import contextlib
 import itertools
 import json
 import math
+import resource
 import subprocess
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -64,6 +65,19 @@ def wait_until(condition: Callable[[], object], within_s: float = 300) -> None:
     while not condition():
         assert time.monotonic() < deadline_s, "it never happened"
         time.sleep(0.05)
+
+
+@contextlib.contextmanager
+def without_descriptors(*pids: int) -> Iterator[None]:
+    """These processes keep the files and sockets that they have, and can open no other."""
+    limits = {pid: resource.prlimit(pid, resource.RLIMIT_NOFILE) for pid in pids}
+    try:
+        for pid, (_, hard) in limits.items():
+            resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, hard))
+        yield
+    finally:
+        for pid, limit in limits.items():
+            resource.prlimit(pid, resource.RLIMIT_NOFILE, limit)
 
 
 def is_alive(process: psutil.Process) -> bool:

@@ -1,4 +1,9 @@
-"""The ways in which a command ends with a message and no traceback."""
+"""The ways in which a command ends with a message and no traceback, and those that pass."""
+
+import errno
+
+_PASSING = (errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOSPC, errno.EAGAIN, errno.EIO)
+_SHORTAGES = ("can't start new thread", "can't allocate memory")  # in Python's words, and PyTorch's
 
 
 class BadInputError(Exception):
@@ -11,3 +16,14 @@ class FatalError(Exception):
 
 class DrainedError(FatalError):
     """A trunk server has left the run as it was asked to, so its command succeeds."""
+
+
+def is_passing(error: BaseException | None) -> bool:
+    """Whether the machine ran short or faltered, which says nothing of what was asked of it."""
+    if isinstance(error, BadInputError):
+        return is_passing(error.__context__)
+    if isinstance(error, RuntimeError):
+        return any(words in str(error) for words in _SHORTAGES)
+    return isinstance(error, MemoryError) or (
+        isinstance(error, OSError) and error.errno in _PASSING
+    )

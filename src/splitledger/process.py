@@ -13,10 +13,11 @@ from pathlib import Path
 from typing import Any
 
 from splitledger.concurrency import Waits, first_cause, race, to_the_end
+from splitledger.errors import is_passing
 from splitledger.heap import Heap
 from splitledger.protocol.ports import Args, DamagedError, R
 from splitledger.storage.files import exclusive
-from splitledger.storage.records import set_aside
+from splitledger.storage.records import MalformedError, is_malformed, set_aside
 
 log = logging.getLogger(__name__)
 
@@ -59,7 +60,7 @@ def waiting_path(state: Path) -> Path:
 
 
 async def live_in(state: Path, node: Callable[[Waits], Coroutine[Any, Any, None]]) -> None:
-    """Runs a node in its state folder. If its records turn out damaged, it starts without them."""
+    """Runs a node in its state folder. If the machine or the records fail it, it starts again."""
     waits = Waits()
     with exclusive(state):
         await race(_outlive_damage(state, node, waits), _publish(waits, waiting_path(state)))
@@ -68,17 +69,21 @@ async def live_in(state: Path, node: Callable[[Waits], Coroutine[Any, Any, None]
 async def _outlive_damage(
     state: Path, node: Callable[[Waits], Coroutine[Any, Any, None]], waits: Waits
 ) -> None:
+    damage: DamagedError | None = None
     while True:
         try:
+            if damage and (not isinstance(damage, MalformedError) or is_malformed(state)):
+                aside = set_aside(state)
+                log.warning("%s: the records are set aside in %s", damage, aside)
+            damage = None
             return await node(waits)
         except Exception as error:
             cause = first_cause(error)
             if isinstance(cause, DamagedError):
-                log.warning("%s: setting the records aside, to catch up afresh", cause)
-                set_aside(state)
-            elif isinstance(cause, OSError):
-                log.warning("cannot use the disk: %s", cause)
-                with waits.on(f"its disk ({cause})"):
+                damage = cause
+            elif isinstance(cause, OSError) or is_passing(cause):
+                log.warning("cannot use the disk or memory, and will start again: %r", cause)
+                with waits.on(f"its disk or memory ({cause})"):
                     await asyncio.sleep(2 * Waits.NOTICE_S)
             else:
                 raise cause from None

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import secrets
 import ssl
+import subprocess
 import time
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
@@ -303,3 +304,11 @@ def test_a_connection_to_a_revoked_member_reads_no_more(tmp_path: Path) -> None:
 
     with pytest.raises(ssl.SSLError, match="ledger-0 has been revoked"):
         asyncio.run(talk())
+
+
+@pytest.mark.parametrize(("name", "kind"), [("trunk-0", "core"), ("hospital-0", "edge")])
+def test_certificates_pass_strict_checks(tmp_path: Path, name: str, kind: str) -> None:
+    credentials = Authorities.found(tmp_path / "authorities").issue(name, tmp_path / name)
+    authority = tmp_path / "authorities" / f"{kind}.pem"
+    strict = ["openssl", "verify", "-x509_strict", "-CAfile", authority]
+    subprocess.run([*strict, authority, credentials.certificate], check=True)

@@ -1,41 +1,70 @@
-"""A hospital keeps what is its own in a state folder, and moves aside what is another's."""
+"""A node keeps what is its own in a state folder, and moves aside what is another's."""
 
+import asyncio
+import errno
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
-from splitledger.hospital.ownership import take_over
+from splitledger.concurrency import Waits
+from splitledger.storage.ownership import own_records
+from splitledger.storage.records import records_path
 
-LEFT = {"records.sqlite", "records.sqlite-wal", "snapshots/0.safetensors"}
+OWN = "hospital-0 of run first"
+LEFT = {"snapshots/0.safetensors", "blobs/sum"}
 
 
 def files(folder: Path) -> set[str]:
     return {name for name in LEFT if (folder / name).exists()}
 
 
+def start(state: Path, owner: str) -> bytes | None:
+    """Returns the checkpoint that it finds, and leaves one."""
+
+    async def open_and_write() -> bytes | None:
+        async with own_records(state, owner, Waits()) as records:
+            found = records.read("checkpoint", 0)
+            await records.write([("checkpoint", 0, owner.encode())])
+            return found
+
+    return asyncio.run(open_and_write())
+
+
 @pytest.fixture
 def state(tmp_path: Path) -> Path:
-    take_over(tmp_path, "hospital-0", "first")
-    (tmp_path / "snapshots").mkdir()
+    start(tmp_path, OWN)
     for name in LEFT:
+        (tmp_path / name).parent.mkdir(exist_ok=True)
         (tmp_path / name).touch()
     return tmp_path
 
 
-@pytest.mark.parametrize(("hospital", "run"), [("hospital-1", "first"), ("hospital-0", "second")])
-def test_what_another_left_is_moved_aside_once(state: Path, hospital: str, run: str) -> None:
-    take_over(state, hospital, run)
-    take_over(state, hospital, run)
+@pytest.mark.parametrize("other", ["hospital-1 of run first", "hospital-0 of run second"])
+@pytest.mark.parametrize("lost", [[], ["owner"], ["records.sqlite"], ["owner", "records.sqlite"]])
+def test_what_another_left_is_moved_aside_once(state: Path, other: str, lost: list[str]) -> None:
+    for name in lost:
+        (state / name).write_bytes(b"garbled" * 100)
+    records = records_path(state).read_bytes()
+    assert [start(state, other), start(state, other)] == [None, other.encode()]
     (aside,) = state.glob("foreign-*")
-    assert (files(state), files(aside)) == (set(), LEFT)
+    assert (files(state), files(aside), records_path(aside).read_bytes()) == (set(), LEFT, records)
 
 
-def test_a_damaged_or_missing_owner_costs_a_hospital_nothing(state: Path) -> None:
+def test_a_damaged_or_missing_owner_costs_a_node_nothing(state: Path) -> None:
     path = state / "owner"
     whole = path.read_bytes()
     for place in range(len(whole)):
         path.write_bytes(whole[:place] + bytes([whole[place] ^ 1]) + whole[place + 1 :])
-        take_over(state, "hospital-0", "first")
+        assert start(state, OWN) == OWN.encode()
     path.unlink()
-    take_over(state, "hospital-0", "first")
+    assert start(state, OWN) == OWN.encode()
     assert (files(state), path.read_bytes()) == (LEFT, whole)
+
+
+def test_an_owner_that_cannot_be_read_is_not_replaced(state: Path) -> None:
+    whole = (state / "owner").read_bytes()
+    failing = mock.patch("pathlib.Path.read_bytes", side_effect=OSError(errno.EIO, "I/O"))
+    with failing, pytest.raises(OSError, match="I/O"):
+        start(state, "hospital-1 of run first")
+    assert (files(state), (state / "owner").read_bytes()) == (LEFT, whole)

@@ -10,7 +10,8 @@ import pytest
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.steps import Blob, digest
 from splitledger.storage.blobs import blob_path
-from splitledger.storage.records import records_path, set_aside
+from splitledger.storage.records import RecordReader, records_path, set_aside
+from tests.clusters import without_descriptors
 from tests.contracts.benches import Bench, RealBench, on_both, on_real
 
 DATA = b"a sum of gradients"
@@ -51,6 +52,23 @@ async def test_a_garbled_database_is_set_aside(bench: RealBench) -> None:
         bench.records()
     set_aside(bench.folder)
     assert bench.records().read("log", 1) is None
+
+
+@on_real
+async def test_nothing_that_is_set_aside_is_lost(bench: RealBench) -> None:
+    for turn in b"12":
+        for name in ("records.sqlite", "records.sqlite-wal"):
+            (bench.folder / name).write_bytes(bytes([turn]))
+        set_aside(bench.folder)
+    kept = sorted(path.read_bytes() for path in bench.folder.rglob("records.*"))
+    assert kept == [b"1", b"1", b"2", b"2"]
+
+
+@on_real
+async def test_records_that_cannot_be_opened_are_not_damaged(bench: RealBench) -> None:
+    await bench.records().write([("log", 1, b"one")])
+    with without_descriptors(os.getpid()), pytest.raises(OSError, match="unable to open"):
+        RecordReader(bench.folder).read("log", 1)
 
 
 @on_real

@@ -6,6 +6,7 @@ it. It may not fail in any other way, nor hand back what was never written.
 
 import contextlib
 import random
+import shutil
 from pathlib import Path
 
 import msgspec
@@ -47,7 +48,7 @@ async def databases(folder: Path, chance: random.Random, count: int) -> None:
         await records.write([("log", key, value) for key, value in rows.items()])
     mutator, whole = Mutator(chance), records_path(folder).read_bytes()
     for _ in range(count):
-        set_aside(folder)
+        shutil.rmtree(set_aside(folder))
         cut = chance.choice([len(whole), 100 + 4096 * chance.randrange(3)])  # pages' headers matter
         records_path(folder).write_bytes(mutator.raw(whole[:cut]) + whole[cut:])
         with (

@@ -17,6 +17,7 @@ from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.steps import Blob, digest
 from splitledger.storage.blobs import blob_path
 from splitledger.storage.files import part_path
+from splitledger.storage.ownership import OWNER_KEY
 from splitledger.storage.records import RecordReader, records_path
 
 T = TypeVar("T")
@@ -25,7 +26,7 @@ T = TypeVar("T")
 def read_file(path: Path) -> bytes | None:
     try:
         return path.read_bytes()
-    except OSError:
+    except FileNotFoundError:
         return None
 
 
@@ -40,9 +41,9 @@ def read_lines(path: Path, kind: type[T]) -> Iterator[T]:
 def find_blob(folder: RunFolder, servers: list[str], blob: Blob) -> bytes | None:
     """From the first of these servers that has it whole."""
     for server in servers:
-        data = read_file(blob_path(folder.state(server), blob))
-        if data and digest(data) == blob.digest:
-            return data
+        with contextlib.suppress(OSError):
+            if digest(data := blob_path(folder.state(server), blob).read_bytes()) == blob.digest:
+                return data
     return None
 
 
@@ -53,7 +54,8 @@ def read_records(state: Path) -> dict[tuple[str, int], bytes]:
     with contextlib.closing(RecordReader(state)) as records:
         if not records.check_pages():
             return {}
-        return {(table, key): value for table, key, value in records.rows()}
+        rows = records.rows()
+        return {(table, key): value for table, key, value in rows if (table, key) != OWNER_KEY}
 
 
 def read_standing(state: Path) -> Standing | DamagedError | None:

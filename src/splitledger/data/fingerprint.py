@@ -103,7 +103,7 @@ def _read(path: Path) -> list[_Place]:
         return msgspec.msgpack.decode(path.read_bytes(), type=list[_Place])
     except FileNotFoundError:
         return []
-    except (OSError, msgspec.DecodeError):
+    except msgspec.DecodeError:
         raise BadInputError(
             f"{path} cannot be read. Restore it, or remove it if no study has changed."
         ) from None

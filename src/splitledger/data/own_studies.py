@@ -19,7 +19,7 @@ from splitledger.data.cache import Cache, Known, digest_of
 from splitledger.data.decoders import decoded, why
 from splitledger.data.images import Shape
 from splitledger.data.sources import Study
-from splitledger.errors import BadInputError, FatalError
+from splitledger.errors import BadInputError, FatalError, is_passing
 from splitledger.learning import draws
 from splitledger.learning.scores import counted
 from splitledger.learning.studies import Batch, Floats, Indices, Studies
@@ -158,6 +158,8 @@ class OwnStudies:
         try:
             stamp, scan = study.stamp() if study.stamp else b"", study.decode()
         except Exception as error:
+            if is_passing(error):
+                raise
             problem = f"can no longer be read ({why(error)})"
         else:
             if digest_of(scan.tobytes()) == digest:

@@ -109,7 +109,7 @@ class EgressFile:
             raise OSError("the egress record's disk is full")
 
     def _recover(self, path: Path) -> End:
-        """Drops what a loss of power tore. Any other harm stays in the record for good."""
+        """Sets aside what a loss of power tore. Any other harm stays in the record for good."""
         size_bytes = path.stat().st_size
         try:
             is_new = not size_bytes and not anchor_path(path).exists()
@@ -123,7 +123,10 @@ class EgressFile:
         with contextlib.suppress(DamagedError):
             for line in _lines(path, self._secret, end):
                 end = line.end
-        self._file.truncate(end.size_bytes)
+        self._file.seek(end.size_bytes)
+        if torn := self._file.read():
+            write_durably(path.with_name(f"{path.name}.torn-{time.time_ns()}"), torn)
+            self._file.truncate(end.size_bytes)
         return end
 
 
@@ -152,7 +155,7 @@ def anchor_path(path: Path) -> Path:
 
 
 def read_anchor(path: Path, secret: bytes) -> End:
-    with contextlib.suppress(OSError, ValueError), anchor_path(path).open("rb") as file:
+    with contextlib.suppress(FileNotFoundError, ValueError), anchor_path(path).open("rb") as file:
         text = file.read(_LINE_BYTES)
         size_bytes, seal, _ = text.split(b" ", 2)
         if _anchor(secret, end := End(int(size_bytes), seal.strip(b"-"))) == text:
@@ -173,7 +176,7 @@ def _seal(secret: bytes, before: bytes, text: bytes) -> bytes:
 def _lines(path: Path, secret: bytes, end: End) -> Iterator[Line]:
     try:
         file = path.open("rb")
-    except OSError as error:
+    except FileNotFoundError as error:
         raise DamagedError(f"{path}: {error.strerror}") from None
     with file:
         file.seek(end.size_bytes)

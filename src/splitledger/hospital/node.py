@@ -22,7 +22,7 @@ from splitledger.errors import FatalError
 from splitledger.hospital.attempt import Attempt, Attempts
 from splitledger.hospital.boundary import Boundary
 from splitledger.hospital.history import History
-from splitledger.hospital.home import HomeServer, RetiredError
+from splitledger.hospital.home import HomeServer, PrunedError, RetiredError
 from splitledger.hospital.rebuilding import Rebuilder
 from splitledger.hospital.refusals import Refusals
 from splitledger.hospital.scoring import Scorer
@@ -116,7 +116,9 @@ class Hospital:
 
     async def run(self) -> None:
         """Returns when its part of the final snapshot is filed and its model is scored."""
-        await self._parts.check_files()
+        for snapshot in sorted(self.standing.parts):
+            if not await self._parts.restore(snapshot):
+                await self._remake_part(snapshot)
         if self.standing.scored:
             return
         await self._history.resume(self.standing.cursor(self._name))
@@ -143,6 +145,23 @@ class Hospital:
             for _, task in self._open.values():
                 task.cancel()
         await self._checkpoint()
+
+    async def _remake_part(self, snapshot: int) -> None:
+        """Follows the feed once more as far as this snapshot. The present weights stay on disk.
+
+        It comes before the history is resumed, so no step is open, and none is told of again.
+        """
+        store = self._store
+        try:
+            with store.rewound(snapshot):
+                async with self._rebuilder:
+                    is_made = self._changed.until(lambda: store.last_marker >= snapshot)
+                    await race(self._follow(), is_made)
+        except PrunedError:
+            log.warning("its part of snapshot %d is lost, as that history is pruned", snapshot)
+        finally:
+            self._is_caught_up = False
+            self._end_rebuild_wait()
 
     # Submitting.
 

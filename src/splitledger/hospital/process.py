@@ -14,8 +14,8 @@ from splitledger.errors import FatalError
 from splitledger.hospital.diary import DiaryFiles
 from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.node import Hospital, HospitalPorts
-from splitledger.hospital.ownership import take_over
 from splitledger.hospital.refusals import UntrainableError
+from splitledger.hospital.store import TABLES
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.check import check_network
@@ -23,7 +23,8 @@ from splitledger.learning.network.user_code import code_digest
 from splitledger.learning.terms import own_terms
 from splitledger.process import PassWorkers, ThreadWorkers, live_in
 from splitledger.storage.files import PartFiles
-from splitledger.storage.records import SqliteRecords
+from splitledger.storage.ownership import own_records
+from splitledger.storage.records import SqliteRecords, salvage
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.upkeep import keep_up
 
@@ -51,9 +52,15 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
     updates = ThreadWorkers(1, "updates")
 
     async def train(waits: Waits) -> None:
-        take_over(state, config.name, config.run)
+        async with own_records(state, f"{config.name} of run {config.run}", waits) as records:
+            records.check()
+            # Each of a hospital's records stands alone, so damage to one need cost no other.
+            if records.read("checkpoint", 0) is None and (whole := salvage(state, TABLES)):
+                await records.write(whole)
+            await train_on(records, waits)
+
+    async def train_on(records: SqliteRecords, waits: Waits) -> None:
         with (
-            closing(SqliteRecords(state, waits)) as records,
             closing(TlsNetwork(credentials, config.servers, proxy=config.proxy)) as network,
             closing(DiaryFiles(state, config.history_path, waits)) as diary,
             closing(EgressFile(config.egress_path, secret, waits)) as egress,

@@ -49,6 +49,7 @@ class Rebuilder(contextlib.AbstractAsyncContextManager["Rebuilder"]):
 
     async def __aexit__(self, *_: object) -> None:
         await stop(*self._begun.values())
+        self._begun.clear()
 
     def _begin(self, save: Save) -> None:
         if save not in self._begun:

@@ -4,6 +4,7 @@ At a snapshot's marker in its feed, it writes its weights to a file. It then pro
 digest to the ledger until its feed says that the part is filed. Training goes on meanwhile.
 """
 
+import logging
 from dataclasses import dataclass
 
 from splitledger.concurrency import Signal
@@ -12,7 +13,9 @@ from splitledger.hospital.home import HomeServer
 from splitledger.hospital.store import Store
 from splitledger.protocol.entries import TRUNK, Filed, Marked, Part
 from splitledger.protocol.points import reach
-from splitledger.protocol.ports import DamagedError, Parts
+from splitledger.protocol.ports import Parts
+
+log = logging.getLogger(__name__)
 
 
 @dataclass
@@ -48,10 +51,17 @@ class OwnParts:
         else:
             raise FatalError(f"This hospital's weights differ from its snapshot {part.snapshot}.")
 
-    async def check_files(self) -> None:
-        for snapshot, expected in self._store.standing.parts.items():
-            if self._store.digest(await self._files.read(snapshot) or b"") != expected:
-                raise DamagedError(f"its part of snapshot {snapshot} is missing or damaged")
+    async def restore(self, snapshot: int) -> bool:
+        """Writes a bad part again from its marker's record. Returns whether it is now whole."""
+        store, expected = self._store, self._store.standing.parts[snapshot]
+        if store.digest(await self._files.read(snapshot) or b"") == expected:
+            return True
+        log.warning("its part of snapshot %d is missing or damaged, and is made again", snapshot)
+        marker = store.marker(snapshot)
+        if not marker or store.digest(marker.states[-1]) != expected:
+            return False
+        await self._files.write(snapshot, marker.states[-1])
+        return True
 
     async def _file(self, snapshot: int) -> None:
         standing = self._store.standing

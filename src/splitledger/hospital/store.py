@@ -5,17 +5,21 @@ time. So there is one way to recover, whether the disk is current, old, empty or
 it has, follow the feed from there, and compute again any gradient that is not found.
 """
 
+import contextlib
+from collections.abc import Callable, Iterator
+
 import msgspec
 
 from splitledger.config.job import Job
-from splitledger.hospital.standing import Standing
+from splitledger.hospital.standing import MOST_SNAPSHOTS, Standing
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import Save, encode
 from splitledger.protocol.models import HospitalModel
-from splitledger.protocol.ports import Records
+from splitledger.protocol.ports import DamagedError, Records
 from splitledger.protocol.steps import StepId, first_link, private_digest
 
 CHECKPOINT_FACTS = 32
+TABLES = ("checkpoint", "gradients", "markers")
 
 
 class Store:
@@ -24,12 +28,16 @@ class Store:
     ) -> None:
         self._secret = secret
         self._records = records
+        self._seed: Callable[[], Standing] = lambda: Standing(
+            Batches(job.steps_of(name)), [model.initial_state()], first_link(run)
+        )
         if stored := records.read("checkpoint", 0):
             self.standing = msgspec.msgpack.decode(stored, type=Standing)
         else:
-            batches = Batches(job.steps_of(name))
-            self.standing = Standing(batches, [model.initial_state()], first_link(run))
+            self.standing = self._before(MOST_SNAPSHOTS)
         self._checkpointed = self.standing.heard
+        self._is_rewound = False
+        self.last_marker = -1  # the snapshot whose marker it last put on the disk
 
     def digest(self, data: bytes) -> bytes:
         """Keyed by the hospital's secret, so it may leave."""
@@ -41,21 +49,59 @@ class Store:
     def gradient(self, save: Save) -> bytes | None:
         """None unless the disk has the very gradient that was saved."""
         step = save.step.id
-        stored = self._records.read("gradients", _key(step.incarnation, step.sequence))
+        stored = self._read("gradients", _key(step.incarnation, step.sequence))
         return stored if stored and self.digest(stored) == save.private_digest else None
+
+    def marker(self, snapshot: int) -> Standing | None:
+        """Where the hospital stood at this snapshot's marker."""
+        stored = self._read("markers", snapshot)
+        return msgspec.msgpack.decode(stored, type=Standing) if stored else None
+
+    @contextlib.contextmanager
+    def rewound(self, snapshot: int) -> Iterator[None]:
+        """Stands before this snapshot for a while. Its checkpoint stays as it is meanwhile."""
+        present = msgspec.structs.replace(self.standing)
+        self._stand_at(self._before(snapshot))
+        self._is_rewound, self.last_marker = True, -1
+        try:
+            yield
+        finally:
+            self._stand_at(present)
+            self._is_rewound = False
+
+    def _stand_at(self, other: Standing) -> None:
+        """In place, as the hospital's other parts hold on to `standing`."""
+        for field, value in msgspec.structs.asdict(other).items():
+            setattr(self.standing, field, value)
+        self._checkpointed = other.heard
+
+    def _before(self, snapshot: int) -> Standing:
+        markers = filter(None, map(self.marker, reversed(range(snapshot))))
+        return next(markers, None) or self._seed()
+
+    def _read(self, table: str, key: int) -> bytes | None:
+        """For what can be made again, so that its damage costs no other record."""
+        with contextlib.suppress(DamagedError):
+            return self._records.read(table, key)
+        return None
 
     @property
     def is_checkpoint_due(self) -> bool:
-        return self.standing.heard - self._checkpointed >= CHECKPOINT_FACTS
+        is_due = self.standing.heard - self._checkpointed >= CHECKPOINT_FACTS
+        return is_due and not self._is_rewound
 
     async def checkpoint(self, snapshot: int | None = None) -> None:
         """The one at a snapshot's marker is kept. Once history is pruned, replay begins there."""
         standing = self.standing
         self._checkpointed = standing.heard
         decided = ("gradients", _key(standing.incarnation, standing.sequence))
-        keys = [("checkpoint", 0)] + ([] if snapshot is None else [("markers", snapshot)])
+        keys = [] if self._is_rewound else [("checkpoint", 0)]
+        keys += [] if snapshot is None else [("markers", snapshot)]
         stored = encode(standing)
-        await self._records.write([(*key, stored) for key in keys], drop_below=decided)
+        rows = [(*key, stored) for key in keys]
+        await self._records.write(rows, drop_below=None if self._is_rewound else decided)
+        if snapshot is not None:
+            self.last_marker = snapshot
 
 
 def _key(incarnation: int, sequence: int) -> int:

@@ -86,10 +86,11 @@ class Authorities:
         role, kind, uses = role_of(name), _kind(name), [ExtendedKeyUsageOID.CLIENT_AUTH]
         if kind == "core":
             uses.append(ExtendedKeyUsageOID.SERVER_AUTH)
-        issuer = self._certificate(kind).signed.subject
+        issuer = self._certificate(kind)
         names = x509.SubjectAlternativeName([_host(host) for host in (name, *hosts)])
         certificate = Certificate(
-            _draft(subject(name, role), issuer, _requested_key(name, request), days)
+            _draft(subject(name, role), issuer.signed.subject, _requested_key(name, request), days)
+            .add_extension(_key_identifier(issuer), critical=False)
             .add_extension(names, critical=False)
             .add_extension(x509.ExtendedKeyUsage(uses), critical=False)
             .sign(read_key(self._folder / f"{kind}-key.pem"), hashes.SHA256())
@@ -146,7 +147,7 @@ def _revoked_list(
     """It never lapses: a run must not stop because its operator had nothing new to revoke."""
     draft = x509.CertificateRevocationListBuilder(
         authority.signed.subject, utc_now(), authority.expires, revoked_certificates=entries
-    )
+    ).add_extension(_key_identifier(authority), critical=False)
     return draft.sign(key, hashes.SHA256()).public_bytes(serialization.Encoding.DER)
 
 
@@ -198,7 +199,13 @@ def _draft(
         .serial_number(1 + secrets.randbits(127))
         .not_valid_before(utc_now() - _BACKDATED)
         .not_valid_after(utc_now() + datetime.timedelta(days=days))
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key), critical=False)
     )
+
+
+def _key_identifier(authority: Certificate) -> x509.AuthorityKeyIdentifier:
+    """Strict checks, such as Python's from 3.13 on, reject what does not name its signer's key."""
+    return x509.AuthorityKeyIdentifier.from_issuer_public_key(authority.key)
 
 
 def _host(host: str) -> x509.GeneralName:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import os
+import time
 from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
 from typing import TypeVar
@@ -52,6 +53,16 @@ def make_folder(folder: Path) -> Path:
         folder.mkdir(exist_ok=True)
         sync_folder(folder.parent)
     return folder
+
+
+def move_aside(paths: list[Path], state: Path, why: str) -> Path:
+    """Into a new folder `WHY-TIME`, which is returned."""
+    aside = make_folder(state / f"{why}-{time.time_ns()}")
+    for path in paths:
+        path.rename(aside / path.name)
+    sync_folder(aside)
+    sync_folder(state)
+    return aside
 
 
 async def insist(write: Callable[[], Awaitable[T]], waits: Waits) -> T:

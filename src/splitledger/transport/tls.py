@@ -55,13 +55,14 @@ class Tls:
         else:
             context.set_alpn_protos([RELEASE.encode()])
         try:
+            credentials.key.read_bytes()  # OpenSSL does not tell a passing failure from a bad file
             context.use_certificate_chain_file(credentials.certificate)
             context.use_privatekey_file(credentials.key)
             context.check_privatekey()
             context.load_verify_locations(credentials.core_authority)
             if self._is_server:
                 context.load_verify_locations(credentials.edge_authority)
-        except (SSL.Error, crypto.Error) as error:
+        except (OSError, SSL.Error, crypto.Error) as error:
             raise BadInputError(
                 f"{credentials.folder}: cannot load the credentials ({_reason(error)}). "
                 "Restore that folder."
@@ -200,5 +201,7 @@ def _choose_release(connection: SSL.Connection, offered: list[bytes]) -> Any:
 
 def _reason(error: Exception) -> str:
     """OpenSSL's own words, such as "certificate verify failed"."""
+    if isinstance(error, OSError) and error.strerror:
+        return error.strerror
     stack = error.args[0] if error.args and isinstance(error.args[0], list) else []
     return str(stack[0][-1]) if stack else "the peer hung up"

@@ -19,7 +19,7 @@ from splitledger.process import PassWorkers, ThreadWorkers, live_in
 from splitledger.protocol.steps import digest
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles
-from splitledger.storage.records import SqliteRecords
+from splitledger.storage.ownership import own_records
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.upkeep import keep_up
 from splitledger.trunk.server import ServerPorts, TrunkServer
@@ -52,7 +52,9 @@ async def run_server(config: NodeConfig) -> None:
 
     async def serve(waits: Waits) -> None:
         async with contextlib.AsyncExitStack() as stack:
-            records = stack.enter_context(contextlib.closing(SqliteRecords(state, waits)))
+            # Not its name: any server of the run can use another's log and copies.
+            owner = f"a trunk server of run {config.run}"
+            records = await stack.enter_async_context(own_records(state, owner, waits))
             network = TlsNetwork(credentials, config.servers, config.listen)
             stack.callback(network.close)
             ledger = EtcdLedger(

@@ -1,0 +1,65 @@
+"""Sees to it that a node never takes another's state folder, or another run's, for its own.
+
+The records name their owner, and so does the file `owner`, for when they are damaged. Unless that
+is this node, what is there is moved into a folder `foreign-TIME`, and the node starts as it would
+on an empty disk. Nothing is deleted or written over, as it may be the only copy of a model.
+"""
+
+import contextlib
+import logging
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+from splitledger.concurrency import Waits
+from splitledger.protocol.ports import DamagedError
+from splitledger.protocol.steps import digest
+from splitledger.storage.files import move_aside, write_durably
+from splitledger.storage.records import RecordReader, SqliteRecords, record_files
+
+log = logging.getLogger(__name__)
+
+OWNER_KEY = ("owner", 0)
+_WRITTEN = ("blobs", "damaged-*", "metrics.jsonl", "snapshots", "tensorboard")
+
+
+@contextlib.asynccontextmanager
+async def own_records(state: Path, own: str, waits: Waits) -> AsyncIterator[SqliteRecords]:
+    """Enter it before anything else in `state` is opened."""
+    _take_over(state, own)
+    with contextlib.closing(SqliteRecords(state, waits)) as records:
+        if records.read(*OWNER_KEY) is None:
+            await records.write([(*OWNER_KEY, own.encode())])
+        yield records
+
+
+def _take_over(state: Path, own: str) -> None:
+    """If it is cut short, the next call finishes, as what names the owner goes last."""
+    path = state / "owner"
+    on_file = _owner_on_file(path)
+    owner = _owner_on_record(state) or on_file
+    left = [*(each for name in _WRITTEN for each in state.glob(name)), *record_files(state)]
+    if left and owner != own:
+        aside = move_aside(left, state, "foreign")
+        whose = owner or "an unknown node"
+        log.warning("its state folder is that of %s: what was there is now in %s", whose, aside)
+    if on_file != own:
+        write_durably(path, _with_checksum(own.encode()))
+
+
+def _owner_on_record(state: Path) -> str | None:
+    with contextlib.suppress(DamagedError), contextlib.closing(RecordReader(state)) as records:
+        return (records.read(*OWNER_KEY) or b"").decode()
+    return None
+
+
+def _owner_on_file(path: Path) -> str | None:
+    try:
+        content = path.read_bytes()
+    except FileNotFoundError:
+        return None
+    owner = content.partition(b"\n")[0]
+    return owner.decode() if content == _with_checksum(owner) else None
+
+
+def _with_checksum(line: bytes) -> bytes:
+    return b"%b\n%b\n" % (line, digest(line).hex().encode())

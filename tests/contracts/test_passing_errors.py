@@ -1,0 +1,105 @@
+"""A system call that fails for a while costs no data, and ends no node."""
+
+import asyncio
+import contextlib
+import errno
+import os
+from pathlib import Path
+from typing import Any
+from unittest import mock
+
+import pytest
+
+from splitledger.concurrency import Waits
+from splitledger.hospital.egress import EgressFile, anchor_path, read_record
+from splitledger.identity.authorities import Authorities
+from splitledger.process import live_in
+from splitledger.protocol.ports import Departure
+from splitledger.protocol.steps import Blob, digest
+from splitledger.storage.blobs import BlobFiles, BlobStore
+from splitledger.storage.records import MalformedError, SqliteRecords
+from splitledger.transport.network import TlsNetwork
+from splitledger.trunk.copies import Copies
+from tests.clusters import without_descriptors
+
+SECRET = b"secret"
+
+
+@pytest.mark.parametrize("shortage", ["memory", "threads", "descriptors", "a read"])
+def test_a_node_starts_again_with_its_records(tmp_path: Path, shortage: str) -> None:
+    credentials = Authorities.found(tmp_path / "authorities").issue("trunk-0", tmp_path / "own")
+    found = []
+
+    def run_short() -> None:
+        if shortage == "descriptors":
+            with without_descriptors(os.getpid()):
+                TlsNetwork(credentials, {})
+        raise {
+            "memory": MemoryError(),
+            "threads": RuntimeError("can't start new thread"),
+            "a read": MalformedError("database disk image is malformed"),
+        }[shortage]
+
+    async def node(waits: Waits) -> None:
+        with contextlib.closing(SqliteRecords(tmp_path, waits)) as records:
+            found.append(records.read("log", 1))
+            await records.write([("log", 1, b"one")])
+            if len(found) == 1:
+                run_short()
+
+    with mock.patch.object(Waits, "NOTICE_S", 0):
+        asyncio.run(live_in(tmp_path, node))
+    assert found == [None, b"one"]
+
+
+def test_a_draining_server_waits_for_a_copy_that_it_cannot_read(tmp_path: Path) -> None:
+    blob, copies_kept = Blob("sum", "1", digest(b"sum")), mock.AsyncMock(return_value=["trunk-1"])
+    peers = mock.Mock(
+        keepers=lambda _: ["trunk-1"], is_absent=lambda _: False, live=lambda _: [], others=dict
+    )
+
+    async def drain() -> None:
+        await (blobs := BlobStore(BlobFiles(tmp_path))).write(blob, b"sum")
+        with (
+            mock.patch("pathlib.Path.read_bytes", side_effect=[OSError(errno.EIO, "I/O"), b"sum"]),
+            mock.patch.object(Copies, "_keep", copies_kept),
+        ):
+            await Copies(peers, blobs, mock.Mock(), Waits()).hand_over(blob)
+
+    asyncio.run(drain())
+    copies_kept.assert_awaited_once_with(blob, b"sum", ["trunk-1"])
+
+
+@pytest.fixture
+def egress(tmp_path: Path) -> Path:
+    """Three lines, of which the anchor vouches for none, as after a loss of power."""
+    path = tmp_path / "egress.log"
+    with contextlib.closing(EgressFile(path, SECRET, Waits())) as record:
+        anchor = anchor_path(path).read_bytes()
+        for size in range(3):
+            asyncio.run(record.note(Departure("trunk-0", "Vote", "-", size, bytes(16)), False))
+    anchor_path(path).write_bytes(anchor)
+    return path
+
+
+@pytest.mark.parametrize("unreadable", ["egress.log", "egress.log.anchor"])
+def test_an_egress_record_outlasts_a_read_that_fails(egress: Path, unreadable: str) -> None:
+    true_open = Path.open
+
+    def failing(path: Path, mode: str = "r", *more: Any) -> Any:
+        if (path.name, mode) == (unreadable, "rb"):
+            raise OSError(errno.EMFILE, "no descriptors")
+        return true_open(path, mode, *more)
+
+    with mock.patch.object(Path, "open", failing), contextlib.suppress(OSError):
+        EgressFile(egress, SECRET, Waits()).close()
+    EgressFile(egress, SECRET, Waits()).close()
+    assert len(list(read_record(egress, SECRET))) == 3
+
+
+def test_what_is_cut_from_an_egress_record_is_kept(egress: Path) -> None:
+    egress.write_bytes(spoilt := egress.read_bytes().replace(b"Vote - 1", b"Vote - 9"))
+    EgressFile(egress, SECRET, Waits()).close()
+    (torn,) = egress.parent.glob("*.torn-*")
+    assert len(list(read_record(egress, SECRET))) == 1
+    assert egress.read_bytes() + torn.read_bytes() == spoilt
