@@ -144,8 +144,9 @@ def each_role_keeps_to_its_own(kits: Kits) -> None:
         for opening in (each for n, own in own_openings.items() if n != name for each in own):
             assert answer(kits, who, opening) == "forbidden", (name, opening)
     for who in (issue(kits, "hospital-1"), issue(kits, "ledger-0")):
-        for opening in (m.FetchLog(0), m.Fetch(Blob("sum", "1", DIGEST)), m.Inventory()):
+        for opening in (m.Fetch(Blob("sum", "1", DIGEST)), m.Inventory()):
             assert answer(kits, who, opening) == "forbidden", opening
+    assert answer(kits, issue(kits, "hospital-1"), m.FetchLog(0)) == "forbidden"
     assert answer(kits, issue(kits, "hospital-9"), m.Borrow(0, 1, False)) == "forbidden"
 
 

@@ -24,7 +24,15 @@ from splitledger.identity.credentials import Credentials
 from splitledger.ledger.client import EtcdLedger
 from splitledger.ledger.gateway import Gateway, MemberError, open_session
 from splitledger.protocol.entries import Move
-from splitledger.protocol.messages import Locate, Located, Message, Testify, Testimony
+from splitledger.protocol.messages import (
+    FetchLog,
+    Locate,
+    Located,
+    Log,
+    Message,
+    Testify,
+    Testimony,
+)
 from splitledger.protocol.ports import Channel, LedgerUnavailableError
 from splitledger.protocol.steps import first_link, next_link
 from splitledger.transport.network import TlsNetwork
@@ -60,6 +68,7 @@ class Server:
         self.retired: tuple[str, ...] = ()
         self.added: dict[str, str] = {}
         self.moves: dict[str, Move] = {}
+        self.claims_durable = 0  # to a member that asks where the others are
         self.ledger = rig.client(name)
         self._network = TlsNetwork(rig.credentials(name), {}, rig.addresses[name])
         self._tasks: list[asyncio.Task[None]] = []
@@ -90,7 +99,10 @@ class Server:
 
     async def _testify(self, channel: Channel, question: Message) -> None:
         if isinstance(question, Locate):
-            await channel.send(Located(self.added, self.moves))
+            await channel.send(Located(self.added, self.moves, self.claims_durable))
+            return
+        if isinstance(question, FetchLog):
+            await channel.send(Log(self.log[question.after :][:7], b""))
             return
         assert isinstance(question, Testify)
         self.ledger.fence()

@@ -131,7 +131,9 @@ async def test_a_damaged_disk_never_reads_as_other_entries(tmp_path: Path) -> No
         assert shorter
 
 
-@pytest.mark.parametrize("version", [None, "3.3.25", "3.5.1", "4.0.0", "unknown"])
+@pytest.mark.parametrize(
+    "version", [None, "3.3.25", "3.4.22", "3.5.1", "3.6.0", "4.0.0", "unknown"]
+)
 def test_a_missing_or_unsound_etcd_is_refused(tmp_path: Path, monkeypatch, version) -> None:
     if version:
         (tmp_path / "etcd").write_text(f"#!/bin/sh\necho etcd Version: {version}\n")

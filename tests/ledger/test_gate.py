@@ -55,18 +55,27 @@ async def test_plain_etcd_loses_an_acknowledged_commit(tmp_path: Path, lose_disk
 
 
 @pytest.mark.parametrize("lose_disk", LOSSES)
+@pytest.mark.parametrize("returns", ["the member", "the server"])
 @waited
-async def test_the_gate_waits_for_the_disk_that_holds_the_commit(tmp_path: Path, lose_disk) -> None:
+async def test_the_gate_waits_for_a_disk_that_holds_the_commit(
+    tmp_path: Path, lose_disk, returns: str
+) -> None:
     saved = b"saved" * 256  # long enough that `damage` cannot miss it
     async with running_rig(tmp_path) as rig:
         rig.back_up(B)
         rig.kill(C)
         await rig.commit(saved)
+        await rig.servers[2].stop()
         rig.kill(A, B)
         lose_disk(rig, B)
         rig.start(B, C)
-        await until(lambda: all("neither ledger-1 nor ledger-2" in rig.waiting(m) for m in (B, C)))
-        rig.start(A)
+        await until(
+            lambda: all("third ledger member, or trunk-2" in rig.waiting(m) for m in (B, C))
+        )
+        if returns == "the member":
+            rig.start(A)
+        else:
+            rig.servers[2].start()
         await rig.commit(b"refused")
         await rig.assert_log(saved, b"refused")
 
@@ -127,8 +136,7 @@ async def test_a_paused_leader_wakes_to_find_its_cluster_replaced(tmp_path: Path
         await stop(writes)
         rig.roll_back(forgetful)
         rig.start(forgetful)
-        # The third member may lack an entry that the leader committed, and then all must wait.
-        await until(lambda: any(word in rig.output(forgetful) for word in ("voting", "neither")))
+        await until(lambda: "voting" in rig.output(forgetful))
         rig.signal(signal.SIGCONT, leader)
         await rig.commit(b"after")
         await until(lambda: "giving up this etcd" in rig.output(leader))
@@ -139,16 +147,45 @@ async def test_a_paused_leader_wakes_to_find_its_cluster_replaced(tmp_path: Path
 
 @pytest.mark.parametrize("lose_disk", [Rig.wipe, Rig.roll_back])
 @waited
-async def test_losing_every_disk_stops_the_ledger(tmp_path: Path, lose_disk) -> None:
+async def test_losing_every_ledger_disk_costs_no_entry(tmp_path: Path, lose_disk) -> None:
     async with running_rig(tmp_path) as rig:
         for name in MEMBERS:
             rig.back_up(name)
-        await rig.commit(b"saved")
+        saved = [b"saved %d" % number for number in range(20)]
+        await rig.commit(*saved)
+        await rig.servers[2].stop()
         rig.kill(*MEMBERS)
         for name in MEMBERS:
             lose_disk(rig, name)
         rig.start(*MEMBERS)
-        await until(lambda: any("FatalError: No ledger member's" in rig.output(m) for m in MEMBERS))
+        await until(lambda: all(rig.waiting(m).startswith("trunk-2 to say") for m in MEMBERS))
+        assert not any("founding" in rig.output(name) for name in MEMBERS)
+        rig.servers[2].start()
+        await rig.assert_log(*saved)
+
+
+@pytest.mark.parametrize("lose_disk", [Rig.wipe, Rig.roll_back])
+@waited
+async def test_losing_the_servers_disks_too_stops_the_ledger(tmp_path: Path, lose_disk) -> None:
+    async with running_rig(tmp_path) as rig:
+        for name in MEMBERS:
+            rig.back_up(name)
+        await rig.commit(b"saved")
+        for server in rig.servers:
+            await until(lambda server=server: server.log)
+            server.claims_durable = 1
+        await until(lambda: all(list(rig.credentials(m).folder.glob("*-test")) for m in MEMBERS))
+        rig.kill(*MEMBERS)
+        for name in MEMBERS:
+            lose_disk(rig, name)
+        for server in rig.servers:
+            await server.stop()
+            server.log, server.claims_durable = [], 0
+            server.start()
+        rig.start(*MEMBERS)
+        await until(
+            lambda: any("FatalError: The log had reached" in rig.output(m) for m in MEMBERS)
+        )
         assert not any("founding" in rig.output(name) for name in MEMBERS)
 
 

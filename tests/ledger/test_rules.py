@@ -4,8 +4,19 @@ import functools
 
 from msgspec.structs import replace
 
-from splitledger.ledger.member.rules import BLANK, Copy, Found, Stop, Wait, decide
-from splitledger.protocol.entries import Move
+from splitledger.ledger.member.rules import (
+    BLANK,
+    UNREADABLE,
+    Copy,
+    Fetch,
+    Found,
+    Stop,
+    Verdict,
+    Wait,
+    decide,
+    has_gap,
+)
+from splitledger.protocol.entries import Move, Retire, encode
 from splitledger.protocol.messages import Testimony as Seen
 from splitledger.protocol.steps import first_link, next_link
 
@@ -26,10 +37,10 @@ def seen(log: str, retired: tuple[str, ...] = ()) -> Seen:
     return Seen(len(log), links, retired)
 
 
-def verdict(disks: list[Copy | None], *testimonies: Seen) -> Found | Wait | Stop:
+def verdict(disks: list[Copy | None], *testimonies: Seen, reached: int = 0) -> Verdict:
     """The servers that testify are the first ones."""
     members = {f"ledger-{index}": [disk] if disk else [] for index, disk in enumerate(disks)}
-    return decide(members, dict(zip(SERVERS, testimonies, strict=False)), SERVERS)
+    return decide(members, dict(zip(SERVERS, testimonies, strict=False)), SERVERS, (), reached)
 
 
 def test_one_member_founds_nothing() -> None:
@@ -38,7 +49,8 @@ def test_one_member_founds_nothing() -> None:
 
 def test_the_first_start_is_told_from_three_wiped_disks() -> None:
     assert verdict([None] * 3, *[seen("")] * 4) == Found(BLANK)
-    assert isinstance(verdict([None] * 3, *[seen("")] * 3, seen("a")), Stop)
+    assert verdict([None] * 3, *[seen("")] * 3, seen("a")) == Fetch("trunk-3", BLANK, 1)
+    assert isinstance(verdict([None] * 3, *[seen("")] * 4, reached=1), Stop)
     assert isinstance(verdict([None] * 3), Wait)
 
 
@@ -49,16 +61,19 @@ def test_two_members_need_every_server() -> None:
     assert waiting == Wait("the third ledger member, or trunk-3 to say how far the log had come")
 
 
-def test_two_members_that_lack_an_entry_wait_for_the_third() -> None:
+def test_members_that_lack_an_entry_fetch_it_from_the_furthest_server() -> None:
     testimonies = [seen(""), seen("a"), seen("ab"), seen("a")]
-    assert isinstance(verdict([None, copy("a")], *testimonies), Wait)
+    fetch = Fetch("trunk-2", copy("", term=0), through=2)
+    assert verdict([None, copy("a")], *testimonies) == fetch
+    assert isinstance(verdict([None, copy("a")], *testimonies[:3]), Wait)
     assert verdict([None, copy("a"), copy("ab")], *testimonies) == Found(copy("ab"))
-    assert isinstance(verdict([None, copy("a"), copy("a")], *testimonies), Stop)
+    assert verdict([None, copy("a"), copy("a")], *testimonies) == fetch
+    assert isinstance(verdict([None, copy("a"), copy("a")], *testimonies[:3]), Wait)
 
 
 def test_as_many_entries_are_not_the_same_entries() -> None:
     deposed_leader = copy("axyd", trimmed=1)
-    assert isinstance(verdict([deposed_leader, None], *[seen("abcd")] * 4), Wait)
+    assert isinstance(verdict([deposed_leader, None], *[seen("abcd")] * 4), Fetch)
     assert isinstance(verdict([copy("abcd", trimmed=1), None], *[seen("abcd")] * 4), Found)
 
 
@@ -99,3 +114,71 @@ def test_a_successor_stands_for_a_member_only_once_it_has_had_the_log() -> None:
     assert isinstance(verdict([copy("ab"), None], *testimonies), Wait)
     assert isinstance(verdict([copy("ab"), None, None], *testimonies), Found)
     assert isinstance(verdict([copy("ab"), copy("a")], *testimonies), Found)
+
+
+def test_what_was_fetched_must_hold_every_servers_log() -> None:
+    def with_fetched(log: str, *logs: str) -> Verdict:
+        disks = {f"ledger-{index}": [UNREADABLE] for index in range(3)}
+        return decide(
+            disks, dict(zip(SERVERS, map(seen, logs), strict=False)), SERVERS, [copy(log)]
+        )
+
+    assert with_fetched("abc", "a", "abc", "ab", "") == Found(copy("abc"))
+    assert isinstance(with_fetched("axc", "a", "abc", "ab", ""), Fetch)
+    assert isinstance(with_fetched("ab", "a", "abc", "ab", ""), Fetch)
+    assert isinstance(with_fetched("abc", "a", "abc", "ax", ""), Stop)
+    assert isinstance(with_fetched("abc", "a", "abc", "ab"), Wait)
+
+
+def test_a_rebuilt_log_leaves_behind_only_what_three_servers_have_on_disk() -> None:
+    testimonies = [replace(seen("abcde"), durable=durable) for durable in (5, 1, 2, 4)]
+    assert verdict([None] * 2, *testimonies) == Fetch("trunk-0", replace(BLANK, trimmed=2), 5)
+
+
+def test_disks_that_a_stray_write_has_spoilt_prove_nothing() -> None:
+    behind = [seen("a")] * 3
+    assert isinstance(verdict([UNREADABLE, UNREADABLE, copy("a")], *behind), Wait)
+    assert isinstance(verdict([UNREADABLE, None, copy("a")], *behind), Wait)
+    assert isinstance(verdict([UNREADABLE, copy("a"), copy("a")], *behind), Found)
+
+
+def test_a_log_that_is_trimmed_beyond_every_server_is_of_no_use() -> None:
+    assert isinstance(verdict([copy("abcd", trimmed=3)] * 2, *[seen("ab")] * 4), Fetch)
+    said = dict.fromkeys(SERVERS, seen("ab"))
+    assert has_gap(3, said, SERVERS, reached=2)
+    assert not has_gap(2, said, SERVERS, reached=2)
+    assert not has_gap(3, said, SERVERS, reached=3)
+    assert not has_gap(3, said, [*SERVERS, "trunk-4"], reached=2)
+
+
+def test_no_log_is_founded_that_ends_before_it_is_known_to_have_reached() -> None:
+    old = [seen("a")] * 4
+    assert isinstance(verdict([copy("a")] * 3, *old, reached=2), Stop)
+    assert isinstance(verdict([copy("a")] * 3, *old[:3], reached=2), Wait)
+    assert isinstance(verdict([copy("a")] * 2, *old, reached=2), Wait)
+    assert verdict([copy("a"), copy("ab")], *old, reached=2) == Found(copy("ab"))
+
+
+def test_a_founding_that_relies_on_an_order_writes_it_into_the_log() -> None:
+    asked = replace(seen("a"), retiring=("trunk-3",))
+    entries = [b"a", b"b", encode(Retire("trunk-3"))]
+    founded = verdict([copy("ab"), None], asked, seen("a"), seen(""))
+    assert founded == Found(replace(copy("ab"), entries=entries))
+    assert isinstance(verdict([copy("ab"), None], asked, seen("a")), Wait)
+    assert verdict([copy("ab"), None, None], asked, seen("a"), seen("")) == Found(copy("ab"))
+
+
+def test_a_server_that_answers_is_heard_although_it_is_being_retired() -> None:
+    asked = replace(seen("a"), retiring=("trunk-3",))
+    assert verdict([copy("a"), None], *[asked] * 3, seen("abc")).server == "trunk-3"
+    assert verdict([copy("abc"), None], *[asked] * 3, seen("abc")) == Found(copy("abc"))
+
+
+def test_a_later_cluster_supersedes_only_a_copy_whose_entries_it_has() -> None:
+    assert copy("abc", "xy", trimmed=1).supersedes(copy("ab", "x", trimmed=1))
+    assert copy("ab", term=3).supersedes(copy("axy", term=2))
+    assert not copy("axy", term=2).supersedes(copy("ab", term=3))
+    assert not copy("ab", "xy").supersedes(copy("abc", "x"))
+    assert not copy("abd", "xy").supersedes(copy("abc", "x"))
+    assert not copy("aaaa", "xy", trimmed=2).supersedes(copy("aa", "x", trimmed=1))
+    assert not copy("abc", "xy").supersedes(copy("ab", "xz"))

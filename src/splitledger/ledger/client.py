@@ -75,6 +75,10 @@ class EtcdLedger:
                         raise LedgerUnavailableError("the ledger was fenced")
                     if entries:
                         yield entries
+        except TrimmedError:
+            if fences != self._fences:
+                raise LedgerUnavailableError("the ledger was fenced") from None
+            raise
         except (MemberError, DamagedError, TimeoutError) as error:
             # That member is tried last next time.
             self._addresses.sort(key=lambda address: address == source.member.address)

@@ -13,7 +13,7 @@ import aiohttp
 import msgspec
 from msgspec import Struct
 
-from splitledger.ledger.layout import FOUNDING_KEY, LOG_KEY
+from splitledger.ledger.layout import FOUNDING_KEY, FOUNDING_REVISION, LOG_KEY, PROBE_KEY
 
 Reply = TypeVar("Reply")
 
@@ -30,6 +30,7 @@ class Header(Struct):
 
 class KeyValue(Struct):
     mod_revision: int
+    key: bytes = b""
     value: bytes = b""
 
 
@@ -56,6 +57,7 @@ class Peer(Struct, rename={"id": "ID", "urls": "peerURLs", "learner": "isLearner
 class Status(Struct):
     header: Header
     leader: int = 0
+    errors: list[str] = []  # its alarms among them
 
 
 class _Done(Struct):
@@ -92,7 +94,7 @@ class Gateway:
 
     async def probe(self) -> Header:
         """A write that needs a quorum like any other, and changes nothing."""
-        return (await self._call("kv/deleterange", {"key": b"absent"}, _Done)).header
+        return (await self._call("kv/deleterange", {"key": PROBE_KEY}, _Done)).header
 
     async def found(self, values: dict[bytes, bytes]) -> None:
         """Writes `values` at once, unless the cluster is founded already."""
@@ -102,11 +104,13 @@ class Gateway:
         }
         await self._call("kv/txn", request, _Done)
 
-    async def read_constant(self, key: bytes, cluster_id: int) -> bytes:
+    async def read_constant(self, key: bytes, cluster_id: int | None = None) -> bytes:
         """Reads a key that never changes within a cluster, and so cannot be stale."""
         reply = await self._call("kv/range", {"key": key, "serializable": True}, _Range)
-        if reply.header.cluster_id != cluster_id or not reply.kvs:
+        if cluster_id not in (None, reply.header.cluster_id) or not reply.kvs:
             raise MemberError(f"{self.address}: the ledger is being founded")
+        if reply.kvs[0].mod_revision != FOUNDING_REVISION:
+            raise MemberError(f"{self.address}: a stray write has changed {key!r}")
         return reply.kvs[0].value
 
     async def compact(self, revision: int) -> None:
@@ -129,9 +133,10 @@ class Gateway:
         await self._call("cluster/member/promote", {"ID": str(peer_id)}, _Done)
 
     @contextlib.asynccontextmanager
-    async def watch(self, revision: int) -> AsyncIterator["Watch"]:
-        """The changes to the log from `revision` on."""
-        request = {"create_request": {"key": LOG_KEY, "start_revision": revision}}
+    async def watch(self, revision: int, every_key: bool = False) -> AsyncIterator["Watch"]:
+        """The changes to the log, or to every key, from `revision` on."""
+        keys = {"key": b"\0", "range_end": b"\0"} if every_key else {"key": LOG_KEY}
+        request = {"create_request": {**keys, "start_revision": revision}}
         with _as_member_error(self.address):
             response = await self._post("watch", request)
         try:

@@ -19,6 +19,7 @@ from splitledger.protocol.ports import DamagedError
 FOUNDING_KEY = b"founding"
 CARRIED_KEY = b"carried"
 LOG_KEY = b"log"
+PROBE_KEY = b"absent"  # deleting it needs a quorum, and changes nothing
 FOUNDING_REVISION = 2
 _CHECKSUM_BYTES = 8
 

@@ -228,6 +228,8 @@ class Testimony(Tagged, frozen=True):
     retired_servers: tuple[str, ...]
     addresses: dict[str, str] = {}  # of the servers that were added: they must be heard too
     moves: dict[str, Move] = {}
+    durable: int = 0  # how much of the log is on its disk
+    retiring: tuple[str, ...] = ()  # the servers that an operator is asking it to retire just now
 
 
 class Locate(Tagged, frozen=True):
@@ -237,6 +239,7 @@ class Locate(Tagged, frozen=True):
 class Located(Tagged, frozen=True):
     addresses: dict[str, str]
     moves: dict[str, Move]
+    durable: int = 0  # how much of the log is on its disk
 
 
 # From anyone to a trunk server. Its transport answers these: see `identity/revocations.py`.

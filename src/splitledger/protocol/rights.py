@@ -29,7 +29,7 @@ from splitledger.protocol.messages import (
 _OPENINGS: dict[str, tuple[type[Message], ...]] = {
     "hospital": (Ask, Borrow, Follow, Propose, AskSnapshots),
     "trunk": (Heartbeat, Witness, HandIn, Store, Fetch, AddUp, FetchVersion, FetchLog),
-    "ledger": (Testify, Locate),
+    "ledger": (Testify, Locate, FetchLog),
     "operator": (Inspect, Inventory, Examine, LookAround, Propose, FetchLog, Fetch),
 }
 

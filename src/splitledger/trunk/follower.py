@@ -52,6 +52,7 @@ class Follower:
         self._state = self._archive.state
         self._heard_s = -math.inf  # from the ledger
         self._caught_up = False
+        self._copy_through = 0  # what the ledger has left to be copied from other servers
 
     async def run(self) -> None:
         self._ledger.learn(move.client for move in self._state.moves.values())
@@ -143,17 +144,22 @@ class Follower:
             raise FatalError("This server has been retired from the run.")
         await archive.changed.until(lambda: state.position - archive.durable < MAX_UNWRITTEN)
 
+    def stop_copying(self) -> None:
+        """Until the ledger says again what it has trimmed: a new one may have trimmed less."""
+        self._copy_through = 0
+
     async def _copy_from_peers(self, through: int) -> None:
+        self._copy_through = through
         with self._waits.on("another trunk server to copy the log from"):
-            while self._state.position < through:
+            while self._state.position < self._copy_through:
                 for peer in self._peers.in_reach():
                     with contextlib.suppress(LinkError):
-                        while await self._copy_page(peer, through):
+                        while await self._copy_page(peer):
                             pass
                 await asyncio.sleep(0.1)
 
-    async def _copy_page(self, peer: str, through: int) -> bool:
-        if self._state.position >= through:
+    async def _copy_page(self, peer: str) -> bool:
+        if self._state.position >= self._copy_through:
             return False
         async with self._network.dial(peer) as channel:
             await channel.send(FetchLog(self._state.position))
@@ -161,7 +167,7 @@ class Follower:
         if functools.reduce(next_link, page.entries, self._state.link) != page.link:
             return False
         # Later entries must come from the ledger, where a fence can stop them.
-        await self._take(page.entries[: through - self._state.position])
+        await self._take(page.entries[: max(0, self._copy_through - self._state.position)])
         return True
 
     async def _stay_in_touch(self) -> None:

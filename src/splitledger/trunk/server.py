@@ -195,7 +195,9 @@ class TrunkServer:
         if isinstance(entry, Retire):
             if entry.node not in state.accounts and entry.node not in state.roster.places:
                 raise DeclinedError("not-found")
-            self._testimonies.give_up(entry.node)
+            if entry.node in state.roster.places and not self._follower.ready:
+                await self._testimonies.pass_on_retirement(channel, entry.node)
+                raise DeclinedError("not-ready")  # the operator asks again, if it is still there
         if self._follower.ready and role_of(channel.peer) == "hospital":
             await self._shares.entries.take(channel.peer)
         if not self._follower.ready or not await self._follower.propose(entry):

@@ -7,8 +7,10 @@ two answers shows that none ran in between, and an invitation is good only for t
 
 import asyncio
 import contextlib
+import errno
 import io
 import secrets
+import socket
 import ssl
 from collections.abc import AsyncIterator, Sized
 from typing import TypeVar
@@ -29,6 +31,7 @@ Reply = TypeVar("Reply")
 
 _ANSWER_S = 1.0
 _TRANSFER_S = 20.0
+_BAD_ADDRESS = (errno.EADDRINUSE, errno.EADDRNOTAVAIL, errno.EACCES)
 
 
 class Invitation(msgspec.Struct, frozen=True):
@@ -42,14 +45,16 @@ class Invitation(msgspec.Struct, frozen=True):
 class Desk:
     """This member's own, for one spell. `copies` are what its disk holds of the log.
 
-    For `wary_s` it takes no part in founding a cluster of two: see `may_found_with`.
+    It accepts no log that ends before the position `reached`. For `wary_s` it takes no part in
+    founding a cluster of two: see `may_found_with`.
     """
 
-    def __init__(self, name: str, copies: list[Copy], wary_s: float = 0) -> None:
+    def __init__(self, name: str, copies: list[Copy], reached: int, wary_s: float) -> None:
         self.spell = secrets.token_hex(8)
         self.copies = copies
         self.invitation: asyncio.Future[Invitation] = asyncio.get_running_loop().create_future()
         self._name = name
+        self._reached = reached
         self._wary_until_s = now_s() + wary_s
 
     def may_found_with(self, members: Sized) -> bool:
@@ -64,7 +69,10 @@ class Desk:
         """One invitation at most: accepting it ends the spell."""
         if self.invitation.done() or invitation.spells.get(self._name) != self.spell:
             return False
-        if not self.may_found_with(invitation.spells):
+        if (
+            not self.may_found_with(invitation.spells)
+            or invitation.founding.position < self._reached
+        ):
             return False
         self.invitation.set_result(invitation)
         return True
@@ -80,6 +88,9 @@ class Desk:
             try:
                 await site.start()
             except (OSError, OverflowError) as error:
+                is_mistaken = isinstance(error, socket.gaierror | OverflowError)
+                if not is_mistaken and getattr(error, "errno", None) not in _BAD_ADDRESS:
+                    raise  # such as a want of descriptors, which passes
                 raise BadInputError(
                     f"Cannot listen on {address}: {error}. Set `listen_peer` to a free address."
                 ) from None

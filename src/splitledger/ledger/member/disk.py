@@ -1,7 +1,8 @@
 """What a member's disk holds of the log, read without starting etcd on it.
 
 Each etcd process gets a fresh folder. The earlier ones are kept until it has caught up, and are
-only ever read: they are the evidence from which the ledger is founded again.
+only ever read: they are the evidence from which the ledger is founded again. One is deleted only
+if a later copy is seen to supersede it. Any other is moved to `set-aside/`, for people to look at.
 """
 
 import contextlib
@@ -10,64 +11,113 @@ import secrets
 import shutil
 from pathlib import Path
 
+import msgspec
+
 from splitledger.ledger import layout
-from splitledger.ledger.layout import CARRIED_KEY, FOUNDING_KEY, LOG_KEY
-from splitledger.ledger.member.formats import Fields, RaftEntry, read_buckets, read_wal_tail
-from splitledger.ledger.member.rules import Copy
+from splitledger.ledger.layout import CARRIED_KEY, FOUNDING_KEY, LOG_KEY, PROBE_KEY
+from splitledger.ledger.member.formats import (
+    Fields,
+    RaftEntry,
+    files_in,
+    read_buckets,
+    read_wal_tail,
+)
+from splitledger.ledger.member.rules import UNREADABLE, Copy
 from splitledger.protocol.ports import DamagedError
-from splitledger.storage.files import make_folder, sync_folder
+from splitledger.storage.files import make_folder, sync_folder, write_durably
 
 log = logging.getLogger(__name__)
 
 # Field numbers in etcd's protocol buffers.
-_PUT, _TRANSACTION, _HEADER = 4, 6, 100  # of `InternalRaftRequest`
+_PUT, _DELETE, _TRANSACTION, _HEADER = 4, 5, 6, 100  # of `InternalRaftRequest`
+_NEVER_OURS = (8, 9, 10, 1000)  # likewise: a lease granted or revoked, an alarm, authentication
 _ON_SUCCESS = 2  # of `TxnRequest`
 _OPERATION_PUT = 2  # of `RequestOp`
 _PUT_KEY, _PUT_VALUE = 1, 2  # of `PutRequest`
+_DELETE_KEY, _DELETE_END = 1, 2  # of `DeleteRangeRequest`
 _STORED_KEY, _STORED_REVISION, _STORED_VALUE = 1, 3, 5  # of `KeyValue`
 
 
 class Disk:
+    """Every method may raise `OSError`, which shows nothing about what the disk holds."""
+
     def __init__(self, state_dir: Path) -> None:
         self._state_dir = state_dir
-        self._useful: set[Path] = set()  # the folders that the last reading found worth keeping
+        self._read: dict[Path, Copy | None] = {}  # no etcd will write to these folders again
 
     def read_copies(self) -> list[Copy]:
-        """The copies of the log that are readable, without those that another one includes."""
-        copies: dict[Path, Copy] = {}
-        unread: set[Path] = set()
-        for folder in self._folders():
-            try:
-                if copy := read_copy(folder):
-                    copies[folder] = copy
-            except (DamagedError, OSError) as error:
-                log.warning("%s cannot be read, and counts as lost: %s", folder, error)
-                unread.add(folder)  # kept, in case it is the last copy and can be mended
-        useful: dict[Path, Copy] = {}
-        for folder, copy in sorted(copies.items(), key=lambda item: item[1].rank, reverse=True):
-            if not any(other.descends_from(copy) for other in useful.values()):
-                useful[folder] = copy
-        self._useful = {*useful, *unread}
-        return list(useful.values())
+        """The copies of the log on it, without those that another one supersedes."""
+        self._read = {folder: self._copy_in(folder) for folder in self._folders()}
+        return list(self._needed().values())
 
     def fresh_folder(self) -> Path:
-        self.keep_only(self._useful)  # or failed starts would fill the disk
+        needed = self._needed()
+        if needless := self._read.keys() - needed.keys():  # or failed starts would fill the disk
+            for folder in needed:
+                _sync_tree(folder)
+            for folder in needless:
+                self._delete(folder)
         folder = self._state_dir / f"etcd-{secrets.token_hex(4)}"
         for level in (folder, folder / "member", folder / "member" / "snap"):
             make_folder(level).chmod(0o700)  # etcd would make them too, but not sync their names
         return folder
 
-    def keep_only(self, folders: set[Path]) -> None:
-        """Deletes the other folders, once these are sure to outlast a loss of power."""
-        if doomed := set(self._folders()) - folders:
-            for path in (path for folder in folders for path in folder.rglob("*")):
-                with contextlib.suppress(FileNotFoundError):
-                    sync_folder(path)
-        for folder in doomed:
-            shutil.rmtree(folder, ignore_errors=True)
+    def clear_for(self, current: Path, founded: Copy) -> None:
+        """The etcd in `current` votes and has caught up, in a cluster that began with `founded`."""
+        if earlier := [folder for folder in self._folders() if folder != current]:
+            _sync_tree(current)
+        for folder in earlier:
+            copy = self._copy_in(folder)
+            if copy and copy.lineage != founded.lineage and not _is_within(copy, founded):
+                self._set_aside(folder, copy)
+            self._delete(folder)
+
+    def _copy_in(self, folder: Path) -> Copy | None:
+        if folder not in self._read:
+            try:
+                self._read[folder] = read_copy(folder)
+            except DamagedError as error:
+                log.warning("%s cannot be read, and counts as lost: %s", folder, error)
+                self._read[folder] = UNREADABLE
+        return self._read[folder]
+
+    def _needed(self) -> dict[Path, Copy]:
+        copies = {folder: copy for folder, copy in self._read.items() if copy}
+        needed: dict[Path, Copy] = {}
+        for folder, copy in sorted(copies.items(), key=lambda item: item[1].rank, reverse=True):
+            if not any(_is_within(copy, other) for other in needed.values()):
+                needed[folder] = copy
+        return needed
+
+    def _set_aside(self, folder: Path, copy: Copy) -> None:
+        """Of a readable one only the entries are kept: they are far smaller than etcd's files."""
+        place = make_folder(self._state_dir / "set-aside") / folder.name
+        log.warning("%s may hold entries that the ledger lacks: keeping it as %s", folder, place)
+        if copy.is_readable:
+            write_durably(place, msgspec.msgpack.encode(copy))
+        else:
+            folder.rename(place)
+
+    def _delete(self, folder: Path) -> None:
+        """It first loses its name, or a part of it might later be taken for a damaged copy."""
+        with contextlib.suppress(FileNotFoundError):
+            folder.rename(folder.with_name(f"deleted-{folder.name}"))
+        del self._read[folder]
+        for remains in files_in(self._state_dir, "deleted-*"):
+            shutil.rmtree(remains, ignore_errors=True)
 
     def _folders(self) -> list[Path]:
-        return sorted(self._state_dir.glob("etcd-*"))
+        return files_in(self._state_dir, "etcd-*")
+
+
+def _is_within(copy: Copy, other: Copy) -> bool:
+    return copy.is_readable and other.supersedes(copy)
+
+
+def _sync_tree(folder: Path) -> None:
+    for path in folder.rglob("*"):
+        with contextlib.suppress(FileNotFoundError):
+            sync_folder(path)
 
 
 def read_copy(folder: Path) -> Copy | None:
@@ -82,7 +132,14 @@ def read_copy(folder: Path) -> Copy | None:
         term = entry.term
         if entry.number > store.applied:
             store.apply(entry)
-    return store.as_copy(term) if FOUNDING_KEY in store.constants else None
+    if FOUNDING_KEY in store.constants:
+        return store.as_copy(term)
+    files = files_in(folder / "member" / "snap", "*db") + files_in(
+        folder / "member" / "wal", "*.wal"
+    )
+    if any(FOUNDING_KEY in path.read_bytes() for path in files):
+        raise DamagedError("it had a founding, which cannot be read")
+    return None
 
 
 class _Store:
@@ -116,13 +173,23 @@ class _Store:
         request = Fields(entry.request)
         if not request.blobs(_HEADER):
             return  # etcd's own housekeeping, in an older format
+        put, deletion = Fields(request.blob(_PUT)), Fields(request.blob(_DELETE))
+        operations = Fields(request.blob(_TRANSACTION)).blobs(_ON_SUCCESS)
+        puts = (Fields(Fields(operation).blob(_OPERATION_PUT)) for operation in operations)
+        values = {each.blob(_PUT_KEY): each.blob(_PUT_VALUE) for each in puts}
+        deleted = deletion.blob(_DELETE_KEY), deletion.blob(_DELETE_END)
+        if (
+            any(map(request.blobs, _NEVER_OURS))
+            or (request.blobs(_PUT) and put.blob(_PUT_KEY) != LOG_KEY)
+            or (request.blobs(_DELETE) and deleted != (PROBE_KEY, b""))
+            or (request.blobs(_TRANSACTION) and FOUNDING_KEY not in values)
+        ):
+            raise DamagedError(f"Raft index {entry.number} is a stray write")
         if FOUNDING_KEY not in self.constants:
-            for operation in Fields(request.blob(_TRANSACTION)).blobs(_ON_SUCCESS):
-                put = Fields(Fields(operation).blob(_OPERATION_PUT))
-                self.constants[put.blob(_PUT_KEY)] = put.blob(_PUT_VALUE)
+            self.constants = values
         elif request.blobs(_PUT):
             self._revision += 1
-            self._entries.append(layout.unseal(Fields(request.blob(_PUT)).blob(_PUT_VALUE)))
+            self._entries.append(layout.unseal(put.blob(_PUT_VALUE)))
 
     def as_copy(self, term: int) -> Copy:
         founding = layout.read_founding(self.constants[FOUNDING_KEY])
@@ -137,7 +204,7 @@ class _Store:
 def _newest_store(folder: Path) -> _Store:
     """A database sent by the leader lies beside the member's own until it is moved into place."""
     stores = [_Store()]  # a young cluster's write-ahead log is enough by itself
-    for path in [*folder.glob("db"), *folder.glob("*.snap.db")]:
+    for path in files_in(folder, "db") + files_in(folder, "*.snap.db"):
         store = _Store()
         try:
             store.load(path)

@@ -20,7 +20,9 @@ log = logging.getLogger(__name__)
 
 # What etcd says, whatever its log level, of each hedged write and each peer in another cluster.
 _ROUTINE = re.compile(r"\[core\] (\[Server #\d+\] )?grpc:|cluster ID mismatch")
-_MEND = "Install Debian's etcd-server, or put a current etcd 3.5 first on PATH."
+_MEND = "Install Debian's etcd-server, or put etcd 3.5.30 first on PATH."
+# The gate reads etcd's files itself, so it runs only those whose files it has been tested on.
+_TRIED = ("3.4.23", "3.5.16", "3.5.30")
 
 _TUNING = {
     "heartbeat-interval": 100,
@@ -52,15 +54,14 @@ def find_etcd() -> Path:
         said = subprocess.run([found, "--version"], capture_output=True, text=True).stdout
     except OSError as error:
         raise BadInputError(f"{found} cannot be run: {error}. {_MEND}") from None
-    match = re.search(r"etcd Version: (\d+)\.(\d+)\.(\d+)", said)
+    match = re.search(r"etcd Version: (\S+)", said)
     if match is None:
         raise BadInputError(f"{found} does not say which version it is. {_MEND}")
-    version = tuple(map(int, match.groups()))
-    name = f"{found} is etcd {'.'.join(match.groups())}"
-    if (3, 5, 0) <= version < (3, 5, 5):
-        raise BadInputError(f"{name}, which can corrupt its data in a crash. {_MEND}")
-    if not (3, 4, 22) <= version < (3, 7, 0):
-        raise BadInputError(f"{name}, and the ledger needs one from 3.4.22 to 3.6. {_MEND}")
+    if match[1] not in _TRIED:
+        raise BadInputError(
+            f"{found} is etcd {match[1]}, and the ledger has been tried only on "
+            f"{', '.join(_TRIED)}. {_MEND}"
+        )
     return Path(found)
 
 

@@ -118,6 +118,14 @@ class RaftEntry(NamedTuple):
     request: bytes
 
 
+def files_in(folder: Path, pattern: str) -> list[Path]:
+    """Unlike `glob`, it does not take a folder that cannot be read for an empty one."""
+    try:
+        return sorted(path for path in folder.iterdir() if path.match(pattern))
+    except FileNotFoundError:
+        return []
+
+
 def read_wal_tail(folder: Path, from_number: int) -> list[RaftEntry]:
     """The entries from `from_number` on, or the last one if there are none so late.
 
@@ -125,7 +133,7 @@ def read_wal_tail(folder: Path, from_number: int) -> list[RaftEntry]:
     taken to end before any record that is torn or damaged.
     """
     tail: list[RaftEntry] = []
-    for path in sorted(folder.glob("*.wal"), reverse=True):
+    for path in reversed(files_in(folder, "*.wal")):
         records = _frames(path.read_bytes())
         for at in range(len(records) - 1, 0, -1):
             try:

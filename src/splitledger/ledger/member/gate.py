@@ -16,10 +16,11 @@ import asyncio
 import contextlib
 import logging
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 import aiohttp
+from msgspec.structs import replace
 
 from splitledger.concurrency import race
 from splitledger.config.node import NodeConfig
@@ -29,9 +30,9 @@ from splitledger.ledger.layout import FOUNDING_REVISION, Founding
 from splitledger.ledger.member import rules
 from splitledger.ledger.member.desk import Desk, Desks, Invitation
 from splitledger.ledger.member.etcd import peer_url
-from splitledger.ledger.member.rules import Copy, Found, Stop, Wait
+from splitledger.ledger.member.rules import Copy, Fetch, Found, Stop, Verdict, Wait
 from splitledger.ledger.member.whereabouts import Whereabouts
-from splitledger.protocol.messages import Testify, Testimony
+from splitledger.protocol.messages import FetchLog, Log, Testify, Testimony
 from splitledger.protocol.ports import LinkError, Network
 
 log = logging.getLogger(__name__)
@@ -81,13 +82,22 @@ class Gate:
         return await race(invited(), self._found(desk), self._join())
 
     async def _join(self) -> Admission:
-        while True:
-            member = await race(*map(self._until_committing, self._whereabouts.others))
-            try:
-                return await self._be_admitted(member)
-            except (MemberError, TimeoutError) as error:
-                log.info("could not join through %s: %s", member.address, error)
-                await asyncio.sleep(RETRY_S)
+        while not (admission := await self.try_to_join(within_s=None)):
+            await asyncio.sleep(RETRY_S)
+        return admission
+
+    async def try_to_join(self, within_s: float | None) -> Admission | None:
+        """Once, if the others are found to commit within that time. It needs nothing on disk."""
+        try:
+            async with asyncio.timeout(within_s):
+                member = await race(*map(self._until_committing, self._whereabouts.others))
+        except TimeoutError:
+            return None
+        try:
+            return await self._be_admitted(member)
+        except (MemberError, TimeoutError) as error:
+            log.info("could not join through %s: %s", member.address, error)
+            return None
 
     async def _until_committing(self, name: str) -> Gateway:
         """Waits until that member's cluster commits. It does so without us, who run no etcd."""
@@ -147,16 +157,20 @@ class Gate:
 
     async def _found(self, desk: Desk) -> Invitation:
         """Asks the rules again and again until they allow a founding, and a guest accepts it."""
-        fetched = {desk.spell: desk.copies}  # each waiting member's copies, by its spell
+        shown = {desk.spell: desk.copies}  # each waiting member's copies, by its spell
+        fetched: list[Copy] = []  # from a trunk server
         waited_turns = 0
         while True:
             spells = {**await self.desks.spells(), self._config.name: desk.spell}
-            match await self._verdict(spells, fetched):
+            match await self._verdict(spells, shown, fetched):
                 case Stop(why):
                     raise FatalError(
-                        f"{why} More ledger disks were lost at once than the run can survive. "
-                        "Put back a member's newer state folder, or start a new run."
+                        f"{why} More disks were lost at once than the run can survive, so saved "
+                        "steps are lost. Put back newer state folders, or start a new run."
                     )
+                case Fetch(server) as wanted:
+                    self._say_waiting(f"the log from {server}, as no member's disk holds it")
+                    fetched = await self._fetch(wanted)
                 case Wait(on):
                     self._say_waiting(on)
                     waited_turns = 0
@@ -173,23 +187,24 @@ class Gate:
             await asyncio.sleep(RETRY_S)
 
     async def _verdict(
-        self, spells: dict[str, str], fetched: dict[str, list[Copy]]
-    ) -> Found | Wait | Stop:
+        self, spells: dict[str, str], shown: dict[str, list[Copy]], fetched: list[Copy]
+    ) -> Verdict:
         """Gathers the disks and the testimonies, and asks the rules. The order matters.
 
         The spells are asked for again after the servers have testified. If they are the same,
         none of those members ran an etcd in between, so nothing can have been committed.
         """
         for member, spell in spells.items():
-            if spell not in fetched:
+            if spell not in shown:
                 if (copies := await self.desks.copies(member, spell)) is None:
                     return Wait(f"{member} to show its disk")
-                fetched[spell] = copies
-        for over in fetched.keys() - set(spells.values()):
-            del fetched[over]
-        disks = {member: fetched[spell] for member, spell in spells.items()}
+                shown[spell] = copies
+        for over in shown.keys() - set(spells.values()):
+            del shown[over]
+        disks = {member: shown[spell] for member, spell in spells.items()}
+        marks = {copy.trimmed for disk in (*disks.values(), fetched) for copy in disk}
         # Alone we can found nothing, and must not fence servers that may be hard at work.
-        testimonies = await self._testimonies(disks) if len(disks) > 1 else {}
+        testimonies = await self.testimonies(marks) if len(disks) > 1 else {}
         for testimony in testimonies.values():
             self._whereabouts.heed(testimony)
         if successor := self._whereabouts.successor:
@@ -198,11 +213,26 @@ class Gate:
             if member != self._config.name and await self.desks.spell(member) != spell:
                 return Wait(f"{member}, which was here a moment ago")
         # A long log takes a while to check, and our desk must go on answering.
-        return await asyncio.to_thread(rules.decide, disks, testimonies, self._network.servers)
+        servers, reached = self._network.servers, self._whereabouts.progress.reached
+        return await asyncio.to_thread(rules.decide, disks, testimonies, servers, fetched, reached)
 
-    async def _testimonies(self, disks: dict[str, list[Copy]]) -> dict[str, Testimony]:
+    async def _fetch(self, wanted: Fetch) -> list[Copy]:
+        """Nothing, if the server is gone or has yet to write it all. The rules check the rest."""
+        entries: list[bytes] = []
+        with contextlib.suppress(LinkError):
+            while (position := wanted.copy.trimmed + len(entries)) < wanted.through:
+                async with self._network.dial(wanted.server) as channel:
+                    await channel.send(FetchLog(position))
+                    page = await channel.receive(Log)
+                if not page.entries:
+                    return []
+                entries += page.entries
+            return [replace(wanted.copy, entries=entries)]
+        return []
+
+    async def testimonies(self, marks: Iterable[int] = ()) -> dict[str, Testimony]:
         """Has each trunk server that answers fence itself, and say how far it has read."""
-        question = Testify(tuple({copy.trimmed for disk in disks.values() for copy in disk}))
+        question = Testify(tuple(marks))
         testimonies = {}
 
         async def hear(server: str) -> None:

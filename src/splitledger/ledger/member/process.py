@@ -2,13 +2,14 @@
 
 An etcd is given up when it exits, or when it has failed to commit for a while and could be replaced
 by one that would: another member is waiting, is running to no effect, or commits without it. Giving
-one up is always safe. It is also how we end the connections of a node that has been revoked, which
-etcd checks for only when one is made.
+one up is always safe. It is also how we are rid of a stray write (strays.py), and how we end the
+connections of a node that has been revoked, which etcd checks for only when one is made.
 """
 
 import asyncio
 import contextlib
 import logging
+import ssl
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
@@ -24,8 +25,11 @@ from splitledger.ledger.member import etcd
 from splitledger.ledger.member.desk import Desk, Invitation
 from splitledger.ledger.member.disk import Disk
 from splitledger.ledger.member.gate import RETRY_S, Admission, Gate
+from splitledger.ledger.member.rules import Copy
+from splitledger.ledger.member.strays import Strays
 from splitledger.ledger.member.whereabouts import Whereabouts
-from splitledger.process import say_waiting, waiting_path
+from splitledger.process import ThreadWorkers, say_waiting, waiting_path
+from splitledger.protocol.ports import DamagedError
 from splitledger.storage.files import exclusive
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.upkeep import keep_up
@@ -65,7 +69,9 @@ class _Member:
         listen_client, self._listen_peer = etcd.listen_addresses(config)
         self._own = Gateway(to_own, listen_client.replace("0.0.0.0:", "127.0.0.1:"))
         self._disk = Disk(Path(config.state))
+        self._at_disk = ThreadWorkers(1, "disk")  # so no clearing overlaps the next etcd's start
         self._gate = Gate(self._whereabouts, to_others, network, self._say_waiting)
+        self._strays = Strays(self._own, self._gate, self._whereabouts, network)
         self._waiting_on: str | None = None
         self._patience_s = PATIENCE_S
         self._failed_to_start = False  # its last etcd failed by itself, before it could vote
@@ -81,22 +87,33 @@ class _Member:
         credentials = Credentials(Path(self._config.credentials))
         tls = self._network.trust.revocations.guard(credentials.server_context())
         while True:
-            copies = await asyncio.to_thread(self._disk.read_copies)
-            wary_s = 2 * self._patience_s if self._failed_to_start else 0
-            desk = Desk(self._config.name, copies, wary_s)
-            async with desk.open(self._listen_peer, tls):
-                way_in = await self._gate.way_in(desk)
+            way_in = await self._wait_at_gate(tls)
             self._failed_to_start = False
             try:
                 why = await self._serve(way_in)
             except OSError as error:
                 self._failed_to_start = True
-                why = f"the disk is full or failing ({error})"
+                why = f"it cannot be run: is the disk full or failing? ({error})"
             log.warning("giving up this etcd: %s", why)
             if self._patience_s > PATIENCE_S:  # it never came to vote
                 await asyncio.sleep(_PROBE_EVERY_S)
             # On a very slow disk or link, impatience would start it over and over for ever.
             self._patience_s = min(self._patience_s * 1.5, _MAX_PATIENCE_S)
+
+    async def _wait_at_gate(self, tls: ssl.SSLContext) -> Invitation | Admission:
+        """A disk that cannot be read just now is not lost, so we found nothing without it."""
+        while True:
+            try:
+                copies = await self._at_disk.run(self._disk.read_copies)
+                wary_s = 2 * self._patience_s if self._failed_to_start else 0
+                desk = Desk(self._config.name, copies, self._whereabouts.progress.reached, wary_s)
+                async with desk.open(self._listen_peer, tls):
+                    return await self._gate.way_in(desk)
+            except OSError as error:
+                self._say_waiting(f"an error to pass ({error})")
+            await asyncio.sleep(RETRY_S)
+            if admission := await self._gate.try_to_join(within_s=PATIENCE_S):
+                return admission
 
     async def _serve(self, way_in: Invitation | Admission) -> str:
         """Runs one etcd, and returns why it was given up."""
@@ -109,7 +126,7 @@ class _Member:
             cluster = etcd.Cluster(way_in.members, token=None)
             log.info("joining the ledger as a learner")
             self._say_waiting("its etcd to catch up with the others")
-        folder = await asyncio.to_thread(self._disk.fresh_folder)
+        folder = await self._at_disk.run(self._disk.fresh_folder)
         async with etcd.running(self._program, etcd.flags(self._config, folder, cluster)) as child:
 
             async def exited() -> str:
@@ -119,12 +136,13 @@ class _Member:
 
             settling = asyncio.create_task(self._settle(way_in, folder))
             try:
-                return await race(exited(), self._until_useless(settling), self._until_revoking())
+                troubles = self._until_useless(settling), self._strays.until_spoilt()
+                return await race(exited(), *troubles, self._until_revoking())
             finally:
                 await stop(settling)
 
     async def _settle(self, way_in: Invitation | Admission, folder: Path) -> None:
-        """Makes the new etcd a voter that holds the log, and only then deletes the old ones."""
+        """Makes the new etcd a voter that holds the log, and only then clears the old ones."""
         if isinstance(way_in, Invitation):
             values = layout.founding_values(way_in.founding, way_in.carried)
             await self._insist(lambda: self._own.found(values))
@@ -133,11 +151,17 @@ class _Member:
         # etcd may answer a write just before it is in the local log, but not the write after it.
         await self._insist(self._own.probe)
         await self._insist(self._own.probe)
-        with contextlib.suppress(OSError):  # then they stay until the next etcd has settled
-            await asyncio.to_thread(self._disk.keep_only, {folder})
+        with contextlib.suppress(OSError, DamagedError):  # they stay until the next etcd settles
+            founded = await self._insist(self._as_founded)
+            await self._at_disk.run(self._disk.clear_for, folder, founded)
         log.info("voting")
         self._patience_s = PATIENCE_S
         self._say_waiting(None)
+
+    async def _as_founded(self) -> Copy:
+        founding = layout.read_founding(await self._own.read_constant(layout.FOUNDING_KEY))
+        carried = layout.read_carried(await self._own.read_constant(layout.CARRIED_KEY))
+        return Copy(founding.lineage, 0, founding.trimmed, carried)
 
     async def _be_promoted(self, through: Gateway, admission: Admission) -> None:
         async def promote() -> None:
@@ -159,8 +183,10 @@ class _Member:
                     break
             if settling.done():
                 self._say_waiting(None if committed else "a second ledger member")
-            if committed and await self._has_a_replaced_member():
-                return "its cluster has a member that has been replaced"
+            if committed and await self._has_wrong_members():
+                return (
+                    "its cluster has a member that has been replaced, or a stray change of members"
+                )
             if committed:
                 turns_behind = turns_apart = 0
                 await asyncio.sleep(_PROBE_EVERY_S)
@@ -193,13 +219,14 @@ class _Member:
         )
         return "a certificate has been revoked, whose holder may be connected to it"
 
-    async def _has_a_replaced_member(self) -> bool:
-        """Then we give our etcd up, and the ledger is founded anew without that member.
+    async def _has_wrong_members(self) -> bool:
+        """Then we give our etcd up, and the ledger is founded anew.
 
-        It may only be asleep, so striking it off could leave one member to commit alone.
+        A stranger may only be asleep, so striking it off could leave one member to commit alone.
         """
-        peers = await self._briefly(self._own.peers) if self._whereabouts.moves else None
-        return bool(peers and self._gate.strangers(peers))
+        if not (peers := await self._briefly(self._own.peers)):
+            return False
+        return bool(self._gate.strangers(peers)) or sum(not peer.learner for peer in peers) < 2
 
     async def _another_runs(self) -> bool:
         return any(
@@ -211,13 +238,12 @@ class _Member:
         headers = await asyncio.gather(*(self._briefly(other.probe) for other in self._gate.others))
         return next((header.cluster_id for header in headers if header), None)
 
-    async def _insist(self, call: Callable[[], Awaitable[object]]) -> None:
+    async def _insist(self, call: Callable[[], Awaitable[T]]) -> T:
         """Tries until it succeeds."""
         while True:
             with contextlib.suppress(MemberError, TimeoutError):
                 async with asyncio.timeout(self._patience_s):
-                    await call()
-                    return
+                    return await call()
             await asyncio.sleep(RETRY_S)
 
     async def _briefly(self, call: Callable[[], Awaitable[T]]) -> T | None:

@@ -5,10 +5,15 @@ ever commit again. Any of their disks may be empty or old, and none can tell. Th
 hold every entry that anyone has acted on, and there are two ways to show that a copy does:
 
 - *Every trunk server has testified.* An entry is acted on only once two servers have it on disk,
-  and at most one has lost it. A copy that holds all that they have seen is enough.
+  and at most one has lost it. A copy that holds all that they have seen is enough, and if no
+  member has one, it is fetched from the server that has read the most.
 - *Every member is here.* A committed entry is on two ledger disks, and at most one has lost it.
   The most recent copy, by Raft's own measure, holds it. Half of the servers must still agree, only
   so that the loss of more disks than the model allows is noticed.
+
+A silent server that an operator is asking to retire is not waited for, if neither proof can be had
+with it. Its disk is then the one that is lost, and the new cluster begins with its `Retire`: so the
+order takes effect together with the founding that relied on it, or not at all.
 
 A member that replaces another may stand for it only once it has a copy of the log: it got that in a
 cluster that the other was no part of.
@@ -19,8 +24,10 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from splitledger.config.job import LEDGER_MEMBERS
+from splitledger.protocol.entries import Retire, encode
 from splitledger.protocol.messages import Testimony
 from splitledger.protocol.steps import next_link
 
@@ -32,6 +39,7 @@ class Copy(msgspec.Struct, frozen=True):
     term: int  # Raft's, of its last entry
     trimmed: int
     entries: list[bytes]
+    is_readable: bool = True
 
     @property
     def position(self) -> int:
@@ -46,6 +54,14 @@ class Copy(msgspec.Struct, frozen=True):
         """It is of the same cluster, or of one that was founded from it."""
         return self.lineage[: len(other.lineage)] == other.lineage
 
+    def supersedes(self, other: "Copy") -> bool:
+        """It has all of `other`'s entries, or Raft has dropped the rest as never committed."""
+        if self.lineage == other.lineage:
+            return self.rank >= other.rank
+        start = other.trimmed - self.trimmed
+        same = start >= 0 and self.entries[start : start + len(other.entries)] == other.entries
+        return same and self.descends_from(other)
+
     def holds(self, testimonies: Sequence[Testimony]) -> bool:
         """Whether it has the very entries that each server has seen, and not merely as many."""
         # Only what three servers have archived is ever trimmed, so that needs no checking.
@@ -55,14 +71,26 @@ class Copy(msgspec.Struct, frozen=True):
         start = beyond[0].links.get(self.trimmed, b"")
         chain = itertools.accumulate(self.entries, next_link, initial=start)
         links = dict(enumerate(chain, self.trimmed))
-        return all(links.get(seen.position) == seen.links[seen.position] for seen in beyond)
+        return all(
+            links.get(seen.position) == seen.links.get(seen.position, b"") for seen in beyond
+        )
 
 
 BLANK = Copy(lineage=(), term=0, trimmed=0, entries=[])  # what a run begins with
+UNREADABLE = replace(BLANK, is_readable=False)  # damaged, or spoilt by a stray write
+_COPIES_BEFORE_TRIMMING = 3
 
 
 class Found(NamedTuple):
     copy: Copy
+
+
+class Fetch(NamedTuple):
+    """Fill `copy` with that server's entries up to `through`, and ask again with it in hand."""
+
+    server: str
+    copy: Copy
+    through: int
 
 
 class Wait(NamedTuple):
@@ -73,40 +101,94 @@ class Stop(NamedTuple):
     why: str
 
 
+Verdict = Found | Fetch | Wait | Stop
+
+
 def decide(
-    disks: Mapping[str, Sequence[Copy]], testimonies: Mapping[str, Testimony], servers: list[str]
-) -> Found | Wait | Stop:
-    """`disks` are those of the members that had no etcd running while the servers testified."""
+    disks: Mapping[str, Sequence[Copy]],
+    testimonies: Mapping[str, Testimony],
+    servers: list[str],
+    fetched: Sequence[Copy] = (),
+    reached: int = 0,
+) -> Verdict:
+    """`disks` are those of the members that had no etcd running while the servers testified.
+
+    `fetched` is what an earlier `Fetch` brought. The log is known to have `reached` that position.
+    """
     if len(disks) < 2:
         return Wait("another ledger member")
     moved = {member for seen in testimonies.values() for member in seen.moves}
     # Successors that have never had the log, and so may not yet stand for the members they replace.
-    untried = [member for member in moved & disks.keys() if not disks[member]]
+    untried = [m for m in moved & disks.keys() if not any(copy.is_readable for copy in disks[m])]
     if untried and len(disks) < LEDGER_MEMBERS:
         return Wait(f"the third ledger member: the one that {min(untried)} replaces may be voting")
-    added = (server for seen in testimonies.values() for server in seen.addresses)
-    servers, retired = list(dict.fromkeys([*servers, *added])), _retired(testimonies)
-    heard = [seen for server, seen in testimonies.items() if server not in retired]
-    silent = [server for server in servers if server not in retired and server not in testimonies]
-    copies = [BLANK, *(copy for disk in disks.values() for copy in disk)]
-    complete = [copy for copy in copies if copy.holds(heard)]
+    heard, silent, awaited = _roll_call(testimonies, servers)
+    copies = [BLANK, *(copy for disk in disks.values() for copy in disk if copy.is_readable)]
     all_here = len(disks) == LEDGER_MEMBERS
 
-    if not complete:
-        furthest = max(seen.position for seen in heard)
-        lacking = f"the log as trunk servers have seen it, to position {furthest}"
-        if all_here:
-            return Stop(f"No ledger member's disk holds {lacking}.")
-        pair = " nor ".join(sorted(disks))
-        return Wait(f"the third ledger member: neither {pair} holds {lacking}")
-    if not silent:  # the first proof: every trunk server has testified
-        return Found(_most_recent(complete))
-    newest = _most_recent(copies)
-    undisputed = newest in complete and all(newest.descends_from(copy) for copy in copies)
-    if all_here and undisputed and len(heard) >= len(silent):  # the second: every member is here
-        return Found(newest)
-    either = "" if all_here else "the third ledger member, or "
-    return Wait(f"{either}{', '.join(silent)} to say how far the log had come")
+    if silent and all_here and len(heard) >= len(silent) and not _has_lost_several(disks):
+        newest = _most_recent(copies)
+        is_undisputed = all(newest.descends_from(copy) for copy in copies)
+        if is_undisputed and newest.holds([*heard.values()]) and newest.position >= reached:
+            return Found(newest)  # the second proof: every member is here
+    if awaited or not heard:
+        either = "" if all_here else "the third ledger member, or "
+        return Wait(f"{either}{', '.join(awaited) or 'a server'} to say how far the log had come")
+    match _by_every_server(copies, heard, fetched, reached):  # the first proof
+        case Found(copy):
+            orders = [encode(Retire(server)) for server in silent]
+            return Found(replace(copy, entries=copy.entries + orders))
+        case Stop(why) if silent or not all_here:
+            return Wait(f"{', '.join(silent) or 'the third ledger member'}. {why}")
+        case verdict:
+            return verdict
+
+
+def has_gap(
+    trimmed: int, testimonies: Mapping[str, Testimony], servers: list[str], reached: int
+) -> bool:
+    """Whether a running cluster has dropped entries that no server has, and a new one would do."""
+    heard, _, awaited = _roll_call(testimonies, servers)
+    positions = [seen.position for seen in heard.values()]
+    return not awaited and reached <= max(positions, default=trimmed) < trimmed
+
+
+def _by_every_server(
+    copies: list[Copy], heard: dict[str, Testimony], fetched: Sequence[Copy], reached: int
+) -> Found | Fetch | Stop:
+    furthest = max(heard, key=lambda server: heard[server].position)
+    position = heard[furthest].position
+    for source in (copies, fetched):
+        # A copy that begins beyond every server would leave a gap that nobody can fill.
+        usable = (copy for copy in source if copy.trimmed <= position and copy.position >= reached)
+        if complete := [copy for copy in usable if copy.holds([*heard.values()])]:
+            return Found(_most_recent(complete))
+    if position < reached:
+        return Stop(f"The log had reached position {reached}, but no disk holds it so far.")
+    if any(copy.position == position and copy.holds([heard[furthest]]) for copy in fetched):
+        return Stop(f"{furthest} and another trunk server have read different logs.")
+    on_disk = sorted(min(seen.durable, seen.position) for seen in heard.values())
+    trimmed = min(on_disk[-_COPIES_BEFORE_TRIMMING:])
+    return Fetch(furthest, Copy(_most_recent(copies).lineage, 0, trimmed, []), position)
+
+
+def _roll_call(
+    testimonies: Mapping[str, Testimony], servers: list[str]
+) -> tuple[dict[str, Testimony], list[str], list[str]]:
+    """Of the servers in the run: those heard, those silent, and the silent not being retired."""
+    added = (server for seen in testimonies.values() for server in seen.addresses)
+    retired = _retired(testimonies)
+    in_run = (server for server in dict.fromkeys([*servers, *added]) if server not in retired)
+    heard = {server: seen for server, seen in testimonies.items() if server not in retired}
+    silent = [server for server in in_run if server not in heard]
+    retiring = {server for seen in heard.values() for server in seen.retiring}
+    return heard, silent, [server for server in silent if server not in retiring]
+
+
+def _has_lost_several(disks: Mapping[str, Sequence[Copy]]) -> bool:
+    """As after a stray write, which spoils every disk that it reaches."""
+    unreadable = sum(not all(copy.is_readable for copy in disk) for disk in disks.values())
+    return unreadable > 0 and unreadable + sum(not disk for disk in disks.values()) > 1
 
 
 def _most_recent(copies: Iterable[Copy]) -> Copy:

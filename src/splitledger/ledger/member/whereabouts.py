@@ -10,9 +10,10 @@ import random
 
 from msgspec.structs import replace
 
-from splitledger.concurrency import race
+from splitledger.concurrency import now_s, race
 from splitledger.config.node import Member, NodeConfig
 from splitledger.errors import FatalError
+from splitledger.ledger.member.progress import Progress
 from splitledger.protocol.entries import Move
 from splitledger.protocol.messages import Locate, Located, Testimony
 from splitledger.protocol.ports import LinkError, Network
@@ -25,6 +26,8 @@ class Whereabouts:
     def __init__(self, config: NodeConfig, network: Network) -> None:
         self.config = config  # with `members` kept up to date
         self.moves: dict[str, Move] = {}
+        self.progress = Progress(config)
+        self.located_s = now_s()  # when a server that was ready last answered
         self._network = network
 
     def heed(self, said: Located | Testimony) -> None:
@@ -50,27 +53,31 @@ class Whereabouts:
 
     async def run(self) -> None:
         while True:
-            await self.refresh()
-            await asyncio.sleep(_ASK_EVERY_S)
+            server, said = await self.refresh()
+            await self.progress.note(server, said.durable)
+            await asyncio.sleep(_ASK_EVERY_S if self.progress.reached else _RETRY_S)
 
-    async def refresh(self) -> None:
+    async def refresh(self) -> tuple[str, Located]:
         """Learns of every move that the log held at the call, and stops if it is replaced."""
         servers = random.sample(self._network.servers, len(self._network.servers))
-        self.heed(await race(*(self._ask(name, _RETRY_S * n) for n, name in enumerate(servers))))
+        server, said = await race(*(self._ask(s, _RETRY_S * n) for n, s in enumerate(servers)))
+        self.heed(said)
+        self.located_s = now_s()
         if self.successor:
             raise FatalError(
                 f"This member has been replaced by one at {self.successor}. Turn it off, or give "
                 "it the place again with `splitledger replace`."
             )
+        return server, said
 
-    async def _ask(self, server: str, after_s: float) -> Located:
+    async def _ask(self, server: str, after_s: float) -> tuple[str, Located]:
         """Each answer costs a write to the ledger, so the servers are not all asked at once."""
         await asyncio.sleep(after_s)
         while True:
             with contextlib.suppress(LinkError):
                 async with self._network.dial(server) as channel:
                     await channel.send(Locate())
-                    return await channel.receive(Located)
+                    return server, await channel.receive(Located)
             await asyncio.sleep(_RETRY_S)
 
 

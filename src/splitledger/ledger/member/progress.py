@@ -1,0 +1,43 @@
+"""How far the log is known to have come, remembered where the loss of a state folder leaves it.
+
+If every state folder is emptied or put back at once, the nodes agree with each other, and would
+quietly train the lost steps again. So a member notes, beside its credentials, a position that two
+trunk servers have said is on their disks, and founds no ledger that ends before it.
+"""
+
+import asyncio
+import logging
+from pathlib import Path
+
+from splitledger.config.node import NodeConfig
+from splitledger.errors import BadInputError
+from splitledger.storage.files import write_durably
+
+log = logging.getLogger(__name__)
+
+
+class Progress:
+    def __init__(self, config: NodeConfig) -> None:
+        self._path = Path(config.credentials) / f"reached-{config.run}"
+        self._durable: dict[str, int] = {}  # by server
+        self._witnesses = min(2, len(config.servers))
+        try:
+            self.reached = int(self._path.read_bytes())
+        except FileNotFoundError:
+            self.reached = 0
+        except ValueError:
+            raise BadInputError(
+                f"{self._path} is damaged: it holds no number. Delete it."
+            ) from None
+
+    async def note(self, server: str, durable: int) -> None:
+        """One server's word is not enough: its key may be stolen, or its disk lost."""
+        self._durable[server] = durable
+        furthest = sorted(self._durable.values())[-self._witnesses :]
+        if len(furthest) < self._witnesses or furthest[0] <= self.reached:
+            return
+        self.reached = furthest[0]
+        try:
+            await asyncio.to_thread(write_durably, self._path, b"%d\n" % self.reached)
+        except OSError as error:
+            log.warning("cannot note how far the log has come: %s", error)

@@ -1,0 +1,93 @@
+"""The gate with real trunk servers and a real operator, and no launcher to notice anything."""
+
+import asyncio
+import os
+import shutil
+import signal
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from splitledger.config.folder import RunFolder, load_kit
+from splitledger.ledger import layout
+from splitledger.ledger.gateway import Gateway, open_session
+from splitledger.protocol.entries import NO_OP
+from tests.alliance.kits import Kits
+from tests.clusters import SPLITLEDGER, splitledger, wait_until
+
+HOSPITAL = "hospital-0"
+
+
+@pytest.fixture
+def kits(tmp_path: Path) -> Iterator[Kits]:
+    with Kits(tmp_path, "studies = [64000]", "trunk_servers = 3", "in_flight = 1") as kits:
+        kits.provision("--trial")
+        kits.start(*kits.job.nodes)
+        kits.until_more_saved(HOSPITAL)
+        yield kits
+    for name in kits.job.members:  # etcd reserves 128 MB for its write-ahead log
+        shutil.rmtree(state(kits, name), ignore_errors=True)
+
+
+def state(kits: Kits, name: str) -> Path:
+    return RunFolder(kits.kit(name)).state(name)
+
+
+def kill(kits: Kits, *names: str) -> None:
+    for name in names:
+        os.killpg(kits.processes[name].pid, signal.SIGKILL)
+        kits.processes[name].wait()
+
+
+def foundings(kits: Kits) -> int:
+    return sum(kits.said_by(name).count("founding the ledger") for name in kits.job.members)
+
+
+def test_an_order_to_retire_lasts_only_as_long_as_its_command(kits: Kits) -> None:
+    wait_until(lambda: all(each and each["ready"] for each in kits.status().values()))
+    kill(kits, *kits.job.members)
+    wait_until(lambda: all("the ledger" in kits.waiting(name) for name in kits.job.servers))
+    with pytest.raises(subprocess.TimeoutExpired):  # which kills it
+        subprocess.run([*SPLITLEDGER, "retire", kits.root, "trunk-2"], timeout=8)
+    kill(kits, "trunk-2")
+    before = foundings(kits)
+    kits.start("ledger-0", "ledger-1")
+    wait_until(lambda: "trunk-2 to say" in kits.waiting("ledger-0") or foundings(kits) > before)
+    assert foundings(kits) == before
+
+    splitledger("retire", kits.root, "trunk-2")  # a member and a server are gone for good
+    kits.until_more_saved(HOSPITAL)
+    assert kits.status()["trunk-0"]["retired"] == ["trunk-2"]
+
+
+def test_a_compaction_of_entries_that_no_server_has_read_is_healed(kits: Kits) -> None:
+    async def compact() -> None:
+        member = load_kit(kits.kit("trunk-2")).members["ledger-0"]
+        async with open_session(kits.credentials("trunk-2").client_context()) as session:
+            gateway = Gateway(session, member.client)
+            written = [await gateway.append(layout.seal(NO_OP)) for _ in range(3)]
+            await gateway.compact(written[-1].revision)
+
+    wait_until(lambda: all("voting" in kits.said_by(name) for name in kits.job.members))
+    kill(kits, *kits.job.servers)
+    asyncio.run(compact())
+    kits.start(*kits.job.servers)
+    kits.until_more_saved(HOSPITAL)
+    assert any("which no server has read" in kits.said_by(name) for name in kits.job.members)
+
+
+def test_the_loss_of_every_disk_is_noticed(kits: Kits) -> None:
+    members = kits.job.members
+    wait_until(lambda: all(list(kits.credentials(m).folder.glob("reached-*")) for m in members))
+    kill(kits, *kits.job.nodes)
+    for name in kits.job.nodes:
+        shutil.rmtree(state(kits, name))
+    before = foundings(kits)
+    kits.start(*kits.job.nodes)
+    wait_until(
+        lambda: foundings(kits) > before or any(kits.processes[name].poll() for name in members)
+    )
+    assert foundings(kits) == before
+    assert any("saved steps are lost" in kits.said_by(name) for name in members)
