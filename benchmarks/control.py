@@ -45,9 +45,10 @@ from splitledger.storage.files import PartFiles, make_folder
 from splitledger.storage.records import SqliteRecords
 from splitledger.transport.network import TlsNetwork
 from splitledger.trunk.server import ServerPorts, TrunkServer
+from tests.signing import AUTHORITY, secret_of, voucher_of
 from tests.simulation.model import HospitalHashes, Overflows, TrunkHashes
 
-TERMS = Begin("job", "hashes")
+TERMS = Begin("job", "hashes", authority=AUTHORITY)
 HOSPITALS_A_PROCESS = 10
 WARM_UP_S = 5
 STAMP = struct.Struct("d")
@@ -114,7 +115,8 @@ async def train(folder: RunFolder, name: str, rate: float) -> None:
         chance=random.Random(),
     )
     model = HospitalHashes(job, name, Overflows())
-    await Hospital(name, config.run, job, TERMS, model, credentials.secret(), ports, Policy()).run()
+    own = secret_of(name), voucher_of(name, config.run)
+    await Hospital(name, config.run, job, TERMS, model, *own, ports, Policy()).run()
 
 
 async def keep_ledger(folder: RunFolder, name: str, _rate: float) -> None:

@@ -44,7 +44,7 @@ async def send_steps(nowhere: Nowhere) -> None:
         await outlet.send(Ask(step, number))
         await outlet.send(Activations(), activations)
         await outlet.send(FeatureGradient(), Parcel.of(gradient))
-        await outlet.send(Vote(step, 0, bytes(16)))
+        await outlet.send(Vote(step, 0, 0, bytes(16), bytes(16)))
         await outlet.send(Follow(0, 0, bytes(16)))
 
 

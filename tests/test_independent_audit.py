@@ -119,7 +119,8 @@ def retire_one_that_is_there(evidence: Evidence) -> None:
 
 
 def share_a_score(evidence: Evidence) -> None:
-    lines(evidence, "hospital", "sent", "Propose")[0]["message"][1] = ["Score", "hospital-0", 1, 9]
+    score = ["Score", "hospital-0", 1, 9, "00" * 64]
+    lines(evidence, "hospital", "sent", "Propose")[0]["message"][1] = score
 
 
 def lose_power_and_a_vote(evidence: Evidence) -> None:

@@ -129,7 +129,7 @@ class Server:
         await channel.receive(messages.FeatureGradient)
         answer, gradient = await run(trunk_pass.backward, await channel.receive_payload())
         self._sums.append((1, gradient))
-        await channel.send(messages.ActivationGradient(), answer)
+        await channel.send(messages.ActivationGradient(0, bytes(16)), answer)
 
     async def _take_sums(self, fewest: int) -> list[tuple[int, bytes]]:
         await self._changed.until(lambda: len(self._sums) >= fewest)

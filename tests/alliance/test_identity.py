@@ -19,6 +19,7 @@ from splitledger.ledger.gateway import Gateway, MemberError, open_session
 from splitledger.protocol import messages as m
 from splitledger.protocol.entries import Join, Mark, Part, Refuse, Retire
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError
+from splitledger.protocol.signatures import Signer
 from splitledger.protocol.steps import Blob, Step, StepId, first_link
 from splitledger.transport.network import TlsNetwork
 from tests.alliance.kits import Kits
@@ -154,27 +155,30 @@ def a_hospital_cannot_speak_for_another(kits: Kits) -> None:
     who, link = kits.credentials("hospital-1"), first_link(load_kit(kits.root).run)
     for opening in (
         m.Ask(THEIRS, 0),
-        m.Vote(THEIRS, 0, DIGEST),
+        m.Vote(THEIRS, 0, 0, DIGEST, DIGEST),
         m.Propose(Refuse(THEIRS, "server-lost")),
         m.Propose(Join("hospital-0", 2, DIGEST, ())),
         m.Propose(Part(0, "hospital-0", 1, DIGEST)),
     ):
         assert answer(kits, who, opening) == "forbidden", opening
-    wait_until(lambda: answer(kits, who, m.Propose(Join("hospital-1", 1, DIGEST, ()))) == "Done")
+    run = load_kit(kits.root).run
+    signer = Signer(who.secret(), run)
+    join = signer.signed(Join("hospital-1", 1, DIGEST, (), who.voucher(run)))
+    wait_until(lambda: answer(kits, who, m.Propose(join)) == "Done")
 
     async def read_and_vote() -> None:
         async with dial(kits, who) as channel:
             await channel.send(m.Follow(0, 0, link))
             news = repr(await channel.receive(m.News))
             assert "hospital-1" in news and "hospital-0" not in news
-            await channel.send(m.Ask(Step(StepId("hospital-1", 1, 0), 0), 0))
+            await channel.send(signer.signed(m.Ask(Step(StepId("hospital-1", 1, 0), 0), 0)))
             await channel.receive(m.Grant)
             await channel.send(m.Activations(), bytes(4 * 4 * 32 * 64 * 64))
             await channel.receive(m.Features)
             await channel.send(m.FeatureGradient(), bytes(len(await channel.receive_payload())))
             await channel.receive(m.ActivationGradient)
             await channel.receive_payload()
-            await channel.send(m.Vote(THEIRS, 0, DIGEST))
+            await channel.send(m.Vote(THEIRS, 0, 0, DIGEST, DIGEST))
             await channel.receive(m.Done)
 
     with pytest.raises(DeclinedError, match="forbidden"):

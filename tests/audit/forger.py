@@ -1,4 +1,4 @@
-"""A competent forger: whatever it changes has valid checksums, and the log is chained anew."""
+"""A competent forger: whatever it changes has valid checksums, signatures and links."""
 
 import asyncio
 import contextlib
@@ -29,10 +29,12 @@ from splitledger.protocol.entries import (
     decode_entry,
     encode,
 )
+from splitledger.protocol.signatures import Signer
 from splitledger.protocol.steps import private_digest
 from splitledger.storage.files import part_path
 from splitledger.storage.records import SqliteRecords
 from splitledger.trunk.archive import Archive
+from tests.signing import hospital_of
 
 Line = dict[str, Any]
 
@@ -41,6 +43,9 @@ class Forger:
     def __init__(self, folder: RunFolder) -> None:
         self.folder = folder
         self.log = read_facts(folder)
+        self._signers = {
+            name: Signer(disks.secret_of(folder, name), self.log.run) for name in self.log.feeds
+        }
         self.final = len(self.log.state.snapshots) - 1
         # Only the entries that counted, so that no retry stands in for one that is taken out.
         # A `Save` stands where its step was decided, and is sealed when the log is published.
@@ -82,12 +87,16 @@ class Forger:
         with contextlib.closing(SqliteRecords(self.folder.state(server), Waits())) as records:
             archive = Archive(self.log.job, self.log.run, records)
             for entry in self.entries:
-                archive.extend([encode(entry)])
+                archive.extend([encode(self._signed(entry))])
                 if isinstance(entry, Save):
                     archive.extend([encode(Seal(entry.step.id, self.lease_left_ms.get(entry, 1)))])
             archive.hurry(archive.state.position)
             written = archive.changed.until(lambda: archive.durable == archive.state.position)
             await race(archive.keep_writing(), written)
+
+    def _signed(self, entry: Entry) -> Entry:
+        hospital = hospital_of(entry)
+        return self._signers[hospital].signed(entry) if hospital else entry
 
     def standing(self, hospital: str) -> Standing:
         return disks.read_standing(self.folder.state(hospital))

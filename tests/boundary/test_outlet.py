@@ -12,7 +12,7 @@ from splitledger.config.policy import Policy
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.boundary import Boundary, Outlet, Parcel
 from splitledger.hospital.egress import EgressFile, anchor_path, read_record
-from splitledger.protocol.entries import Join, Refuse, Retire, Score
+from splitledger.protocol.entries import Join, Refuse, Retire, Score, Voucher
 from splitledger.protocol.messages import Activations, Ask, Failure, Log, Propose, Vote
 from splitledger.protocol.models import Cut
 from splitledger.protocol.ports import DamagedError, Departure, LinkError
@@ -52,9 +52,11 @@ def outlet(witness: Witness) -> Outlet:
     [
         (Log([b"weights"], b""), None),
         (Failure("could not read /scans/jones.dcm"), None),
-        (Vote(STEP, 0, b"seventeen bytes.."), None),
-        (Vote(STEP, 0.693, bytes(16)), None),
+        (Vote(STEP, 0, 0, bytes(16), b"seventeen bytes.."), None),
+        (Vote(STEP, 0, 0.693, bytes(16), bytes(16)), None),
         (Ask(STEP, 2**40), None),
+        (Ask(STEP, 0, b"a signature has 64 bytes"), None),
+        (Propose(Join(NAME, 1, bytes(16), (), Voucher(bytes(32), b"Mrs Jones", b""))), None),
         (Ask(SMUGGLED, 0), None),
         (Propose(Join(NAME, 1, bytes(16), (SMUGGLED,))), None),
         (Propose(Retire("trunk-0")), None),

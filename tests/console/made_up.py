@@ -30,6 +30,7 @@ from splitledger.protocol.entries import (
 from splitledger.protocol.messages import Surroundings, Vitals
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import Reason, Step, StepId
+from tests.signing import honest
 
 DIGEST = bytes(16)
 
@@ -45,7 +46,7 @@ class MadeUp:
 
     def write(self, *entries: Entry, is_watched: bool = True) -> None:
         date = self.time if is_watched else None
-        steps, rounds = self.chronicle.read([encode(entry) for entry in entries], date)
+        steps, rounds = self.chronicle.read([encode(honest(entry)) for entry in entries], date)
         self._steps += steps
         self._rounds += rounds
 

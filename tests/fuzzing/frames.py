@@ -35,12 +35,13 @@ from splitledger.transport.network import TlsNetwork
 from splitledger.transport.upkeep import keep_up
 from splitledger.trunk.server import ServerPorts, TrunkServer
 from tests.fuzzing.mutation import Mutator
+from tests.signing import AUTHORITY, secret_of, voucher_of
 from tests.simulation.model import HospitalHashes, Overflows, TrunkHashes
 
 RUN, SERVER, WITNESS = "fuzz", "trunk-0", "hospital-0"
 # The others' work is short, so that some get as far as the last batch, and scoring.
 JOB = Job(studies=(1 << 16, *range(40, 400, 6)), epochs=8, trunk_servers=1, lease_s=2, in_flight=2)
-_TERMS = Begin("job", "hashes")
+_TERMS = Begin("job", "hashes", authority=AUTHORITY)
 _MESSAGE = inspect.type_info(Message)
 _speaker = contextvars.ContextVar("speaker", default=SERVER)
 
@@ -158,7 +159,8 @@ class Storm:
                 ports = HospitalPorts(
                     network, desk, parts, desk, desk, desk, desk, Waits(), self._chance
                 )
-                hospital = Hospital(name, RUN, JOB, _TERMS, model, b"secret", ports, policy)
+                own = secret_of(name), voucher_of(name, RUN)
+                hospital = Hospital(name, RUN, JOB, _TERMS, model, *own, ports, policy)
                 try:
                     await race(hospital.run(), keep_up(network, Waits(), hospital.boundary.revoked))
                 except* FatalError as stops:

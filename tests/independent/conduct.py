@@ -15,15 +15,18 @@ STUDY_BYTES = {"Activations": 4 * 32 * 64 * 64, "FeatureGradient": 4 * 128}
 _STORING_S = 1.0  # from choosing the servers for a blob until its first copy is durable
 RSS_SLACK_MIB = 256  # versions, sums and kernels, none of which grow with the load
 
-# All that a hospital may say, with N for a number, D for a digest, R for a reason and H for itself.
+# All that a hospital may say, with N for a number, D for a digest, R for a reason, H for itself,
+# S for a signature, K for its signing key, and DER for its certificate and that one's signature.
 _STEP = r"\[\[H N N\] N\]"
 _STEPS = rf"\[({_STEP} ?){{0,64}}\]"
 _SAYINGS = re.compile(
-    rf"\[(Ask {_STEP} N|Borrow N N (True|False)|Activations|FeatureGradient|Vote {_STEP} N D"
+    rf"\[(Ask {_STEP} N S|Borrow N N (True|False)|Activations|FeatureGradient"
+    rf"|Vote {_STEP} N N D D S"
     r"|Follow N N D|AskRevoked|AskSnapshots|Failure R"
-    rf"|Propose \[(Refuse {_STEP} R|Part N H N D|Join H N D {_STEPS})\])\]"
+    rf"|Propose \[(Refuse {_STEP} R|Part N H N D|Join H N D {_STEPS} (None|\[K DER DER\])) S\])\]"
 )
-_SCORE = "[Propose [Score H N N]]"  # only if its policy allows
+_SCORE = "[Propose [Score H N N S]]"  # only if its policy allows
+_BYTES = {"D": "[0-9a-f]{32}", "K": "[0-9a-f]{64}", "S": "[0-9a-f]{128}", "DER": "30[0-9a-f]{130,}"}
 _REASONS = {
     *("lease-expired", "no-room", "not-ready", "server-lost", "hospital-lost", "hospital-silent"),
     *("fenced", "non-finite", "not-durable", "not-found", "forbidden", "forked"),
@@ -39,8 +42,9 @@ def _shape(value, hospital: str) -> str:
     if type(value) is int and 0 <= value < 2**31:
         return "N"
     word = str(value)
-    if re.fullmatch("[0-9a-f]{32}", word):
-        return "D"
+    for shape, form in _BYTES.items():
+        if re.fullmatch(form, word):
+            return shape
     return "H" if word == hospital else "R" if word in _REASONS else word
 
 
@@ -171,7 +175,7 @@ def durable_at_the_trunk(evidence: Evidence, reading: Reading, _):
                 elif own.get(content, math.inf) > done["at_s"]:
                     yield f"{life.node} acknowledged {talk.opening[1]} before it was durable"
             elif vote := talk.frame("Vote"):
-                votes[step_id(evidence.run, vote["message"][1]), vote["message"][3]] = vote["at_s"]
+                votes[step_id(evidence.run, vote["message"][1]), vote["message"][5]] = vote["at_s"]
         handed = _handed(life)  # which were checked at their granters
         archived = life.of("archived")
         for line in (line for line in _proposals(life) if line["what"] == "proposed"):

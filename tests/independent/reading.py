@@ -20,6 +20,7 @@ class Save(NamedTuple):
     activation_bytes: int
     gradient_bytes: int
     size: float
+    signature: str
 
 
 @dataclass
@@ -142,10 +143,10 @@ class Reading:
         for kind, *fields in entries:
             getattr(self, f"_{kind.lower()}")(*fields)
 
-    def _refuse(self, step: list, reason: str) -> None:
+    def _refuse(self, step: list, reason: str, _: str) -> None:
         self._decide(step, None)
 
-    def _join(self, hospital: str, incarnation: int, nonce: str, left_open: list) -> None:
+    def _join(self, hospital: str, incarnation: int, nonce: str, left_open: list, *_) -> None:
         if hospital not in self.retired and incarnation == self.cursors[hospital][0] + 1:
             for step in left_open:
                 self._decide(step, None)
@@ -164,14 +165,14 @@ class Reading:
             parties = {"trunk", *self.cursors} - self.retired
             self.snapshots.append(Snapshot(len(self.saved), len(self.rounds), parties))
 
-    def _part(self, number: int, party: str, incarnation: int, content: str) -> None:
+    def _part(self, number: int, party: str, incarnation: int, content: str, _: str) -> None:
         is_current = party == "trunk" or incarnation == self.cursors[party][0]
         if is_current and number < len(self.snapshots):
             snapshot = self.snapshots[number]
             if party in self.awaited(snapshot):
                 snapshot.parts[party] = content
 
-    def _score(self, hospital: str, epochs: int, auroc_thousandths: int) -> None:
+    def _score(self, hospital: str, epochs: int, auroc_thousandths: int, _: str) -> None:
         """It decides nothing."""
 
     def _retire(self, node: str) -> None:

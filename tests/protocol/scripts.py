@@ -13,6 +13,7 @@ from splitledger.protocol.entries import (
 )
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import Step, StepId
+from tests.signing import honest
 
 A, B = "hospital-0", "hospital-1"
 DIGEST = bytes(16)
@@ -24,7 +25,8 @@ def step(sequence: int, batch: int | None = None, hospital: str = A, incarnation
 
 
 def prepare(of: Step, private_version: int = 0, version: int = 0) -> Save:
-    return Save(of, "trunk-0", ("trunk-0",), version, 0, private_version, DIGEST, DIGEST, 0, 0)
+    read = version, 0, private_version
+    return honest(Save(of, "trunk-0", ("trunk-0",), *read, DIGEST, DIGEST, 0, 0))
 
 
 def sealed(prepared: Save) -> Bundle:
@@ -40,7 +42,7 @@ def close(version: int, steps: int) -> Round:
 
 
 def land(state: State, *entries: Entry) -> list[Fact]:
-    return [fact for entry in entries for fact in state.read(encode(entry))]
+    return [fact for entry in entries for fact in state.read(encode(honest(entry)))]
 
 
 def kinds(state: State, *entries: Entry) -> list[str]:

@@ -17,6 +17,7 @@ from splitledger.protocol.models import Scores
 from splitledger.protocol.ports import Args, DamagedError, Departure, HistoryLine, R
 from splitledger.storage.blobs import BlobStore
 from splitledger.trunk.server import ServerPorts, TrunkServer
+from tests.signing import AUTHORITY, secret_of, voucher_of
 from tests.simulation.disk import Disk, FakeBlobFiles, FakeParts, FakeRecords
 from tests.simulation.ledger import FakeLedger
 from tests.simulation.members import Member
@@ -24,13 +25,12 @@ from tests.simulation.model import HospitalHashes, Overflows, TrunkHashes
 from tests.simulation.network import FakeNetwork, Wires
 from tests.simulation.oracle import RUN, Oracle
 from tests.simulation.raft import MEMBERS, Log
-from tests.simulation.replay import secret_of
 from tests.simulation.shape import Shape
 from tests.simulation.world import Process, World
 
 Node = TypeVar("Node", bound="Machine | Member")
 
-_TERMS = Begin("job", "hashes")
+_TERMS = Begin("job", "hashes", authority=AUTHORITY)
 
 
 class Alliance:
@@ -207,8 +207,8 @@ class Machine:
         )
         on_apply = functools.partial(self._oracle.applied, self.name)
         model = HospitalHashes(job, self.name, alliance.overflows, on_apply)
-        secret = secret_of(self.name)
-        await Hospital(self.name, RUN, job, _TERMS, model, secret, ports, Policy()).run()
+        secret, voucher = secret_of(self.name), voucher_of(self.name, RUN)
+        await Hospital(self.name, RUN, job, _TERMS, model, secret, voucher, ports, Policy()).run()
 
 
 class FakeWorkers:

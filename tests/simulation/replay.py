@@ -32,12 +32,9 @@ from splitledger.protocol.entries import (
 )
 from splitledger.protocol.rounds import checkpoint_of, round_facts, step_weight
 from splitledger.protocol.steps import Blob, Step, StepId, digest, private_digest
+from tests.signing import secret_of
 from tests.simulation.model import HospitalHashes, Overflows, TrunkHashes
 from tests.simulation.world import World
-
-
-def secret_of(hospital: str) -> bytes:
-    return f"the secret of {hospital}".encode()
 
 
 @dataclass

@@ -8,6 +8,7 @@ from unittest import mock
 
 from splitledger.ledger.member import whereabouts
 from splitledger.protocol import points
+from tests.signing import signing_by_hashes
 from tests.simulation.machines import Alliance
 from tests.simulation.nemesis import Nemesis
 from tests.simulation.outsiders import Operator
@@ -42,7 +43,11 @@ def simulate(seed: int, tracing: bool = False) -> Result:
     story = alliance.spawn("operator").create_task(_story(alliance, operator, nemesis))
     points.observers.append(nemesis.reached)
     try:
-        with shape.constants_set(), mock.patch.object(whereabouts, "random", world.chance):
+        with (
+            shape.constants_set(),
+            signing_by_hashes(),
+            mock.patch.object(whereabouts, "random", world.chance),
+        ):
             world.run(is_over=story.done)
         gap_s = story.result() if story.done() else 0.0
         return Result(seed, world.failure, +world.seen, world.now_s, gap_s, world.trace)

@@ -78,7 +78,8 @@ class Attempts:
         standing = self._store.standing
         # A `Refuse` counts only at the cursor, so the earlier steps must be decided first.
         await self._changed.until(lambda: standing.sequence >= attempt.step.id.sequence)
-        return await self._home.propose(Refuse(attempt.step, reason), lambda: attempt.is_decided)
+        refuse = self._store.signer.signed(Refuse(attempt.step, reason))
+        return await self._home.propose(refuse, lambda: attempt.is_decided)
 
     async def _choose_server(self) -> str:
         with self._waits.on("a trunk server that is ready for steps"):
@@ -94,7 +95,8 @@ class Attempts:
         try:
             async with self._boundary.exchange(server, studies) as exchange:
                 with self._waits.on("room on a trunk server"):
-                    await exchange.ask(Ask(step, self._store.standing.position))
+                    ask = Ask(step, self._store.standing.position)
+                    await exchange.ask(self._store.signer.signed(ask))
                 began_s = now_s()  # the wait for room says more of the pace than of this server
                 try:
                     async with asyncio.timeout(self._job.lease_s + SILENCE_S):
@@ -132,4 +134,6 @@ class Attempts:
         await self._store.record(attempt.step.id, gradient)
         reach("hospital.recorded")
         digest = self._store.digest(gradient)
-        await exchange.vote(Vote(attempt.step, attempt.private_version, digest))
+        read = exchange.version, attempt.private_version
+        vote = Vote(attempt.step, *read, exchange.trunk_digest, digest)
+        await exchange.vote(self._store.signer.signed(vote))

@@ -1,9 +1,9 @@
 """The hospital's conversations with trunk servers. Nothing else in it touches the network.
 
 All that leaves goes through `Outlet.send`. That lets out only the messages in `Outgoing`, which
-hold small numbers, digests, reasons from a closed list and the hospital's own name, so there is no
-place in them for a text. Only two have a payload: once in a pass each, and of the size that the cut
-gives. Every message is in the egress record before it is on the wire.
+hold small numbers, digests, signatures, reasons from a closed list and the hospital's own name and
+certificate, so there is no place in them for a text. Only two have a payload: once in a pass each,
+and of the size that the cut gives. Every message is in the egress record before it is on the wire.
 """
 
 import asyncio
@@ -40,6 +40,7 @@ from splitledger.protocol.models import Buffer, Cut, HospitalModel, HospitalPass
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import Channel, DeclinedError, Departure, Egress, LinkError, Network
 from splitledger.protocol.rights import may_propose
+from splitledger.protocol.signatures import vouches_for
 from splitledger.protocol.steps import StepId, digest
 
 Outgoing = (
@@ -111,10 +112,16 @@ class Outlet:
         if (
             read != message
             or any(step.hospital != self._hospital for step in _step_ids(read))
-            or (isinstance(read, Propose) and not may_propose(self._hospital, read.entry))
+            or (isinstance(read, Propose) and not self._is_own(read))
         ):
             raise _stopped(type(message))
         return read
+
+    def _is_own(self, proposal: Propose) -> bool:
+        entry = proposal.entry
+        voucher = entry.voucher if isinstance(entry, Join) else None
+        is_well_formed = voucher is None or vouches_for(self._hospital, voucher, authority=None)
+        return is_well_formed and may_propose(self._hospital, entry)
 
 
 def _step_ids(value: object) -> Iterator[StepId]:
@@ -140,7 +147,8 @@ class Exchange:
         self._channel = channel
         self._activation_bytes = studies * cut.activation_bytes
         self._feature_bytes = studies * cut.feature_bytes
-        self.trunk_digest = b""  # of the trunk's gradient, once a borrowed pass has turned back
+        # What the server says that it read and computed, once the pass has turned back.
+        self.version, self.trunk_digest = 0, b""
 
     async def ask(self, request: Ask | Borrow) -> None:
         await self._outlet.send(request)
@@ -160,7 +168,8 @@ class Exchange:
         """Has the trunk run backward, and returns the activations' gradient."""
         await self._outlet.send(FeatureGradient(), Parcel.of(feature_gradient))
         reach("hospital.turned")
-        self.trunk_digest = (await self._channel.receive(ActivationGradient)).trunk_digest
+        said = await self._channel.receive(ActivationGradient)
+        self.version, self.trunk_digest = said.version, said.trunk_digest
         activation_gradient = await self._channel.receive_payload(self._activation_bytes)
         reach("hospital.downloaded")
         return activation_gradient

@@ -43,6 +43,7 @@ from splitledger.protocol.entries import (
     Retired,
     Save,
     Saved,
+    Voucher,
 )
 from splitledger.protocol.messages import Follow, Item
 from splitledger.protocol.models import HospitalModel
@@ -79,11 +80,13 @@ class Hospital:
         terms: Begin,
         model: HospitalModel,
         secret: bytes,
+        voucher: Voucher,
         ports: HospitalPorts,
         policy: Policy,
     ) -> None:
         self._name, self._run, self._job, self._terms = name, run, job, terms
         self._model = model
+        self._voucher = voucher
         self._ports = ports
         self._nonce = ports.chance.randbytes(16)  # tells its own `Join` from another process's
         self._changed = changed = Signal()
@@ -111,11 +114,12 @@ class Hospital:
         self._refusals = Refusals(changed, waits)
         self._parts = OwnParts(name, ports.parts, store, home, changed)
         self._scorer = Scorer(
-            name, job, policy, model, workers, standing, home, ports.diary, changed
+            name, job, policy, model, workers, standing, store.signer, home, ports.diary, changed
         )
 
     async def run(self) -> None:
         """Returns when its part of the final snapshot is filed and its model is scored."""
+        self._require_own_key(self.standing.key)
         for snapshot in sorted(self.standing.parts):
             if not await self._parts.restore(snapshot):
                 await self._remake_part(snapshot)
@@ -173,7 +177,10 @@ class Hospital:
         await race(self._submit(), self._parts.keep_filing())
 
     async def _join(self, last: int) -> None:
-        join = Join(self._name, last + 1, self._nonce, self._history.left_open(last))
+        voucher = None if last else self._voucher
+        join = self._store.signer.signed(
+            Join(self._name, last + 1, self._nonce, self._history.left_open(last), voucher)
+        )
         await self._home.propose(join, lambda: self.standing.incarnation > last)
 
     async def _submit(self) -> None:
@@ -233,7 +240,7 @@ class Hospital:
         standing, self._unheard = self.standing, collections.deque(items)
         while self._unheard:
             item = self._unheard.popleft()
-            if not standing.can_follow(item, self._name):
+            if not standing.can_follow(item, self._name) or self._is_forged(item):
                 await self._distrust_home()
                 break
             await self._act_on(item)
@@ -244,6 +251,10 @@ class Hospital:
                 await self._checkpoint(item.fact.snapshot)
             elif self._store.is_checkpoint_due:
                 await self._checkpoint()
+
+    def _is_forged(self, item: Item) -> bool:
+        """The log saves no step without its vote, so only a server that lies can tell of one."""
+        return isinstance(item.fact, Saved) and not self._store.signer.has_signed(item.fact.save)
 
     async def _act_on(self, item: Item) -> None:
         self._history.hear(item.fact)
@@ -291,7 +302,8 @@ class Hospital:
             self._scorer.note_step(save.version)
 
     async def _recompute(self, save: Save) -> bytes:
-        later = (item.fact.save for item in self._unheard if isinstance(item.fact, Saved))
+        told = itertools.filterfalse(self._is_forged, self._unheard)
+        later = (item.fact.save for item in told if isinstance(item.fact, Saved))
         lost = (each for each in later if not self._store.gradient(each))
         if not self._rebuild_wait and not self._has_joined:
             await self._report_ahead()
@@ -310,6 +322,9 @@ class Hospital:
         while self._history.open and more:
             news = await self._home.news(follow)
             for item in news.items:
+                if self._is_forged(item):
+                    await self._distrust_home()
+                    break
                 self._history.hear(item.fact)
                 follow = Follow(follow.heard + 1, item.position, item.link)
             more = news.more
@@ -344,8 +359,17 @@ class Hospital:
         return attempt
 
     def _note_joined(self, joined: Joined) -> None:
+        self._require_own_key(joined.key)
+        self.standing.key = joined.key
         self.standing.incarnation, self.standing.sequence = joined.incarnation, 0
         self._has_joined = joined.nonce == self._nonce
+
+    def _require_own_key(self, logged: bytes) -> None:
+        """Or the log would ignore all that it signs."""
+        if logged not in (b"", self._store.signer.key):
+            raise FatalError(
+                "This hospital joined the run with another secret. Restore its secret."
+            )
 
     def _note_admitted(self, admitted: Admitted) -> None:
         admitted.terms.require(self._terms)

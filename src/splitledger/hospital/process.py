@@ -42,7 +42,7 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
     if job.privacy.label_epsilon is None:
         log.warning("this job does not protect labels: a trunk server could infer them")
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
-    secret = credentials.secret()
+    secret, voucher = credentials.secret(), credentials.voucher(config.run)
     studies, fingerprint = open_held(job, config.name, secret, credentials.studies)
     model = BottomAndHead(job, config.name, secret, studies, credentials.starting_weights())
     check_network(job, len(model.findings), config.name)
@@ -71,7 +71,9 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
             )
             if fingerprint:
                 ports = dataclasses.replace(ports, accept_studies=fingerprint.accept)
-            hospital = Hospital(config.name, config.run, job, terms, model, secret, ports, policy)
+            hospital = Hospital(
+                config.name, config.run, job, terms, model, secret, voucher, ports, policy
+            )
             if fingerprint:  # what its own disk shows need not wait for a server
                 fingerprint.require_unread(hospital.standing.batches)
             work = [hospital.run(), keep_up(network, waits, hospital.boundary.revoked)]

@@ -16,6 +16,7 @@ from splitledger.hospital.standing import Standing
 from splitledger.protocol.entries import Score
 from splitledger.protocol.models import HospitalModel, NonFiniteError
 from splitledger.protocol.ports import Diary, Workers
+from splitledger.protocol.signatures import Signer
 
 _MOST_WAITING = 4  # if epochs end faster than they are scored, the oldest go without a score
 
@@ -28,6 +29,7 @@ class Scorer:
     _model: HospitalModel
     _workers: Workers
     _standing: Standing
+    _signer: Signer
     _home: HomeServer
     _diary: Diary
     _changed: Signal
@@ -65,7 +67,8 @@ class Scorer:
             scores = await self._workers.run(self._model.score, state, features)
             self._diary.note_scores(epochs, version, final, scores)
             if self._policy.share_scores and scores.auroc is not None:
-                await self._home.share(Score(self._hospital, epochs, round(1000 * scores.auroc)))
+                score = Score(self._hospital, epochs, round(1000 * scores.auroc))
+                await self._home.share(self._signer.signed(score))
 
     async def _features(self, version: int, state: bytes, batch: int) -> bytes:
         activations = await self._workers.run(self._model.held_out_activations, state, batch)

@@ -66,4 +66,6 @@ class OwnParts:
     async def _file(self, snapshot: int) -> None:
         standing = self._store.standing
         part = Part(snapshot, self._hospital, standing.incarnation, standing.parts[snapshot])
-        await self._home.propose(part, lambda: snapshot not in standing.unfiled)
+        await self._home.propose(
+            self._store.signer.signed(part), lambda: snapshot not in standing.unfiled
+        )

@@ -21,6 +21,7 @@ class Standing(msgspec.Struct):
     heard: int = 0  # how many facts of its feed
     incarnation: int = 0
     sequence: int = 0  # with `incarnation`, its cursor
+    key: bytes = b""  # with which the log says that it signs
     parts: dict[int, bytes] = {}  # the digests of its parts, by snapshot
     unfiled: list[int] = []  # snapshots whose part is written, but not yet in the log
     final_snapshot: int | None = None

@@ -16,6 +16,7 @@ from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import Save, encode
 from splitledger.protocol.models import HospitalModel
 from splitledger.protocol.ports import DamagedError, Records
+from splitledger.protocol.signatures import Signer
 from splitledger.protocol.steps import StepId, first_link, private_digest
 
 CHECKPOINT_FACTS = 32
@@ -31,6 +32,7 @@ class Store:
         self._seed: Callable[[], Standing] = lambda: Standing(
             Batches(job.steps_of(name)), [model.initial_state()], first_link(run)
         )
+        self.signer = Signer(secret, run)
         if stored := records.read("checkpoint", 0):
             self.standing = msgspec.msgpack.decode(stored, type=Standing)
         else:

@@ -39,6 +39,10 @@ class Certificate:
         return self.signed.public_bytes(PEM)
 
     @property
+    def der(self) -> bytes:
+        return self.signed.public_bytes(serialization.Encoding.DER)
+
+    @property
     def name(self) -> str:
         return common_name(self.signed.subject)
 

@@ -20,6 +20,8 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from splitledger.config.node import role_of
 from splitledger.errors import BadInputError
 from splitledger.identity.certificates import PEM, Certificate, subject
+from splitledger.protocol.entries import Voucher
+from splitledger.protocol.signatures import Signer
 from splitledger.storage.files import make_folder, sync_folder, write_durably
 
 CORE_ROLES = ("trunk", "ledger")  # those that the core authority signs
@@ -89,6 +91,11 @@ class Credentials:
         if len(secret) < SECRET_BYTES:  # what it keys could then be guessed
             raise BadInputError(f"{path} is empty or cut short. Restore the hospital's secret.")
         return secret
+
+    def voucher(self, run: str) -> Voucher:
+        """By which a hospital's certificate speaks for the key that signs its entries."""
+        own = Certificate.read(self.certificate)
+        return Signer(self.secret(), run).voucher(own.der, read_key(self.key_of(own)))
 
     def stamp(self) -> tuple[int, int] | None:
         """Changes when another certificate is installed."""

@@ -41,6 +41,7 @@ class Account(msgspec.Struct):
     prepared: dict[int, Save] = {}  # of its undecided steps, by sequence
     usual_size: float | None = None  # a running mean of the norms of its trunk gradients
     score: Score | None = None
+    key: bytes = b""  # with which it signs, from its first `Join` on
 
     def move_on(self) -> None:
         """Decides the step at the cursor: nothing can count for its ID again."""

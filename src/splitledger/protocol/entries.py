@@ -13,7 +13,16 @@ from splitledger.config.node import Address
 from splitledger.errors import FatalError
 from splitledger.protocol.models import RoundFacts
 from splitledger.protocol.release import RELEASE
-from splitledger.protocol.steps import Blob, Digest, Number, Reason, Step, StepId
+from splitledger.protocol.steps import (
+    UNSIGNED,
+    Blob,
+    Digest,
+    Number,
+    Reason,
+    Signature,
+    Step,
+    StepId,
+)
 
 TRUNK = "trunk"  # the trunk's name as a party to a snapshot
 
@@ -33,6 +42,7 @@ class Begin(Tagged, frozen=True):
     trunk: bytes = b""  # the digest of version 0, which hospitals never see
     code: str = "stand-in"  # the digest of the network's code
     release: str = RELEASE
+    authority: bytes = b""  # the certificate of the one that signs hospitals'
 
     def require(self, own: "Begin") -> None:
         if own.release != self.release:
@@ -54,11 +64,24 @@ class Begin(Tagged, frozen=True):
                 "The run was begun with other weights than this server starts from. "
                 "Copy `start.safetensors` from another server's credentials."
             )
+        if own.authority not in (b"", self.authority):
+            raise FatalError(
+                "The run was begun under another authority than this server knows. "
+                "Copy `edge-authority.pem` from another server's credentials."
+            )
         if own.numerics != self.numerics:
             raise FatalError(
                 f"The run's numerics are {self.numerics}, but this node's are {own.numerics}. "
                 "Install the same version of PyTorch, on a processor with AVX2."
             )
+
+
+class Voucher(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """Ties the key with which a hospital signs to its certificate."""
+
+    key: Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
+    certificate: Annotated[bytes, msgspec.Meta(max_length=1024)]
+    proof: Annotated[bytes, msgspec.Meta(max_length=139)]  # by the certificate's key, of `key`
 
 
 class Join(Tagged, frozen=True):
@@ -68,6 +91,8 @@ class Join(Tagged, frozen=True):
     incarnation: Number
     nonce: Digest  # tells two processes that want the same incarnation which of them got it
     left_open: Annotated[tuple[Step, ...], msgspec.Meta(max_length=64)]
+    voucher: Voucher | None = None  # in its first
+    signature: Signature = UNSIGNED
 
 
 class Save(Tagged, frozen=True):
@@ -85,6 +110,7 @@ class Save(Tagged, frozen=True):
     activation_bytes: int
     gradient_bytes: int
     size: Annotated[float, msgspec.Meta(ge=0, le=1e30)] = 0.0  # the trunk gradient's norm
+    signature: Signature = UNSIGNED  # that of the hospital's `Vote`
 
     @property
     def blob(self) -> Blob:
@@ -110,6 +136,7 @@ class Bundle(Tagged, frozen=True):
 class Refuse(Tagged, frozen=True):
     step: Step
     reason: Reason
+    signature: Signature = UNSIGNED  # that of the hospital's `Ask`
 
 
 class Round(Tagged, frozen=True):
@@ -144,6 +171,7 @@ class Part(Tagged, frozen=True):
     party: str
     incarnation: Number  # 0 for the trunk
     digest: Digest
+    signature: Signature = UNSIGNED  # as the trunk's remains
 
 
 class Score(Tagged, frozen=True):
@@ -152,6 +180,7 @@ class Score(Tagged, frozen=True):
     hospital: str
     epochs: Number
     auroc_thousandths: Annotated[int, msgspec.Meta(ge=0, le=1000)]
+    signature: Signature = UNSIGNED
 
 
 class Retire(Tagged, frozen=True):
@@ -238,6 +267,7 @@ class Joined(Tagged, frozen=True):
     hospital: str
     incarnation: int
     nonce: bytes
+    key: bytes  # with which it signs
 
 
 class Closed(Tagged, frozen=True):

@@ -39,7 +39,7 @@ from splitledger.protocol.entries import (
 )
 from splitledger.protocol.roster import Roster
 from splitledger.protocol.snapshots import Snapshot
-from splitledger.protocol.steps import Blob, Digest, Number, Reason, Step
+from splitledger.protocol.steps import UNSIGNED, Blob, Digest, Number, Reason, Signature, Step
 
 
 class Done(Tagged, frozen=True):
@@ -62,6 +62,7 @@ class OtherRelease(Tagged, frozen=True):
 class Ask(Tagged, frozen=True):
     step: Step
     position: Number  # the server must have read the log this far, as the hospital has
+    signature: Signature = UNSIGNED
 
 
 class Borrow(Tagged, frozen=True):
@@ -89,15 +90,21 @@ class FeatureGradient(Tagged, frozen=True):
 
 
 class ActivationGradient(Tagged, frozen=True):
-    trunk_digest: bytes = b""  # after `Borrow`, so that the hospital can hold it to the log
+    """With what the hospital signs in its vote or, after `Borrow`, holds to the log."""
+
+    version: Number
+    trunk_digest: Digest
 
 
 class Vote(Tagged, frozen=True):
     """The gradients of bottom and head are on the hospital's disk."""
 
     step: Step
+    version: Number
     private_version: Number
+    trunk_digest: Digest
     private_digest: Digest
+    signature: Signature = UNSIGNED
 
 
 class Propose(Tagged, frozen=True):

@@ -13,7 +13,8 @@ Each hospital has a *cursor*: its incarnation, and the sequence number of its ol
 - a hospital's steps are decided in the order in which it numbered them;
 - `Join` and `Retire` move the cursor out of reach of every step of the old incarnation.
 
-Apart from that, a batch that has been saved cannot be saved again under another ID.
+Apart from that, a batch that has been saved cannot be saved again under another ID, and nothing
+counts in a hospital's name unless it has signed it (`signatures.py`).
 
 Those are `_prepare`, `_seal`, `_refuse` and `_join`. The rest of the file treats every other entry
 in the same way: it names what it expects to find, so one that lands twice or late does nothing.
@@ -72,6 +73,7 @@ from splitledger.protocol.rounds import (
     step_weight,
     usual_size,
 )
+from splitledger.protocol.signatures import Signed, is_signed_by, vouches_for
 from splitledger.protocol.snapshots import Snapshot
 from splitledger.protocol.steps import Step, StepId, first_link, next_link
 
@@ -123,7 +125,7 @@ class State(msgspec.Struct):
             case Bundle():
                 return [fact for each in entry.entries for fact in self._decide(each)]
             case Refuse():
-                return self._refuse(entry)
+                return self._refuse(entry) if self.is_from(entry.step.id.hospital, entry) else []
             case Round():
                 return self._close_round(entry)
             case Join():
@@ -156,8 +158,8 @@ class State(msgspec.Struct):
 
     def _prepare(self, save: Save) -> list[Fact]:
         step = save.step.id
-        if self.is_open(step):
-            self.accounts[step.hospital].prepared.setdefault(step.sequence, save)
+        if self.is_open(step) and not self.prepared(step) and self.is_from(step.hospital, save):
+            self.accounts[step.hospital].prepared[step.sequence] = save
         return []
 
     def _seal(self, seal: Seal) -> list[Fact]:
@@ -193,10 +195,23 @@ class State(msgspec.Struct):
         account = self._active(join.hospital)
         if account is None or join.incarnation != account.incarnation + 1:
             return []
+        key = account.key or self._vouched_key(join)
+        if not is_signed_by(key, join):
+            return []
+        account.key = key
         own = (step for step in join.left_open if step.id.hospital == join.hospital)
         refused = [fact for step in own for fact in self._refuse(Refuse(step, "fenced"))]
         account.incarnation, account.sequence, account.prepared = join.incarnation, 0, {}
-        return [*refused, Joined(join.hospital, join.incarnation, join.nonce)]
+        return [*refused, Joined(join.hospital, join.incarnation, join.nonce, key)]
+
+    def _vouched_key(self, join: Join) -> bytes:
+        assert self.terms is not None
+        if join.voucher and vouches_for(join.hospital, join.voucher, self.terms.authority):
+            return join.voucher.key
+        return b""
+
+    def is_from(self, hospital: str, signed: Signed) -> bool:
+        return hospital in self.accounts and is_signed_by(self.accounts[hospital].key, signed)
 
     def _can_apply(self, save: Save) -> bool:
         """The batch is still to be trained, and the step read weights that replay can name."""
@@ -296,6 +311,8 @@ class State(msgspec.Struct):
             return []
         if part.party != TRUNK and part.incarnation != self.accounts[part.party].incarnation:
             return []
+        if part.party != TRUNK and not self.is_from(part.party, part):
+            return []
         snapshot.awaited.remove(part.party)
         snapshot.parts[part.party] = part.digest
         return [Filed(part, snapshot.version)]
@@ -344,7 +361,9 @@ class State(msgspec.Struct):
     def _record_score(self, score: Score) -> list[Fact]:
         """It decides nothing, so nobody need be told."""
         account = self._active(score.hospital)
-        if account and (account.score is None or account.score.epochs <= score.epochs):
+        if account is None or not self.is_from(score.hospital, score):
+            return []
+        if account.score is None or account.score.epochs <= score.epochs:
             account.score = score
         return []
 

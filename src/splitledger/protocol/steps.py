@@ -10,6 +10,8 @@ from splitledger.protocol.models import Buffer
 
 Number = Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
 Digest = Annotated[bytes, msgspec.Meta(min_length=16, max_length=16)]
+Signature = Annotated[bytes, msgspec.Meta(min_length=64, max_length=64)]  # see `signatures.py`
+UNSIGNED = bytes(64)
 
 # A closed list, because a hospital's reasons cross its boundary and free text could carry anything.
 Reason = Literal[

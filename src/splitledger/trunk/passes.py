@@ -79,7 +79,7 @@ class Passes:
             raise DeclinedError("forbidden")
         await self._shares.entries.until_some_is_left(hospital)  # for the `Refuse` it may cost
         await self._grants.require_caught_up(lambda: self._archive.state.position >= ask.position)
-        self._proposals.open(step)
+        self._proposals.open(ask)
         try:
             studies = batch_size(self._archive.state.accounts[hospital].studies, step.batch)
             await self._grants.until_due(hospital)
@@ -87,13 +87,15 @@ class Passes:
                 kept = await self._pass(channel, step, studies)
             reach("trunk.recorded")
             lease = Lease(step, expires_s)
-            vote = await _receive_vote(channel, lease)
+            save = self._save_of(channel, studies, kept, await _receive_vote(channel, lease))
+            if not self._archive.state.is_from(hospital, save):
+                raise DeclinedError("forbidden")
         except Exception as error:  # of any kind, or the step would stay open for good
             reason = error.reason if isinstance(error, DeclinedError) else "hospital-lost"
             self._shares.entries.spend(hospital)
             self._proposals.refuse(step, reason)
             raise
-        self._proposals.save(lease, self._save_of(channel, studies, kept, vote))
+        self._proposals.save(lease, save)
         # While this conversation lasts, the hospital knows that its step is in good hands.
         await self._proposals.until_decided(step.id)
         if self._archive.state.accounts[hospital].batches.needs(step.batch):  # a false vote, say
@@ -109,7 +111,7 @@ class Passes:
         activation_gradient, gradient = await self._backward(channel, studies, trunk_pass)
         blob = Blob.gradient(step.id, digest(gradient))
         _, shard = await both(
-            channel.send(ActivationGradient(), activation_gradient),
+            channel.send(ActivationGradient(served.version, blob.digest), activation_gradient),
             self._copies.keep_gradient(blob, gradient),
         )
         return _Kept(served.version, served.steps, blob, trunk_pass.size, shard)
@@ -128,6 +130,7 @@ class Passes:
             activation_bytes=channel.payload_bytes_received - features_bytes,
             gradient_bytes=channel.payload_bytes_sent - features_bytes,
             size=kept.norm,
+            signature=vote.signature,
         )
 
     async def lend(self, channel: Channel, borrow: Borrow) -> None:
@@ -145,7 +148,9 @@ class Passes:
         trunk_pass = await self._forward(channel, served, activations)
         del activations
         activation_gradient, gradient = await self._backward(channel, studies, trunk_pass)
-        await channel.send(ActivationGradient(digest(gradient)), activation_gradient)
+        await channel.send(
+            ActivationGradient(served.version, digest(gradient)), activation_gradient
+        )
 
     async def _infer(self, channel: Channel, served: Served, studies: int) -> None:
         activations = await self._receive_activations(channel, studies)

@@ -6,10 +6,13 @@ import math
 import random
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from splitledger.concurrency import Waits, race
 from splitledger.config.job import BATCH_STUDIES, Job, load_job
 from splitledger.config.node import NodeConfig
 from splitledger.errors import BadInputError, DrainedError
+from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.network.check import check_network
 from splitledger.learning.terms import own_terms
@@ -43,7 +46,8 @@ async def run_server(config: NodeConfig) -> None:
     check_budget(job, Path(config.job))
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
     model = Trunk(job, credentials.starting_weights())
-    terms = own_terms(job, digest(model.initial_state()))
+    authority = Certificate.read(credentials.edge_authority).der
+    terms = replace(own_terms(job, digest(model.initial_state())), authority=authority)
     members = [member.client for member in config.members.values()]
     random.shuffle(members)  # so that the servers spread over them
     passes = PassWorkers(config.threads, (job.trunk_memory_mib << 20) * 3 // 4)

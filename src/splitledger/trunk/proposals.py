@@ -8,9 +8,12 @@ is at its hospital's cursor, that `Seal` or `Refuse` is proposed until the log s
 import asyncio
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from splitledger.concurrency import now_s
 from splitledger.protocol.entries import Refuse, Save, Seal
 from splitledger.protocol.lease import Lease
+from splitledger.protocol.messages import Ask
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import TICK_S, DeclinedError
 from splitledger.protocol.steps import Reason, Step, StepId
@@ -29,17 +32,20 @@ class Proposals:
     _tasks: asyncio.TaskGroup  # which outlasts any conversation
 
     def __post_init__(self) -> None:
-        self._open: set[StepId] = set()
+        self._open: dict[StepId, Ask] = {}
 
     @property
     def has_open(self) -> bool:
         return bool(self._open)
 
-    def open(self, step: Step) -> None:
+    def open(self, ask: Ask) -> None:
         """An ID is for one attempt. Whoever opens a step must go on to `save` or `refuse` it."""
-        if not self._archive.state.may_grant(step) or step.id in self._open:
+        state, step = self._archive.state, ask.step
+        if not state.may_grant(step) or step.id in self._open:
             raise DeclinedError("fenced")
-        self._open.add(step.id)
+        if not state.is_from(step.id.hospital, ask):  # or it could never be refused
+            raise DeclinedError("forbidden")
+        self._open[step.id] = ask
 
     def save(self, lease: Lease, save: Save) -> None:
         self._tasks.create_task(self._prepare(lease, save))
@@ -67,7 +73,8 @@ class Proposals:
             if isinstance(verdict, Seal):
                 await self._scribe.propose(verdict, lambda: state.is_over(step))
             else:
-                await self._follower.propose(verdict, reached="trunk.proposed")
+                refuse = replace(verdict, signature=self._open[step].signature)
+                await self._follower.propose(refuse, reached="trunk.proposed")
         reach("trunk.decided")
-        self._open.remove(step)
+        del self._open[step]
         self._grants.decided(step, was_voted_for=isinstance(verdict, Seal))

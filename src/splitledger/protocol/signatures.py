@@ -1,0 +1,91 @@
+"""A hospital signs all that the log may say in its name, so that no server's key is enough.
+
+Whoever has a trunk server's key can write any entry. So `state.py` ignores a hospital's entry
+unless that hospital has signed it, and every reader of the log ignores the same ones. The signature
+on an `Ask` lets a server refuse that step, and the one on a `Vote` lets it save it.
+
+The signing key follows from the hospital's secret and the run, so it outlasts every disk and every
+certificate. The log learns it from the hospital's first `Join`, whose *voucher* shows that the
+holder of a certificate in that name has chosen it. `Begin` names the authority that signs those.
+"""
+
+import hmac
+from typing import TypeVar
+
+from blake3 import blake3
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
+from cryptography.hazmat.primitives import hashes
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.x509.oid import NameOID
+from msgspec.structs import replace
+
+from splitledger.protocol.entries import Join, Part, Refuse, Save, Score, Voucher, encode
+from splitledger.protocol.messages import Ask, Vote
+from splitledger.protocol.steps import UNSIGNED
+
+Signed = Ask | Refuse | Vote | Save | Join | Part | Score
+S = TypeVar("S", bound=Signed)
+
+_VOUCHING = b"splitledger: this hospital signs with "
+
+
+class Signer:
+    def __init__(self, secret: bytes, run: str) -> None:
+        seed = blake3(encode((secret, run)), derive_key_context="splitledger signing key").digest()
+        self._private = Ed25519PrivateKey.from_private_bytes(seed)
+        self.key = self._private.public_key().public_bytes_raw()
+
+    def signed(self, unsigned: S) -> S:
+        return replace(unsigned, signature=self._sign(_statement(unsigned)))
+
+    def has_signed(self, signed: Signed) -> bool:
+        """Ed25519 signs a statement in one way only, and to sign is quicker than to verify."""
+        return hmac.compare_digest(self._sign(_statement(signed)), signed.signature)
+
+    def voucher(self, certificate: bytes, its_key: ec.EllipticCurvePrivateKey) -> Voucher:
+        scheme = ec.ECDSA(hashes.SHA256(), deterministic_signing=True)
+        return Voucher(self.key, certificate, its_key.sign(_VOUCHING + self.key, scheme))
+
+    def _sign(self, statement: bytes) -> bytes:
+        return self._private.sign(statement)
+
+
+def is_signed_by(key: bytes, signed: Signed) -> bool:
+    return _verifies(key, signed.signature, _statement(signed))
+
+
+def vouches_for(hospital: str, voucher: Voucher, authority: bytes | None) -> bool:
+    """Without an authority, only whether it is well formed. A log has no clock for expiry."""
+    try:
+        certificate = x509.load_der_x509_certificate(voucher.certificate)
+        if authority is not None:
+            certificate.verify_directly_issued_by(x509.load_der_x509_certificate(authority))
+        names = certificate.subject.get_attributes_for_oid(NameOID.COMMON_NAME)
+        its_key = certificate.public_key()
+        if not isinstance(its_key, ec.EllipticCurvePublicKey):
+            return False
+        its_key.verify(voucher.proof, _VOUCHING + voucher.key, ec.ECDSA(hashes.SHA256()))
+    except (ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion):
+        return False
+    return [name.value for name in names] == [hospital]
+
+
+def _statement(signed: Signed) -> bytes:
+    match signed:
+        case Ask(step=step) | Refuse(step=step):
+            return encode(("submitted", step))
+        case Vote() | Save():  # all that it takes to compute the step again, and to check that
+            read = signed.version, signed.private_version
+            return encode(("voted", signed.step, read, signed.trunk_digest, signed.private_digest))
+        case _:
+            return encode(replace(signed, signature=UNSIGNED))
+
+
+def _verifies(key: bytes, signature: bytes, statement: bytes) -> bool:
+    try:
+        Ed25519PublicKey.from_public_bytes(key).verify(signature, statement)
+    except (ValueError, InvalidSignature):
+        return False
+    return True

@@ -1,0 +1,101 @@
+"""Whoever has a server's key can write any entry. None counts in a hospital's name."""
+
+import pytest
+from msgspec.structs import replace
+
+from splitledger.errors import FatalError
+from splitledger.protocol.entries import (
+    Admit,
+    Begin,
+    Entry,
+    Join,
+    Mark,
+    Part,
+    Refuse,
+    Score,
+    Seal,
+    Voucher,
+)
+from splitledger.protocol.messages import Ask
+from splitledger.protocol.signatures import Signer
+from splitledger.protocol.state import State
+from tests.protocol.scripts import DIGEST, A, B, kinds, land, prepare, save, sealed, step
+from tests.signing import certificate_of, honest, key_of, secret_of, signer_of, voucher_of
+
+C = "hospital-2"
+THIEF = Signer(b"a guess", "run")
+OTHER = b"\1" * 16
+
+
+@pytest.mark.parametrize("forger", [THIEF, signer_of(B), Signer(secret_of(A), "another run")])
+@pytest.mark.parametrize(
+    "entry",
+    [Refuse(step(0), "no-room"), Join(A, 2, DIGEST, (step(0),)), Part(0, A, 1, DIGEST)],
+    ids=lambda entry: type(entry).__name__,
+)
+def test_a_forgery_neither_counts_nor_takes_the_true_entrys_place(
+    state: State, entry: Entry, forger: Signer
+) -> None:
+    land(state, Mark(0))
+    assert kinds(state, forger.signed(entry)) == []
+    assert kinds(state, entry) != []
+
+
+def test_a_step_that_was_not_voted_for_is_not_saved(state: State) -> None:
+    asked = signer_of(A).signed(Ask(step(0), 0)).signature
+    for forged in (THIEF.signed(prepare(step(0))), replace(prepare(step(0)), signature=asked)):
+        assert kinds(state, sealed(forged)) == []
+    assert kinds(state, save(step(0))) == ["Saved"]
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        {"step": step(0, batch=1)},
+        {"version": 1},
+        {"private_version": 1},
+        {"trunk_digest": OTHER},
+        {"private_digest": OTHER},
+    ],
+    ids=lambda change: next(iter(change)),
+)
+def test_a_vote_is_good_for_nothing_but_what_was_computed(state: State, change: dict) -> None:
+    true = prepare(step(0))
+    [saved] = land(state, replace(true, **change), true, Seal(step(0).id, 1))
+    assert saved.save == true
+
+
+def test_a_score_cannot_be_forged(state: State) -> None:
+    land(state, THIEF.signed(Score(A, 1000, 1)), Score(A, 1, 900))
+    assert state.accounts[A].score.auroc_thousandths == 900
+
+
+@pytest.mark.parametrize(
+    "voucher",
+    [
+        None,
+        voucher_of(C),  # which a server has seen, but cannot sign for
+        replace(voucher_of(C), key=THIEF.key),
+        THIEF.voucher(certificate_of(C), key_of("trunk-0")),
+        THIEF.voucher(certificate_of(B), key_of(B)),
+        THIEF.voucher(certificate_of(C, issuer="core"), key_of(C)),
+        Voucher(THIEF.key, b"no certificate", b""),
+    ],
+    ids=["none", "copied", "rekeyed", "other key", "other name", "other authority", "junk"],
+)
+def test_only_its_certificate_can_give_a_hospital_its_key(state: State, voucher: Voucher) -> None:
+    land(state, Admit(C, 1))
+    assert kinds(state, THIEF.signed(Join(C, 1, DIGEST, (), voucher))) == []
+    assert kinds(state, Join(C, 1, DIGEST, ())) == ["Joined"]
+
+
+def test_once_it_has_joined_not_even_its_certificate_changes_its_key(state: State) -> None:
+    stolen = THIEF.voucher(certificate_of(A), key_of(A))
+    assert kinds(state, THIEF.signed(Join(A, 2, DIGEST, (), stolen))) == []
+    assert kinds(state, signer_of(A).signed(Join(A, 2, DIGEST, ()))) == ["Joined"]
+
+
+@pytest.mark.parametrize("authority", [b"", certificate_of("core", issuer="core")])
+def test_no_server_serves_a_run_that_was_begun_under_another_authority(authority: bytes) -> None:
+    with pytest.raises(FatalError, match="another authority"):
+        Begin("job", "numerics", authority=authority).require(honest(Begin("job", "numerics")))
