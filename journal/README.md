@@ -18,6 +18,7 @@ versions are measured against it.
 | [Witnesses](witnesses.md) | tell a hospital once two servers have the entry on disk | one server; a majority |
 | [The ledger's gate](ledger-gate.md) | no member votes on a disk that it found | three gates that let it, which a model refuted |
 | [Replication](replication.md) | three copies of each step's gradient | copies of each round's sum alone |
+| [Suspicion](suspicion.md) | keep what reads badly until a good copy replaces it | deleting it; rebuilding from nothing |
 | [Room](room.md) | memory is granted before a byte is sent | two simpler rules for how many passes run at once |
 | [Membership](membership.md) | each change to a live run is an entry in the log | editing the job and node files |
 | [Nodes](nodes.md) | coroutines, and a connection for each conversation | state machines; multiplexing |

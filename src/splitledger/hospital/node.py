@@ -163,6 +163,8 @@ class Hospital:
                     await race(self._follow(), is_made)
         except PrunedError:
             log.warning("its part of snapshot %d is lost, as that history is pruned", snapshot)
+        except RetiredError:
+            pass  # it is told again, once its history can show the steps that this ends
         finally:
             self._is_caught_up = False
             self._end_rebuild_wait()
