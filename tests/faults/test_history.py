@@ -8,7 +8,7 @@ from pathlib import Path
 
 from splitledger.cluster.launcher import launch
 from splitledger.config.folder import RunFolder
-from tests.clusters import Run, write_job
+from tests.clusters import Run, splitledger, write_job
 from tests.faults.strikes import Strikes
 
 SITE = "hospital-0"
@@ -35,3 +35,8 @@ def test_a_hospital_loses_its_disk_while_every_server_forgets(tmp_path: Path) ->
     decided = [(step["step_id"], step["outcome"]) for step in run.steps()]
     assert [(line["step_id"], line["event"]) for line in told] == decided
     run.assert_promises_kept()
+
+    whole = run.folder.history(SITE).read_bytes()
+    run.folder.history(SITE).write_bytes(whole[:-20])  # the power went just as it had finished
+    splitledger("hospital", run.folder.node_file(SITE))
+    assert run.folder.history(SITE).read_bytes() == whole

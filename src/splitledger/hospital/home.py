@@ -24,8 +24,8 @@ class PrunedError(FatalError):
     """The trunk no longer has a version that this hospital needs."""
 
 
-class RetiredError(FatalError):
-    """A server says so, perhaps before the feed has."""
+class FencedError(FatalError):
+    """This hospital is retired, or another process has taken its place."""
 
 
 @dataclass
@@ -82,7 +82,7 @@ def _stop_if_hopeless(server: str, error: LinkError) -> None:
                 f"{server} does not know this hospital. Check its credentials and job."
             )
         case DeclinedError(reason="fenced"):
-            raise RetiredError("This hospital has been retired from the run.")
+            raise FencedError("This hospital has been retired from the run.")
         case DeclinedError(reason="pruned"):
             raise PrunedError(
                 "This hospital cannot rebuild its weights, as the run's history has been pruned. "

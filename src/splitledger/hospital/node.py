@@ -22,7 +22,7 @@ from splitledger.errors import FatalError
 from splitledger.hospital.attempt import Attempt, Attempts
 from splitledger.hospital.boundary import Boundary
 from splitledger.hospital.history import History
-from splitledger.hospital.home import HomeServer, PrunedError, RetiredError
+from splitledger.hospital.home import FencedError, HomeServer, PrunedError
 from splitledger.hospital.rebuilding import Rebuilder
 from splitledger.hospital.refusals import Refusals
 from splitledger.hospital.scoring import Scorer
@@ -120,24 +120,22 @@ class Hospital:
     async def run(self) -> None:
         """Returns when its part of the final snapshot is filed and its model is scored."""
         self._require_own_key(self.standing.key)
-        for snapshot in sorted(self.standing.parts):
-            if not await self._parts.restore(snapshot):
-                await self._remake_part(snapshot)
-        if self.standing.scored:
-            return
-        await self._history.resume(self.standing.cursor(self._name))
+        await self._history.resume(self.standing.cursor(self._name))  # even if it has finished
         await race(self._train_or_report(), self._history.keep_writing())
 
     async def _train_or_report(self) -> None:
         try:
             await self._train()
-        except* RetiredError:
-            while self._history.open:  # only the feed knows which of them were saved
-                await self._report_ahead()
-            await self._history.sync()
+        except* FencedError:  # of which a server may tell before the feed has
+            await self._report_ahead(patience_s=self._job.lease_s)
             raise
 
     async def _train(self) -> None:
+        for snapshot in sorted(self.standing.parts):
+            if not await self._parts.restore(snapshot):
+                await self._remake_part(snapshot)
+        if self.standing.scored:
+            return
         async with self._tasks, self._rebuilder, contextlib.AsyncExitStack() as ending:
             ending.callback(self._end_rebuild_wait)
             await race(
@@ -151,10 +149,7 @@ class Hospital:
         await self._checkpoint()
 
     async def _remake_part(self, snapshot: int) -> None:
-        """Follows the feed once more as far as this snapshot. The present weights stay on disk.
-
-        It comes before the history is resumed, so no step is open, and none is told of again.
-        """
+        """Follows the feed once more as far as this snapshot. The present weights stay on disk."""
         store = self._store
         try:
             with store.rewound(snapshot):
@@ -163,8 +158,6 @@ class Hospital:
                     await race(self._follow(), is_made)
         except PrunedError:
             log.warning("its part of snapshot %d is lost, as that history is pruned", snapshot)
-        except RetiredError:
-            pass  # it is told again, once its history can show the steps that this ends
         finally:
             self._is_caught_up = False
             self._end_rebuild_wait()
@@ -211,7 +204,7 @@ class Hospital:
 
     def _may_submit(self) -> bool:
         most = min(self._job.in_flight, self.standing.batches.left)
-        return self._has_joined and len(self._open) < most and not self.standing.paused
+        return len(self._open) < most and not self.standing.paused
 
     def _next_batch(self) -> int:
         batches = self.standing.batches
@@ -265,8 +258,6 @@ class Hospital:
                 await self._apply(saved)
             case Refused() as refused:
                 self._drop(refused)
-            case Joined() if self._has_joined:
-                await self._stop("Another process has joined as this hospital, so this one stops.")
             case Joined() as joined:
                 self._note_joined(joined)
             case Marked() as marked:
@@ -280,13 +271,7 @@ class Hospital:
             case Paused(paused=paused):
                 self._note_pause(paused)
             case Retired():
-                await self._stop("This hospital has been retired from the run.")
-
-    async def _stop(self, why: str) -> None:
-        """It is fenced. It submits no more, and its history must show the steps that this ends."""
-        self._has_joined = False
-        await self._history.sync()
-        raise FatalError(why)
+                raise FencedError("This hospital has been retired from the run.")
 
     async def _apply(self, saved: Saved) -> None:
         """The one place where a hospital's weights change."""
@@ -308,7 +293,7 @@ class Hospital:
         later = (item.fact.save for item in told if isinstance(item.fact, Saved))
         lost = (each for each in later if not self._store.gradient(each))
         if not self._rebuild_wait and not self._has_joined:
-            await self._report_ahead()
+            await self._report_ahead()  # a rebuild is long, and may turn out to be impossible
         self._begin_rebuild_wait()
         gradient, _ = await self._rebuilder.recompute(save, lost)
         if self._store.digest(gradient) != save.private_digest:
@@ -318,10 +303,11 @@ class Hospital:
             )
         return gradient
 
-    async def _report_ahead(self) -> None:
-        """Outcomes do not wait for a rebuild, which is long, and may turn out to be impossible."""
-        follow, more = Follow(self.standing.heard, self.standing.position, self.standing.link), True
-        while self._history.open and more:
+    async def _report_ahead(self, patience_s: float = 0.0) -> None:
+        """Reads on in the feed for the outcomes of open steps alone. It applies nothing."""
+        standing, more, until_s = self.standing, True, now_s() + patience_s
+        follow = Follow(standing.heard, standing.position, standing.link)
+        while self._history.open and (more or now_s() < until_s):
             news = await self._home.news(follow)
             for item in news.items:
                 if self._is_forged(item):
@@ -361,6 +347,8 @@ class Hospital:
         return attempt
 
     def _note_joined(self, joined: Joined) -> None:
+        if self._has_joined:
+            raise FencedError("Another process has joined as this hospital, so this one stops.")
         self._require_own_key(joined.key)
         self.standing.key = joined.key
         self.standing.incarnation, self.standing.sequence = joined.incarnation, 0
