@@ -81,18 +81,24 @@ class Disk:
         self.shelves = self.records, self.blobs, self.parts = [Shelf() for _ in range(3)]
         self.slowness = 1.0
         self.failing = 0  # full, or its fsyncs fail
-        self.unreadable = 0  # for now: there is no descriptor or no memory, or an I/O error
+        self.starved = 0  # of descriptors or of memory, or its reads give I/O errors
+        self.errors: list[Exception] = []  # that this has caused
         self.was_damaged = False
         self._sync_s = sync_s
 
     def delay_s(self) -> float:
         return self.world.about(self._sync_s * self.slowness)
 
-    def try_reading(self, what: str) -> None:
-        if self.unreadable and self.world.chance.random() < 0.8:
-            self.world.seen[f"{what} unreadable for now"] += 1
+    def may_fail(self, port: str, share: float) -> None:
+        """Fails that share of the calls, while the machine is starved."""
+        if self.starved and self.world.chance.random() < share:
+            self.world.seen[f"passing error in {port}"] += 1
             code = self.world.chance.choice([errno.EMFILE, errno.ENOMEM, errno.EIO, None])
-            raise OSError(code, os.strerror(code)) if code else MemoryError()
+            error = (
+                OSError(code, os.strerror(code)) if code and port != "workers" else MemoryError()
+            )
+            self.errors.append(error)
+            raise error
 
     def lose_power(self) -> None:
         for shelf in self.shelves:
@@ -161,6 +167,7 @@ class FakeRecords(_Store):
         super().__init__(process, disk, disk.records)
 
     def read(self, table: str, key: int) -> bytes | None:
+        self._disk.may_fail("records", 0.03)
         value = self._shelf.visible.get((table, key))
         if value is Harm.GARBLED:
             raise DamagedError(f"record {key} of {table} fails its checksum")
@@ -191,7 +198,7 @@ class FakeBlobFiles(_Store):
 
     async def read(self, blob: Blob) -> tuple[bytes, bytes]:
         await asyncio.sleep(self._disk.delay_s() / 4)
-        self._disk.try_reading("blob")
+        self._disk.may_fail("blobs", 0.8)
         data = self._shelf.visible.get(blob, Harm.MISSING)
         if data is Harm.MISSING:
             raise FileNotFoundError(f"{blob.kind} {blob.label}")
@@ -220,6 +227,10 @@ class FakeParts(_Store):
 
     async def read(self, snapshot: int) -> bytes | None:
         await asyncio.sleep(0.001)
+        try:
+            self._disk.may_fail("parts", 0.5)
+        except OSError:
+            return None
         data = self._shelf.visible.get(snapshot)
         return {Harm.GARBLED: b"garbled", Harm.MISSING: None}.get(data, data)
 

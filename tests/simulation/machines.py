@@ -1,6 +1,7 @@
 """The machines of an alliance: each has a disk, and starts a production node on fake ports."""
 
 import asyncio
+import contextlib
 import functools
 import random
 import traceback
@@ -20,7 +21,7 @@ from splitledger.trunk.server import ServerPorts, TrunkServer
 from tests.signing import AUTHORITY, secret_of, voucher_of
 from tests.simulation.disk import Disk, FakeBlobFiles, FakeParts, FakeRecords
 from tests.simulation.ledger import FakeLedger
-from tests.simulation.members import Member
+from tests.simulation.members import Member, gates_in
 from tests.simulation.model import HospitalHashes, Overflows, TrunkHashes
 from tests.simulation.network import FakeNetwork, Wires
 from tests.simulation.oracle import RUN, Oracle
@@ -46,6 +47,8 @@ class Alliance:
         self.processes: list[Process] = []
         self.servers = [Machine(self, name, name) for name in shape.job.servers]
         self.hospitals = [Machine(self, name, name) for name in shape.job.hospitals]
+        self._patches = contextlib.ExitStack()
+        self._patches.enter_context(gates_in(world))
         self.members: list[Member] = []
         for name in MEMBERS:
             self.members.append(Member(name, self.log, self.members, self.spawn, shape.job.servers))
@@ -60,6 +63,7 @@ class Alliance:
             process.alive = False
         for process in self.processes:
             process.unwind()
+        self._patches.close()
 
     def welcome(self, name: str) -> None:
         """Starts a node that the run did not begin with."""
@@ -149,6 +153,10 @@ class Machine:
             self._world.seen["damaged records set aside"] += 1
             self.disk.records.replace({})
             self.start()
+        elif cause in self.disk.errors:
+            self._world.seen["node started again after a passing error"] += 1
+            self.go_down(power=False)
+            self._world.after(2 * Waits.NOTICE_S, self.come_up)
         elif excuse := isinstance(cause, FatalError) and self._excuse(cause):
             self._world.seen[excuse] += 1
             if not isinstance(cause, PrunedError):
@@ -230,6 +238,7 @@ class FakeWorkers:
         except asyncio.CancelledError:
             await asyncio.sleep(done_s - now_s())  # a thread cannot be interrupted
             raise
+        machine.disk.may_fail("workers", 0.03)
         return function(*args)
 
 

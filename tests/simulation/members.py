@@ -9,11 +9,14 @@ import asyncio
 import contextlib
 import copy
 import traceback
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
+from unittest import mock
 
 from splitledger.concurrency import first_cause, now_s, race
 from splitledger.config import node
+from splitledger.ledger.member import progress
+from splitledger.ledger.member import whereabouts as whereabouts_module
 from splitledger.ledger.member.desk import Desk, Desks, Invitation
 from splitledger.ledger.member.gate import RETRY_S, Admission, Gate
 from splitledger.ledger.member.process import PATIENCE_S
@@ -22,11 +25,37 @@ from splitledger.ledger.member.whereabouts import Whereabouts
 from tests.simulation.network import FakeNetwork
 from tests.simulation.oracle import RUN
 from tests.simulation.raft import BEAT_S, MEMBERS, Drive, Etcd, Folder, Log
-from tests.simulation.world import Process
+from tests.simulation.world import Process, World
 
 _PLACES = {name: node.Member(client=f"{name}:1", peer=f"{name}:2") for name in MEMBERS}
 _ANSWER_S = 1.0
 _TURNS_APART = 4
+
+
+@contextlib.contextmanager
+def gates_in(world: World) -> Iterator[None]:
+    """Gives the gate the seed's chance, and a file in memory for how far the log has come."""
+    with (
+        mock.patch.object(whereabouts_module, "random", world.chance),
+        mock.patch.multiple(progress, Path=lambda folder: folder, write_durably=_OneFile.write),
+    ):
+        yield
+
+
+class _OneFile:
+    """A folder, and the only file in it."""
+
+    _data = b"0"
+
+    def __truediv__(self, name: str) -> "_OneFile":
+        return self
+
+    def read_bytes(self) -> bytes:
+        return self._data
+
+    def write(self, data: bytes) -> None:
+        if asyncio.get_running_loop().alive:
+            self._data = data
 
 
 class Member:
@@ -50,6 +79,7 @@ class Member:
         self.is_gone = False
         self._world, self._spawn = log.world, spawn
         self._outages = 0
+        self._credentials = _OneFile()
 
     def start(self, in_the_first_cluster: bool = False) -> None:
         self.log.wires.dark.discard(self.host)
@@ -80,8 +110,8 @@ class Member:
     def damaged_image(self) -> list[Folder]:
         """A folder that fails its checksums counts as lost, and a damaged log ends early."""
         chance = self._world.chance
-        image = [folder for folder in self.image() if chance.random() < 0.7]
-        for folder in image:
+        for folder in (image := self.image()):
+            folder.is_readable &= chance.random() < 0.5
             folder.held, folder.tail = chance.randint(folder.trimmed, folder.held), ()
         return image
 
@@ -93,17 +123,18 @@ class Member:
     async def _run(self, process: Process, etcd: Etcd | None) -> None:
         self.network = network = FakeNetwork(self.log.wires, process, self.file)
         servers = {server: f"{server}:1" for server in self.file}
-        paths = dict.fromkeys(["job", "credentials", "state"], "")
+        paths = {"job": "", "credentials": self._credentials, "state": ""}
         config = node.NodeConfig(name=self.name, run=RUN, servers=servers, members=_PLACES, **paths)
         whereabouts = Whereabouts(config, network)
         try:
-            await race(self._live(process, _Gate(self, whereabouts), etcd), whereabouts.run())
+            await race(self._live(process, whereabouts, etcd), whereabouts.run())
         except Exception as error:
             story = "".join(traceback.format_exception(cause := first_cause(error)))
             complaint = f"crash: {self.host} stops with {cause!r}\n{story}"
             self._world.require(not process.alive, complaint)
 
-    async def _live(self, process: Process, gate: Gate, etcd: Etcd | None) -> None:
+    async def _live(self, process: Process, whereabouts: Whereabouts, etcd: Etcd | None) -> None:
+        gate = _Gate(self, whereabouts)
         while True:
             if etcd:
                 await self._until_useless(etcd)
@@ -111,7 +142,7 @@ class Member:
                 etcd.is_stopped = True
             while self.disk.failing:
                 await asyncio.sleep(0.5)
-            self.desk = Desk(self.name, self._read_copies())
+            self.desk = Desk(self.name, self._read_copies(), whereabouts.progress.reached, 0)
             way_in = await gate.way_in(self.desk)
             self.desk, self.waits_for = None, ""
             etcd = self._start_etcd(process, way_in)
@@ -120,7 +151,9 @@ class Member:
         folders = [folder for folder in self.disk.folders if folder.term]
         self.disk.folders, useful = [], []
         for folder in sorted(folders, key=lambda each: each.as_copy().rank, reverse=True):
-            if not any(other.descends_from(folder.as_copy()) for other in useful):
+            if not (
+                folder.is_readable and any(each.supersedes(folder.as_copy()) for each in useful)
+            ):
                 useful.append(folder.as_copy())
                 self.disk.folders.append(folder)
         return useful

@@ -176,7 +176,7 @@ class Nemesis:
     def starve(self, machine: Machine) -> None:
         """For a while it has no descriptors or no memory, or its disk gives I/O errors."""
         chance = self._chance
-        self._for_a_while(machine.disk, "unreadable", 1)
+        self._for_a_while(machine.disk, "starved", 1)
         if chance.random() < 0.5:
             self.fill_disk(machine)
         if chance.random() < 0.5:
@@ -295,21 +295,49 @@ class Nemesis:
         self._strike(self._chance.choice(faults), self._chance.choice(self._alliance.members))
 
     def break_the_quorum(self, _: Machine) -> None:
-        """Just as an entry is committed, which one member may not have yet, and no server."""
-        silent, lost, late = self._chance.sample(self._alliance.members, 3)
+        """Just as an entry is committed that few have yet: perhaps two members and no server."""
+        chance, log = self._chance, self._alliance.log
+        members = chance.sample(self._alliance.members, 3)
+        if chance.random() < 0.7:
+            members.sort(key=lambda member: -len(log.etcds[member.name].watchers))
+        silent, lost, late = members
+        if log.cluster.leader is log.etcds[late.name]:
+            lost, late = late, lost
         self.slow_disk(late)
+        if chance.random() < 0.5:
+            for server in chance.sample(self._alliance.servers, len(self._alliance.servers) - 1):
+                self.lose_the_ledger(server)
 
         def strike() -> None:
-            if self._operator.is_calm:
-                return
-            for member, faults in [
-                (silent, [self.pause, self.pause, self.isolate, self.power]),
-                (lost, [self.swap_member_disk, self.swap_member_disk, self.power]),
-                (late, [self.kill, self.kill, self.power, self.pause]),
-            ]:
-                self._strike(self._chance.choice(faults), member)
+            if not self._operator.is_calm:
+                self._strike(chance.choice([self.swap_member_disk] * 3 + [self.power]), lost)
+                self._strike(chance.choice([self.restart, self.kill, self.pause]), late)
+                self._strike(
+                    chance.choice([self.oversleep] * 3 + [self.isolate, self.power]), silent
+                )
 
-        self._alliance.log.on_commit.append(strike)
+        log.on_commit.append(strike)
+
+    def restart(self, member: Member) -> None:
+        member.go_down(power=False)
+        member.come_up()
+
+    def oversleep(self, member: Member) -> None:
+        """It wakes as the others found a cluster without it, or gives up waiting for that."""
+
+        def wake() -> None:
+            nonlocal process
+            if process:
+                process.resume()
+                process = None
+                self._unmended -= 1
+                self._wires.refresh()
+
+        if process := member.process:
+            process.pause()
+            self._unmended += 1
+            self._alliance.log.on_founding.append(wake)
+            self._world.after(STALL_S, wake)
 
     def swap_member_disk(self, member: Member) -> None:
         """For one that is empty, old or damaged."""
@@ -396,10 +424,10 @@ class Nemesis:
         if not machine.is_server:
             return True
         if half := self._half_retired:
-            if half.name in self._replay.retired:
-                half.is_gone = True
+            oracle, stages = self._alliance.oracle, self._replay.stages
+            if half.name in self._replay.retired and oracle.is_witnessed(stages[half.name][1]):
                 self._last_loss = half, list(half.disk.blobs.visible), self._replay.position
-            elif half.name in self._alliance.oracle.proposed_retired or self._operator.is_heard:
+            elif half.name in oracle.proposed_retired or self._operator.is_heard:
                 return False
             self._half_retired = None
         others = [server for server in self._staying() if server is not machine]

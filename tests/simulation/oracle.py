@@ -62,7 +62,7 @@ class Oracle:
         self.replay = Replay(world, job)
         self.disks: dict[str, list[Disk]] = collections.defaultdict(list)  # a twin has its own
         self.histories = collections.defaultdict(History, {n: History() for n in job.hospitals})
-        self.proposed_retired: set[str] = set()
+        self.proposed_retired: set[str] = set()  # to the ledger, or to a founding
         self._world, self._require = world, world.require
         self._links = [first_link(RUN)]
         self._landed: list[tuple[bytes, float]] = []  # and when
@@ -111,6 +111,7 @@ class Oracle:
             case messages.Log() if message.entries:
                 self._world.seen["log copied from a peer"] += 1
             case Testimony():
+                self.proposed_retired.update(message.retiring)
                 is_true = end.process.name in self.replay.retired or all(
                     self._links[at : at + 1] == [link] for at, link in message.links.items()
                 )
@@ -152,7 +153,7 @@ class Oracle:
         for item in news.items:
             self._relied_on = max(self._relied_on, item.position)
             self._require(
-                self._logged_on(item.position) >= self._enough(2),
+                self.is_witnessed(item.position),
                 f"witness: a hospital is told of entry {item.position}, which too few disks have",
             )
             if isinstance(item.fact, Saved):
@@ -255,7 +256,7 @@ class Oracle:
             self._world.seen["committed entry lost at a founding"] += 1
             self._world.note("ledger", "loses all after", kept)
             self._require(
-                self._relied_on <= kept and self._logged_on(kept + 1) < self._enough(2),
+                self._relied_on <= kept and not self.is_witnessed(kept + 1),
                 f"durable: the ledger is founded without entry {kept + 1}, which was witnessed",
             )
             self._go_back_to(kept)
@@ -305,6 +306,9 @@ class Oracle:
             copies >= self._enough(2),
             f"durable: the log names {blob.kind} {blob.label}, which is on {copies} disks",
         )
+
+    def is_witnessed(self, position: int) -> bool:
+        return self._logged_on(position) >= self._enough(2)
 
     def _logged_on(self, position: int) -> int:
         servers = self.replay.servers_at("serving", "draining", "drained", "retired")

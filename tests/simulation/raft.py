@@ -10,7 +10,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Protocol
 
-from splitledger.ledger.member.rules import Copy
+from splitledger.ledger.member.rules import UNREADABLE, Copy
 from tests.simulation.network import Wires
 from tests.simulation.world import Process
 
@@ -47,8 +47,11 @@ class Folder:
     trimmed: int = 0
     held: int = 0  # of the cluster's entries
     tail: tuple[bytes, ...] = ()
+    is_readable: bool = True
 
     def as_copy(self) -> Copy:
+        if not self.is_readable:
+            return UNREADABLE
         entries = [*self.cluster.entries[self.trimmed : self.held], *self.tail]
         return Copy(self.cluster.lineage, self.term, self.trimmed, entries)
 
@@ -100,6 +103,7 @@ class Log:
         self.outages = 0  # in which no server reaches any member
         self.flakiness = 0.0  # the share of appends that go wrong in each of three ways
         self.on_commit: list[Callable[[], None]] = []  # each is called once
+        self.on_founding: list[Callable[[], None]] = []  # likewise
         self.world.after(0, self._beat)
 
     def start(self, process: Process, drive: Drive, cluster: Cluster, votes: bool) -> Etcd:
@@ -111,6 +115,8 @@ class Log:
         return etcd
 
     def cluster_founded(self, lineage: tuple[str, ...], trimmed: int, kept: list[bytes]) -> Cluster:
+        while self.on_founding:
+            self.world.after(0, self.on_founding.pop())
         entries = [*self.cluster.entries[:trimmed], *kept]
         return self.clusters.setdefault(lineage, Cluster(lineage, entries, trimmed))
 

@@ -4,9 +4,7 @@ import asyncio
 import collections
 import itertools
 from dataclasses import dataclass
-from unittest import mock
 
-from splitledger.ledger.member import whereabouts
 from splitledger.protocol import points
 from tests.signing import signing_by_hashes
 from tests.simulation.machines import Alliance
@@ -43,11 +41,7 @@ def simulate(seed: int, tracing: bool = False) -> Result:
     story = alliance.spawn("operator").create_task(_story(alliance, operator, nemesis))
     points.observers.append(nemesis.reached)
     try:
-        with (
-            shape.constants_set(),
-            signing_by_hashes(),
-            mock.patch.object(whereabouts, "random", world.chance),
-        ):
+        with shape.constants_set(), signing_by_hashes():
             world.run(is_over=story.done)
         gap_s = story.result() if story.done() else 0.0
         return Result(seed, world.failure, +world.seen, world.now_s, gap_s, world.trace)

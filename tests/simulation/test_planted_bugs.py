@@ -23,26 +23,30 @@ from splitledger.protocol.lease import Lease
 from splitledger.protocol.room import Room
 from splitledger.protocol.rounds import by_summer
 from splitledger.protocol.state import State
+from splitledger.storage.blobs import BlobStore
 from splitledger.trunk import copies, sums
 from splitledger.trunk.copies import Copies
 from splitledger.trunk.peers import Peers
 from splitledger.trunk.repair import Repair
 from splitledger.trunk.sums import Sums
+from splitledger.trunk.testimony import Testimonies
 from splitledger.trunk.witnesses import Witnesses
 from tests.simulation.disk import Shelf
-from tests.simulation.run import simulate
+from tests.simulation.ledger import FakeLedger
+from tests.simulation.run import AGAINST_THE_LEDGER, simulate
 
 SEEDS = range(1000)
 STALL_SEEDS = range(9, 2000, 10)
+LEDGER_SEEDS = range(AGAINST_THE_LEDGER, 20_000, 10)
 
 Patch = pytest.MonkeyPatch
 Plant = Callable[[Patch], None]
-BUGS: dict[Plant, tuple[str, ...]] = {}
+BUGS: dict[Plant, tuple[tuple[str, ...], range]] = {}
 
 
-def breaks(*promises: str) -> Callable[[Plant], Plant]:
+def breaks(*promises: str, seeds: range = SEEDS) -> Callable[[Plant], Plant]:
     def register(plant: Plant) -> Plant:
-        BUGS[plant] = promises
+        BUGS[plant] = promises, seeds
         return plant
 
     return register
@@ -112,6 +116,38 @@ def told_before_witnessed(patch: Patch) -> None:
 def lost_copies_not_made_again(patch: Patch) -> None:
     patch.setattr(Repair, "_refill", lambda *_: asyncio.sleep(0))
     patch.setattr(Repair, "settled", True)
+
+
+@breaks("durable")
+def unreadable_blob_taken_for_damaged(patch: Patch) -> None:
+    @around(patch, BlobStore, "read")
+    async def _(true, self, blob):
+        data = await true(blob)
+        # Only whole ones, so that it takes a passing error to give the bug away.
+        if self.doubts(blob) and self._medium._shelf.whole(blob):
+            await self.drop([blob])
+        return data
+
+
+# The ledger's gate.
+
+
+@breaks("durable", "witness", "crash", seeds=LEDGER_SEEDS)
+def testimony_without_a_fence(patch: Patch) -> None:
+    patch.setattr(FakeLedger, "fence", lambda self: None)
+
+
+@breaks("durable", "witness", "crash", seeds=LEDGER_SEEDS)
+def order_to_retire_outlasts_its_command(patch: Patch) -> None:
+    @around(patch, Testimonies, "pass_on_retirement")
+    async def _(true, self, operator, server):
+        self.given_up = (*getattr(self, "given_up", ()), server)
+
+    @around(patch, Testimonies, "testify")
+    def _(true, self, question):
+        said = true(question)
+        retired = (*said.retired_servers, *getattr(self, "given_up", ()))
+        return msgspec.structs.replace(said, retired_servers=retired)
 
 
 # Deciding.
@@ -251,7 +287,7 @@ def no_budget(patch: Patch) -> None:
     patch.setattr(Room, "_fits", lambda self, claim: True)
 
 
-@breaks("stall")
+@breaks("stall", seeds=STALL_SEEDS)
 def silent_hospital_keeps_its_room(patch: Patch) -> None:
     patch.setattr(Room, "to_reclaim", lambda self: [])
 
@@ -267,8 +303,9 @@ def hospital_never_asks_for_a_refusal(patch: Patch) -> None:
 @pytest.mark.parametrize("plant", BUGS, ids=lambda plant: plant.__name__)
 def test_the_simulation_catches(plant: Plant, monkeypatch: Patch) -> None:
     plant(monkeypatch)
-    for seed in STALL_SEEDS if BUGS[plant] == ("stall",) else SEEDS:
-        if (failure := simulate(seed).failure) and failure.startswith(BUGS[plant]):
+    promises, seeds = BUGS[plant]
+    for seed in seeds:
+        if (failure := simulate(seed).failure) and failure.startswith(promises):
             monkeypatch.undo()
             assert simulate(seed).failure is None, "the seed fails without the bug too"
             return print(f"seed {seed}: {failure.splitlines()[0]}")
