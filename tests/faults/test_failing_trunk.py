@@ -32,14 +32,16 @@ from splitledger.protocol.messages import (
     Status,
     Store,
 )
-from splitledger.protocol.models import RoundFacts
+from splitledger.protocol.models import ModelError, RoundFacts
 from splitledger.protocol.ports import DamagedError, DeclinedError, LinkError
 from splitledger.protocol.steps import Blob, digest
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles
 from splitledger.transport.network import TlsNetwork
 from splitledger.trunk.server import ServerPorts, TrunkServer
+from tests.boundary.scene import Scene, play
 from tests.fuzzing.frames import Desk, ListLedger
+from tests.simulation.model import TrunkHashes
 
 SERVER = "trunk-0"
 JOB = Job(studies=(64, 64), trunk_servers=1, network=NetworkChoice(build=f"{__name__}:build"))
@@ -205,3 +207,27 @@ def test_a_hospital_is_told_of_its_own_last_batch_and_of_no_other() -> None:
         with pytest.raises(BadInputError, match=f"cannot train on a batch of {studies}"):
             check_network(job, node=hospital)
     check_network(job, node="hospital-4")
+
+
+@pytest.mark.parametrize(
+    ("error", "reasons"),
+    [(ModelError(), ["model-failed"]), (KeyError(), ["server-lost", "hospital-lost"])],
+)
+def test_a_step_whose_pass_raises_is_refused_and_trained_again(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, error: Exception, reasons: list[str]
+) -> None:
+    forward, errors = TrunkHashes.forward, [error]
+
+    def failing_once(*arguments):
+        if errors:
+            raise errors.pop()
+        return forward(*arguments)
+
+    async def story(scene: Scene) -> None:
+        await scene.hospital()
+        assert scene.refusals()[0] in reasons
+        assert not scene.server._proposals.has_open
+
+    monkeypatch.setattr(TrunkHashes, "forward", failing_once)
+    monkeypatch.setattr("splitledger.hospital.servers.SHUN_S", -1)
+    play(tmp_path, story)
