@@ -56,6 +56,7 @@ versions are measured against it.
 | [Label protection](label-protection.md) | randomised response | noise on the gradient; secret heads |
 | [Leakage](leakage.md) | attack what servers really received; noise on scans | noise on activations |
 | [Hostile peers](hostile-peers.md) | weigh a gradient by its size; a share for each site | clipping at a fixed size |
+| [Signatures](signatures.md) | a hospital signs, and the log's rule checks | a check at the hospital alone; trusting the first `Join` |
 | [Revocation](revocation.md) | a signed list | an entry in the log |
 
 | using it | we chose | over |

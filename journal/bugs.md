@@ -428,3 +428,14 @@ the code of its day, since any change to the nodes moves every later random draw
 - **Symptom.** On 2 cores, `test_hospitals_and_servers_come_and_go_across_faults_and_a_restart` failed once.
 - **Cause.** The test's. Two of four servers were up, and `drain` rightly refuses while too few answer.
 - **Fix** (cada840). It waits until all answer. Its assertions are unchanged, and someone else checked that.
+
+## One request stopped every trunk server
+
+- **Symptom.** A `Borrow` of one study ended each server whose trunk has a BatchNorm, even from a retired hospital.
+- **Cause.** Only a non-finite number was expected of the user's code, and any other exception in a conversation
+  went up through the listener's task group.
+- **Fix.** Whatever the trunk's code raises becomes a `ModelError` on the thread that ran it: a pass is declined, and
+  a round is tried again. The listener logs any other exception and ends that connection. The simulator's listener
+  does not, and the fuzzer fails on that log line, so both still find such bugs.
+- **Siblings,** found by reading: a stored blob whose label is no number or step, a `Save` with an empty shard, and
+  a heartbeat with a negative position. Each is now turned away before a background task can trip over it.
