@@ -18,6 +18,7 @@ versions are measured against it.
 | [Witnesses](witnesses.md) | tell a hospital once two servers have the entry on disk | one server; a majority |
 | [The ledger's gate](ledger-gate.md) | no member votes on a disk that it found | three gates that let it, which a model refuted |
 | [The history](history.md) | a write-ahead progress record beside it | memos kept by the servers; reading the history back |
+| [Rebuilding the ledger](rebuilding-the-ledger.md) | found it from a server's log; a founding writes the order that it relies on | etcd's users and roles; a flag at the servers |
 | [Replication](replication.md) | three copies of each step's gradient | copies of each round's sum alone |
 | [Suspicion](suspicion.md) | keep what reads badly until a good copy replaces it | deleting it; rebuilding from nothing |
 | [Room](room.md) | memory is granted before a byte is sent | two simpler rules for how many passes run at once |

@@ -4,6 +4,9 @@
  * time, any number of times. Member 0 may lose its disk once, to an empty or an earlier one, and
  * server 0 may lose its archive. A pause or a partition is a member that takes no step.
  *
+ * An operator may be asking to retire server 1 at any time. A founding that relies on that retires
+ * it, and its disk is then the one that is lost.
+ *
  * A vote or an acknowledgement takes effect at the candidate or leader as it is given, and the
  * receiver may act on it at any later time. That covers a paused leader that counts a message
  * whose sender has since forgotten it.
@@ -36,7 +39,7 @@ typedef Disk { byte cluster; byte term; byte entry; byte entry_term }
 Disk disk[3], backup;
 bool running[3], leads[3];
 byte clusters = 1, parent[CLUSTERS + 1], generation[CLUSTERS + 1]; /* cluster 0 is a blank disk */
-bool proposed, backed_up, ledger_disk_lost, trunk_disk_lost;
+bool proposed, backed_up, ledger_disk_lost, trunk_disk_lost, retired;
 
 byte on_its_way[2], seen[2], witnessed;
 
@@ -97,14 +100,14 @@ inline raft(l, f) {
 inline server(s) {
   if
   :: d_step {
-       on_its_way[s] ->
+       on_its_way[s] && !(s == 1 && retired) ->
        seen[s] = on_its_way[s]; on_its_way[s] = NOTHING;
        assert(seen[1 - s] == NOTHING || seen[1 - s] == seen[s]);
        assert(witnessed == NOTHING || witnessed == seen[s]);
-       witnessed = (seen[1 - s] -> seen[s] : witnessed)
+       witnessed = (seen[1 - s] || retired -> seen[s] : witnessed)
      }
   :: d_step {
-       (waiting[0] || waiting[1] || waiting[2]) && said[s] == SILENT ->
+       (waiting[0] || waiting[1] || waiting[2]) && said[s] == SILENT && !(s == 1 && retired) ->
        said[s] = seen[s];
 #if !defined(BUG_NO_FENCE) && !defined(BUG_FORGOTTEN_ACKNOWLEDGEMENT)
        on_its_way[s] = NOTHING
@@ -141,9 +144,17 @@ inline server(s) {
 #ifdef BUG_ONE_SERVER_IS_ENOUGH
 #define EVERY_SERVER (HEARD >= 1)
 #else
-#define EVERY_SERVER (HEARD == 2)
+#define EVERY_SERVER (HEARD + retired == 2)
 #endif
+#define BY_ORDER (said[0] != SILENT && said[1] == SILENT && !trunk_disk_lost)
 #define EVERY_MEMBER(m) (HERE == 3 && HEARD >= 1 && BEATS(m, 0) && BEATS(m, 1) && BEATS(m, 2))
+
+#define READ_BY(s) (said[s] == SILENT -> NOTHING : said[s])
+#ifdef BUG_REBUILDS_FROM_ANY_SERVER
+#define FURTHEST READ_BY(0)
+#else
+#define FURTHEST (READ_BY(0) -> READ_BY(0) : READ_BY(1))
+#endif
 
 #ifdef BUG_FOUNDS_ALONE
 #define MAY_START(m) true /* the others are stopped only once the copy has been chosen */
@@ -156,12 +167,21 @@ inline start_in_new_cluster(m) {
   running[m] = 1; leads[m] = 0
 }
 
-/* Members a and b found a cluster from m's disk. A third founder is the same as one that joins. */
+/* Members a and b found a cluster from m's disk, or, if that lacks what a server has read, from the
+ * server's. A third founder is the same as one that joins. */
 inline found(m, a, b) {
   d_step {
     clusters < CLUSTERS && MAY_START(a) && MAY_START(b) &&
-      COMPLETE(m) && (EVERY_SERVER || EVERY_MEMBER(m)) ->
-    carried = disk[m].entry;
+      (COMPLETE(m) && (EVERY_SERVER || EVERY_MEMBER(m) || BY_ORDER) ||
+       waiting[m] && !COMPLETE(m) && (EVERY_SERVER || BY_ORDER)) ->
+    carried = (COMPLETE(m) -> disk[m].entry : FURTHEST);
+#ifndef BUG_ORDER_NEVER_LOGGED
+    if
+    :: BY_ORDER && !(COMPLETE(m) && EVERY_MEMBER(m)) ->
+       retired = 1; trunk_disk_lost = 1; seen[1] = NOTHING; on_its_way[1] = NOTHING
+    :: else
+    fi;
+#endif
     assert(witnessed == NOTHING || witnessed == carried);
     clusters++; parent[clusters] = disk[m].cluster; generation[clusters] = generation[disk[m].cluster] + 1;
     start_in_new_cluster(a); start_in_new_cluster(b);
