@@ -91,6 +91,7 @@ def build(setting, spoilt=None, dropout=0.5):
         "loss": {"loss": lambda logits, labels: (logits - labels) ** 2},
         "plain loss": {"loss": nn.BCEWithLogitsLoss()},
         "view": before_trunk(Apply(lambda maps: maps.view(len(maps), -1).view_as(maps))),
+        "lone scan": before_trunk(Apply(lambda maps: maps if maps.shape[0] > 1 else -maps)),
         "identity": bottom_of(lambda scans: scans),
         "shuffled": bottom_of(lambda scans: scans.flatten(1).flip(1).view_as(scans).mT),
         "rescaled": bottom_of(lambda scans: 3 - 0.01 * scans),

@@ -35,6 +35,7 @@ def provision(
     ] = False,
 ) -> None:
     """Make the authorities, and a kit for each node. Run it again for the kits of new nodes."""
+    numerics.pin()
     from splitledger.operations.provision import provision
 
     folder = RunFolder(root)

@@ -27,6 +27,7 @@ Place = Annotated[
 Number = Annotated[int | None, typer.Option(min=0, help="By default, the last complete one.")]
 Whose = Annotated[str | None, typer.Option(help="Whose bottom and head, in a run's folder.")]
 _PANEL = "Use the result"
+_PROGRAM, _WEIGHTS = ".pt2", ".safetensors"
 
 
 @app.command(rich_help_panel=_PANEL)
@@ -86,28 +87,47 @@ def export(
     """Write a plain PyTorch model. From an operator's kit, write the trunk's part for hospitals."""
     numerics.pin()
     from splitledger.results import places
-    from splitledger.results.export import export as joined
     from splitledger.results.model import open_model
 
     folder = RunFolder(place)
     if (own := folder.lone_node()) and role_of(own.name) == "operator" and not hospital:
         _hand_out_trunk(own, snapshot, out)
         return
-    if out and out.suffix != ".pt2":
-        raise BadInputError(f"PyTorch wants a model's name to end in .pt2. Change `--out {out}`.")
+    if out and out.suffix not in (_PROGRAM, _WEIGHTS):
+        raise BadInputError(
+            f"A model's name must end in {_PROGRAM}, or in {_WEIGHTS} for its weights alone. "
+            f"Change `--out {out}`."
+        )
     config, from_disks = places.hospital_in(place, hospital), places.has_several_nodes(folder)
 
     async def write() -> None:
         async with open_model(folder, config, snapshot, from_disks) as model:
-            program = joined(model, model.trunk_part(trunk))
-            path = out or Path(f"{config.name}-snapshot-{model.chosen.number}.pt2")
+            path, content = _exported(model, model.trunk_part(trunk), out)
             with _writing(path, "wb") as file:
-                file.write(program)
+                file.write(content)
+            loading = f"torch.export.load({str(path)!r}).module()"
+            if path.suffix == _WEIGHTS:
+                loading = f"splitledger.load_model({str(path)!r}, {model.job.network.build!r})"
             shape = "×".join(map(str, model.network.input_shape))
-            print(f"Wrote {_described(model)}. `torch.export.load({str(path)!r}).module()` takes")
+            print(f"Wrote {_described(model)}. `{loading}` takes")
             print(f"N×{shape} scans and gives each finding's probability: see docs/predicting.md.")
 
     asyncio.run(write())
+
+
+def _exported(model: "TrainedModel", trunk_part: bytes, out: Path | None) -> tuple[Path, bytes]:
+    """In the form that `out` names, or else in the best that the network allows."""
+    from splitledger.results.export import WAY_OUT, UnexportableError, as_program, as_weights
+
+    stem = f"{model.config.name}-snapshot-{model.chosen.number}"
+    if not out or out.suffix == _PROGRAM:
+        try:
+            return out or Path(stem + _PROGRAM), as_program(model, trunk_part)
+        except UnexportableError as error:
+            if out:
+                raise BadInputError(f"{error} There is no need to train again: {WAY_OUT}") from None
+            _say(f"{error} Its weights are written instead.")
+    return out or Path(stem + _WEIGHTS), as_weights(model, trunk_part)
 
 
 def _hand_out_trunk(operator: NodeConfig, number: int | None, out: Path | None) -> None:

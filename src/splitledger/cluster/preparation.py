@@ -5,6 +5,7 @@ written last, so a folder that has it is whole, and one that has not has never h
 """
 
 import contextlib
+import logging
 import math
 from collections.abc import Iterator
 from pathlib import Path
@@ -18,21 +19,24 @@ from splitledger.cluster.machine import HOST, usable_cores
 from splitledger.config.files import write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Job, load_job
+from splitledger.config.network import STAND_IN
 from splitledger.config.node import Member, role_of
 from splitledger.data.opening import check_data, open_studies
 from splitledger.errors import BadInputError
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import write_private
-from splitledger.learning.network.user_code import code_digest
+from splitledger.learning.network.user_code import code_digest, file_digest
 from splitledger.ledger.member.etcd import find_etcd
 from splitledger.operations.provision import node_config, write_node_file
 from splitledger.storage.files import exclusive
+
+log = logging.getLogger(__name__)
 
 
 @contextlib.contextmanager
 def prepared(job_file: Path, folder: RunFolder) -> Iterator[tuple[Job, Logbook]]:
     """Holds the folder against a second launcher."""
-    job = load_job(job_file)
+    job = _listing_files(load_job(job_file), job_file, folder)
     _check_folder(job, job_file, folder)
     _check_job(job, job_file)
     inherited = {} if logbook_path(folder).exists() else inherited_files(job, job_file, folder)
@@ -42,7 +46,8 @@ def prepared(job_file: Path, folder: RunFolder) -> Iterator[tuple[Job, Logbook]]
             _check_folder(job, job_file, folder)  # another launcher may have been quicker
             if not logbook_path(folder).exists():
                 _check_scans(job, folder)
-            if not (folder.job_file.exists() and folder.job_file.samefile(job_file)):
+                _check_export(job)
+            if not _is_the_folders(job_file, folder):
                 write_toml(folder.job_file, job)
             if not logbook_path(folder).exists():
                 _found(job, folder, inherited)
@@ -52,6 +57,29 @@ def prepared(job_file: Path, folder: RunFolder) -> Iterator[tuple[Job, Logbook]]
                 f"{folder.root}: {error.strerror}. Give `--dir` a folder that you can write to."
             ) from None
         yield job.grown(logbook.admitted, logbook.added_servers), logbook
+
+
+def _listing_files(job: Job, job_file: Path, folder: RunFolder) -> Job:
+    """Nodes read the folder's job file, which is left as it is if it is the user's own."""
+    if job.network.build == STAND_IN or _is_the_folders(job_file, folder):
+        return job
+    from splitledger.learning.network.building import listing_files
+
+    try:
+        return listing_files(job)
+    except BadInputError as error:
+        raise BadInputError(f"{job_file}: {error}") from None
+
+
+def _is_the_folders(job_file: Path, folder: RunFolder) -> bool:
+    return folder.job_file.exists() and folder.job_file.samefile(job_file)
+
+
+def _check_export(job: Job) -> None:
+    from splitledger.results.export import export_warning
+
+    if warning := export_warning(job):
+        log.warning(warning)
 
 
 def _check_job(job: Job, job_file: Path) -> None:
@@ -108,6 +136,8 @@ def _check_folder(job: Job, job_file: Path, folder: RunFolder) -> None:
                 f"or resume that run with {folder.job_file}."
             )
         if logbook.code != code_digest(job.network):
+            for name, digest in folder.job().network.files.items():
+                file_digest(replace(job.network, files={name: digest}), name)
             raise BadInputError(
                 f"{root} holds a run that was begun before the code of {job.network.build} "
                 "changed. Give `--dir` a new folder, or put the code back to resume that run."

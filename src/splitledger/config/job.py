@@ -162,7 +162,8 @@ class Job(Section, frozen=True, kw_only=True):
         shape = (self.studies, self.seed, self.epochs, self.in_flight, self.trunk_servers)
         described = msgspec.json.encode((shape, data, self.privacy, self.training))
         if self.network != NetworkChoice():
-            described += msgspec.json.encode(replace(self.network, path=None), order="sorted")
+            network = replace(self.network, path=None, files={})  # which the code's digest covers
+            described += msgspec.json.encode(network, order="sorted")
         if self.start:
             described += msgspec.json.encode((Path(self.start.run).name, self.start.snapshot))
         return blake3(described).hexdigest(16)

@@ -92,6 +92,7 @@ class _Machine:
             "policy": _Check(self._policy, hospital),
             "data": _Check(self._data, hospital, ("policy",)),
             "network": _Check(self._network, computing, ("policy",)),
+            "export": _Check(self._export, hospital, ("network",)),
             "numerics": _Check(self._numerics, computing, ("connections", "network")),
             "link": _Check(self._link, hospital, ("connections", "network")),
         }
@@ -205,6 +206,13 @@ class _Machine:
         if role_of(self._config.name) == "trunk":
             check_budget(self._job, Path(self._config.job))
         return self._job.network.build
+
+    def _export(self) -> str:
+        from splitledger.results.export import export_warning
+
+        if warning := export_warning(self._job):
+            raise DoubtError(warning)
+        return "its model can be written as a plain PyTorch program"
 
     def _numerics(self) -> str:
         from splitledger.learning.terms import own_terms

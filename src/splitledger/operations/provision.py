@@ -8,7 +8,9 @@ Provisioning again changes no key. It adds the kits that are new, and brings eve
 date with the alliance file, keeping what a site has said of itself.
 """
 
+import logging
 import shutil
+from collections.abc import Iterable
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -17,6 +19,7 @@ from splitledger.config.alliance import Alliance, load_alliance
 from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Job
+from splitledger.config.network import STAND_IN
 from splitledger.config.node import Member, NodeConfig, role_of, split_address
 from splitledger.config.policy import Policy
 from splitledger.config.scans import Scans
@@ -24,6 +27,8 @@ from splitledger.errors import BadInputError
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import CORE_ROLES, Credentials
 from splitledger.learning.network.user_code import code_digest
+
+log = logging.getLogger(__name__)
 
 _CODE = "network"  # the folder in a kit for the code that `network.path` names
 _PLACES = ("credentials", "state", "history", "egress")  # a site may move these out of its kit
@@ -33,6 +38,7 @@ def provision(alliance_file: Path, folder: RunFolder, is_trial: bool) -> list[st
     """Returns the names of the new kits. For a trial, all keys and secrets are made here."""
     alliance, job = load_alliance(alliance_file)
     _check_folder(folder, job, alliance)
+    job = _tried(job)
     grown = job.grown(alliance.admitted)
     names = dict.fromkeys([*grown.nodes, *alliance.hosts, *alliance.others])
     new = [name for name in names if not folder.kit(name).job_file.exists()]
@@ -101,6 +107,25 @@ def write_node_file(folder: RunFolder, config: NodeConfig, job: Job, is_trial: b
     write_toml(path, config)
 
 
+def _tried(job: Job) -> Job:
+    """Builds the network, to find the files that it reads and whether it can be exported."""
+    if job.network.build == STAND_IN:
+        return job
+    from splitledger.learning.network.building import listing_files
+    from splitledger.results.export import export_warning
+
+    try:
+        job = listing_files(job)
+    except BadInputError as error:  # this machine need not have all that the code imports
+        log.warning("%s\nSo the kits may lack files that it reads. `preflight` will tell.", error)
+        return job
+    if job.network.files:
+        log.warning("The network reads %s: it goes with the code.", ", ".join(job.network.files))
+    if warning := export_warning(job):
+        log.warning(warning)
+    return job
+
+
 def _in_kit(job: Job, hospital: str, root: Path, is_trial: bool) -> Scans:
     """Where a kit's scans are, until its hospital says otherwise."""
     if job.scans and job.scans.dataset and is_trial:
@@ -144,6 +169,7 @@ def _give_job(name: str, kit: RunFolder, job: Job, is_trial: bool) -> None:
         (kit.root / _CODE).mkdir(exist_ok=True)
         if is_trial or role_of(name) != "hospital":
             _copy_package(Path(job.network.path), job.network.build, kit.root / _CODE)
+            _copy_files(Path(job.network.path), job.network.files, kit.root / _CODE)
         job = replace(job, network=replace(job.network, path=_CODE))
     if job.data.npz is not None:
         source = Path(job.data.npz)
@@ -175,6 +201,13 @@ def _copy_package(source: Path, build: str, target: Path) -> None:
         shutil.copytree(source / package, target / package, dirs_exist_ok=True)
     elif (source / f"{package}.py").is_file():
         shutil.copy(source / f"{package}.py", target)
+
+
+def _copy_files(source: Path, names: Iterable[str], target: Path) -> None:
+    for name in names:
+        if (source / name).is_file():  # or it is installed, with the code
+            (target / name).parent.mkdir(parents=True, exist_ok=True)
+            shutil.copyfile(source / name, target / name)
 
 
 def _placed(name: str, run: str, alliance: Alliance) -> NodeConfig:

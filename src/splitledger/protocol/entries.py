@@ -57,7 +57,8 @@ class Begin(Tagged, frozen=True):
         if own.code != self.code:
             raise FatalError(
                 f"The run's network is code {self.code}, but this machine has {own.code}. "
-                "Install the same version of the package that `network.build` names."
+                "Install the same version of the package that `network.build` names, and of the "
+                "files that it reads."
             )
         if own.trunk not in (b"", self.trunk):
             raise FatalError(
@@ -70,9 +71,15 @@ class Begin(Tagged, frozen=True):
                 "Copy `edge-authority.pem` from another server's credentials."
             )
         if own.numerics != self.numerics:
+            mend = "Install the same version of PyTorch, on a processor with AVX2."
+            if own.numerics.split("/")[0] == self.numerics.split("/")[0] and own.code != "stand-in":
+                mend = (
+                    "PyTorch's version is the same. Compare what the network reads or imports from "
+                    "outside its own folder, such as weights, and check for AVX2."
+                )
             raise FatalError(
                 f"The run's numerics are {self.numerics}, but this node's are {own.numerics}. "
-                "Install the same version of PyTorch, on a processor with AVX2."
+                f"{mend}"
             )
 
 

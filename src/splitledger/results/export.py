@@ -1,49 +1,128 @@
-"""Joins a hospital's part of a snapshot and the trunk's into one `torch.export` program.
+"""Joins a hospital's part of a snapshot and the trunk's into one model, in either of two forms.
 
-Such a program holds its operations as well as its weights, so neither this package nor the
-network's own code is needed to load it.
+A `torch.export` program holds its operations as well as its weights, so neither this package nor
+the network's own code is needed to load it. Not every network can be made one, but any can be
+written as weights, for `splitledger.load_model` and its own code. Each form is read back and
+compared with the model before it is handed out.
 """
 
+import contextlib
 import io
 import json
-from collections import OrderedDict
+import logging
+from collections.abc import Callable, Iterator
+from typing import Any, cast
 
+import msgspec
+import safetensors.torch
 import torch
-from torch import nn
+from torch import Tensor, nn
 
-from splitledger.learning.network.building import blamed, build_network
-from splitledger.learning.network.definition import Setting
+from splitledger.config.job import Job
+from splitledger.config.network import STAND_IN
+from splitledger.errors import BadInputError
+from splitledger.learning.network.building import BuiltNetwork, blamed, build_network, network_of
+from splitledger.learning.network.definition import Setting, SplitNetwork
+from splitledger.learning.network.joined import fill, joined, restored, tensors_of
+from splitledger.learning.network.user_code import load_function
 from splitledger.learning.tensors import decode
 from splitledger.learning.trunk import Trunk
 from splitledger.results.model import TrainedModel
 
+WAY_OUT = "`export --out NAME.safetensors` writes its weights instead: see docs/predicting.md."
 
-def export(model: TrainedModel, trunk_part: bytes) -> bytes:
-    job, network = model.job, model.network
-    common = build_network(job.network, network.setting)
-    own = build_network(job.network, Setting(len(model.findings), (job.seed, model.secret)))
-    joined = nn.Sequential(
-        OrderedDict(bottom=own.bottom, trunk=common.trunk, head=common.head, sigmoid=nn.Sigmoid())
-    )
+
+class UnexportableError(BadInputError):
+    """The network cannot be made a `torch.export` program."""
+
+
+def export_warning(job: Job) -> str | None:
+    """Tries the untrained network, so that nobody learns of it only after training."""
+    if job.network.build == STAND_IN:
+        return None
+    network = network_of(job, len(job.data.findings) or None)
+    try:
+        _program(_untrained(network, b"made up"), network, {})
+    except UnexportableError as error:
+        return f"{error} It can be trained and used with `predict` all the same, and {WAY_OUT}"
+    return None
+
+
+def as_program(model: TrainedModel, trunk_part: bytes) -> bytes:
+    return _program(_trained(model, trunk_part), model.network, _about(model))
+
+
+def as_weights(model: TrainedModel, trunk_part: bytes) -> bytes:
+    choice, whole = model.job.network, _trained(model, trunk_part)
+    recipe = {"build": choice.build, "options": choice.options, "seed": model.job.seed}
+    about = msgspec.json.encode(_about(model) | recipe).decode()
+    tensors = {name: each.detach().contiguous().clone() for name, each in tensors_of(whole).items()}
+    mend = "Keep whatever the bottom draws at random in a tensor of one of its modules."
+    with blamed(choice, "its tensors alone do not give the trained model", mend):
+        build = cast(Callable[..., SplitNetwork], load_function(choice))
+        again = restored(build, json.loads(about), tensors)
+        _require_alike(again, whole, model.network.made_up_scans(3))
+    return safetensors.torch.save(tensors, {"about.json": about})
+
+
+def _untrained(network: BuiltNetwork, secret: bytes) -> nn.Module:
+    common = build_network(network.choice, network.setting)
+    own = build_network(network.choice, Setting(network.setting.findings, (network.seed, secret)))
+    return joined(own.bottom, common.trunk, common.head)
+
+
+def _trained(model: TrainedModel, trunk_part: bytes) -> nn.Module:
+    whole = _untrained(model.network, model.secret)
     # The trunk as it is served, with its lead: that is what the hospital was scored through.
-    weights = decode(model.own_part) | decode(Trunk(job).served(trunk_part))
-    held = dict(joined.named_parameters()) | dict(joined.named_buffers())
-    with torch.no_grad():
-        for part in network.parts:
-            for name in part.initial:
-                held[name].copy_(weights[name])
+    weights = decode(model.own_part) | decode(Trunk(model.job).served(trunk_part))
+    fill(whole, {name: weights[name] for part in model.network.parts for name in part.initial})
+    return whole
 
-    mend = "Let `forward` neither branch on its values nor fix the batch's size."
-    with blamed(job.network, "`torch.export` cannot follow it", mend):
-        program = torch.export.export(
-            joined.eval().requires_grad_(False),
-            (torch.zeros(2, *network.input_shape),),
-            dynamic_shapes=({0: torch.export.Dim.DYNAMIC},),
-        )
-    program.example_inputs = None  # which would be pickled
+
+def _program(whole: nn.Module, network: BuiltNetwork, about: dict[str, Any]) -> bytes:
     file = io.BytesIO()
-    torch.export.save(program, file, extra_files={"about.json": json.dumps(_about(model))})
+    try:
+        with _quietly():
+            program = torch.export.export(
+                whole,
+                (torch.zeros(2, *network.input_shape),),
+                dynamic_shapes=({0: torch.export.Dim.DYNAMIC},),
+            )
+            program.example_inputs = None  # which would be pickled
+            torch.export.save(program, file, extra_files={"about.json": json.dumps(about)})
+            loaded = torch.export.load(io.BytesIO(file.getvalue())).module()
+            for studies in (1, 3):
+                _require_alike(loaded, whole, network.made_up_scans(studies))
+    except Exception as error:
+        cause = f"{type(error).__name__}: {str(error).strip().partition(chr(10))[0][:200]}"
+        raise UnexportableError(
+            f"`network.build` ({network.choice.build}) cannot be exported as a plain PyTorch "
+            f"program ({cause.rstrip('.')}). For that, `forward` must neither branch on its values "
+            "nor depend on the batch's size."
+        ) from error
     return file.getvalue()
+
+
+def _require_alike(copy: nn.Module, original: nn.Module, scans: Tensor) -> None:
+    def scored(model: nn.Module) -> Any:
+        with torch.no_grad(), torch.random.fork_rng(devices=[]):
+            torch.manual_seed(0)  # a network may draw even as it scores
+            return model(scans.clone(memory_format=torch.contiguous_format))
+
+    words = f"the copy gives other scores for a batch of {len(scans)}"
+    torch.testing.assert_close(scored(copy), scored(original), atol=1e-4, rtol=0, msg=words)
+
+
+@contextlib.contextmanager
+def _quietly() -> Iterator[None]:
+    """When it fails, `torch.export` prints pages of the graph that it had so far."""
+    before = logging.root.manager.disable
+    logging.disable(logging.CRITICAL)
+    try:
+        with contextlib.redirect_stderr(io.StringIO()), contextlib.redirect_stdout(io.StringIO()):
+            yield
+    finally:
+        logging.disable(before)
 
 
 def _about(model: TrainedModel) -> dict[str, object]:

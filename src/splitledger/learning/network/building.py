@@ -20,9 +20,10 @@ from splitledger.config.network import NetworkChoice
 from splitledger.errors import BadInputError
 from splitledger.learning import draws
 from splitledger.learning.network.definition import Setting, SplitNetwork
+from splitledger.learning.network.own_files import watched, with_files
 from splitledger.learning.network.parts import Part
 from splitledger.learning.network.torch_draws import KeyedDraws
-from splitledger.learning.network.user_code import load_function
+from splitledger.learning.network.user_code import file_digest, load_function
 from splitledger.learning.studies import Floats
 from splitledger.learning.tensors import from_wire, to_wire
 from splitledger.learning.wire import WIRES
@@ -34,10 +35,13 @@ _WEIGHT_COPIES = 4  # a pass's version and its gradient, as tensors and as bytes
 
 
 def build_network(choice: NetworkChoice, setting: Setting) -> SplitNetwork:
-    function = load_function(choice)
     mend = "Mend the function, or `network.options`."
-    with blamed(choice, "the function fails", mend), KeyedDraws("initial weights", *setting.key):
-        network = function(setting, **choice.options)
+    for name in choice.files:
+        file_digest(choice, name)  # first, so that another file is not taken for faulty code
+    with watched(choice), blamed(choice, "the function fails", mend):
+        function = load_function(choice)
+        with KeyedDraws("initial weights", *setting.key):
+            network = function(setting, **choice.options)
     if not isinstance(network, SplitNetwork):
         raise fault(choice, f"it returns a {type(network).__name__}. Return a `SplitNetwork`.")
     owners: dict[int, str] = {}
@@ -156,6 +160,12 @@ def network_of(job: Job, findings: int | None = None) -> BuiltNetwork:
     return network
 
 
+def listing_files(job: Job) -> Job:
+    """With all that a build of its network reads in `network.files`."""
+    network_of(job)
+    return msgspec.structs.replace(job, network=with_files(job.network))
+
+
 @functools.lru_cache(maxsize=4)
 def _built(choice: bytes, seed: int, findings: int) -> BuiltNetwork:
     return BuiltNetwork(msgspec.msgpack.decode(choice, type=NetworkChoice), seed, findings)
@@ -176,6 +186,8 @@ def blamed(choice: NetworkChoice, problem: str, mend: str) -> Iterator[None]:
         cause = f"{type(error).__name__}: {str(error).rstrip('.')}"
         if "view size is not compatible" in cause:
             mend = "Maps lie channels last here, so write `flatten(1)` or `reshape` for `view`."
+        if isinstance(error, FileNotFoundError):
+            mend = "Put it beside the code, and find it from `Path(__file__).parent`."
         raise fault(choice, f"{problem} ({cause}). {mend}") from error
 
 

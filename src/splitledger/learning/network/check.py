@@ -13,7 +13,7 @@ import torch
 from torch import Tensor
 
 from splitledger.config.job import Job
-from splitledger.config.network import STAND_IN
+from splitledger.config.network import STAND_IN, NetworkChoice
 from splitledger.learning import draws, optimisers
 from splitledger.learning.network.building import (
     BuiltNetwork,
@@ -22,6 +22,7 @@ from splitledger.learning.network.building import (
     fault,
     network_of,
 )
+from splitledger.learning.network.own_files import files_read
 from splitledger.learning.network.parts import Part
 from splitledger.learning.studies import Floats
 from splitledger.learning.tensors import Tensors, decode, encode
@@ -44,6 +45,7 @@ def check_network(job: Job, findings: int | None = None, node: str = "") -> None
     network = network_of(job, findings)
     if job.network.build == STAND_IN:
         return  # the tests have checked it, and a node should start quickly
+    _check_files(job.network)
     _check_initial_weights(network)
     inputs = network.made_up_scans(4)
     sites = [node] if node in job.hospitals else job.hospitals
@@ -56,6 +58,16 @@ def check_network(job: Job, findings: int | None = None, node: str = "") -> None
     if job.data.findings:
         _check_missing_labels(network, inputs)
     _check_scans_stay(network)
+
+
+def _check_files(choice: NetworkChoice) -> None:
+    if unlisted := [name for name in files_read(choice) if name not in choice.files]:
+        table = ", ".join(f'"{name}" = ""' for name in [*choice.files, *unlisted])
+        raise fault(
+            choice,
+            f"it reads {', '.join(unlisted)}, which the code's digest does not cover. In the job "
+            f"file, write `files = {{ {table} }}` under `[network]`.",
+        )
 
 
 def _check_initial_weights(network: BuiltNetwork) -> None:

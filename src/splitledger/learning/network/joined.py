@@ -1,0 +1,75 @@
+"""A network's three parts as one module, and that module's weights as a file.
+
+Like `definition.py`, this imports torch only when it is used.
+"""
+
+from __future__ import annotations
+
+import json
+import os
+import pkgutil
+from collections import OrderedDict
+from collections.abc import Callable, Mapping
+from typing import TYPE_CHECKING, Any
+
+from splitledger.learning.network.definition import Setting, SplitNetwork
+
+if TYPE_CHECKING:
+    from torch import Tensor, nn
+
+
+def load_model(path: str | os.PathLike[str], build: str | Callable[..., SplitNetwork]) -> nn.Module:
+    """Loads what `splitledger export --out NAME.safetensors` wrote, with the job's own function.
+
+    That is given itself or as `module:function`. The result takes scans, and gives the
+    probability of each finding.
+    """
+    from safetensors import safe_open
+    from safetensors.torch import load_file
+
+    with safe_open(path, "pt") as file:
+        about = json.loads(file.metadata()["about.json"])
+    function = pkgutil.resolve_name(build) if isinstance(build, str) else build
+    return restored(function, about, load_file(path))
+
+
+def restored(
+    build: Callable[..., SplitNetwork], about: Mapping[str, Any], tensors: Mapping[str, Tensor]
+) -> nn.Module:
+    from splitledger.learning.network.torch_draws import KeyedDraws
+
+    setting = Setting(len(about["findings"]), (about["seed"],))
+    with KeyedDraws("initial weights", *setting.key):
+        network = build(setting, **about["options"])
+    model = joined(network.bottom, network.trunk, network.head)
+    if differing := tensors_of(model).keys() ^ tensors.keys():
+        raise ValueError(f"Only one of them has {min(differing)}. Use {about['build']} as it was.")
+    fill(model, tensors)
+    return model
+
+
+def joined(bottom: nn.Module, trunk: nn.Module, head: nn.Module) -> nn.Module:
+    from torch import nn
+
+    parts = OrderedDict(bottom=bottom, trunk=trunk, head=head, sigmoid=nn.Sigmoid())
+    return nn.Sequential(parts).eval().requires_grad_(False)
+
+
+def tensors_of(model: nn.Module) -> dict[str, Tensor]:
+    """More than its `state_dict`: a bottom may have drawn any of these from a hospital's secret."""
+    from torch import Tensor
+
+    plain = {
+        f"{place}.{name}": value
+        for place, module in model.named_modules()
+        for name, value in vars(module).items()
+        if isinstance(value, Tensor)
+    }
+    return plain | dict(model.named_buffers()) | dict(model.named_parameters())
+
+
+def fill(model: nn.Module, tensors: Mapping[str, Tensor]) -> None:
+    held = tensors_of(model)
+    for name, tensor in tensors.items():
+        if not held[name].equal(tensor):  # a constant may be a view that cannot be written to
+            held[name].detach().copy_(tensor.view_as(held[name]))

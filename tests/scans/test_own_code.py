@@ -1,0 +1,142 @@
+"""A network that reads files beside its code, and one that `torch.export` cannot follow."""
+
+import json
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+import safetensors.torch
+import torch
+from msgspec.structs import replace
+
+from splitledger.config.folder import RunFolder
+from splitledger.config.job import Job
+from splitledger.config.network import NetworkChoice
+from splitledger.errors import FatalError
+from splitledger.protocol.entries import Begin
+from splitledger.results.export import export_warning
+from tests.alliance.kits import Kits
+from tests.clusters import splitledger, write_job
+from tests.repository import ROOT
+from tests.scans.sites import make_scans
+from tests.scans.test_folders_to_model import table_of
+
+NETWORK = '[network]\nbuild = "chest:build"\npath = "."'
+CHEST = """
+from pathlib import Path
+
+import safetensors.torch
+import torch
+from torch import nn
+
+from layers import Gate
+from splitledger import SplitNetwork
+
+HERE = Path(__file__).parent
+SHIFT = safetensors.torch.load_file(HERE / "shift.safetensors")["shift"]
+
+
+def build(setting):
+    last = nn.Linear(16, 8)
+    last.weight.data = torch.load(HERE / "weights" / "last.pt") + SHIFT
+    return SplitNetwork(
+        bottom=nn.Sequential(nn.Conv2d(1, 4, 4, stride=4), Gate()),
+        trunk=nn.Sequential(nn.Conv2d(4, 4, 2, stride=2), nn.BatchNorm2d(4), nn.Flatten(), last),
+        head=nn.Linear(8, setting.findings),
+        input_shape=(1, 16, 16),
+    )
+"""
+LAYERS = """
+import torch
+
+
+class Gate(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.gain = 1 + torch.rand(4, 1, 1)  # from the hospital's secret, and in no `state_dict`
+
+    def forward(self, maps):
+        return maps * self.gain if maps.abs().max() < 100 else maps
+"""
+READ = ["layers.py", "shift.safetensors", "weights/last.pt"]
+
+
+def write_code(home: Path) -> None:
+    (home / "chest.py").write_text(CHEST)
+    (home / "layers.py").write_text(LAYERS)
+    (home / "weights").mkdir()
+    torch.save(torch.eye(8, 16), home / "weights/last.pt")
+    safetensors.torch.save_file({"shift": torch.zeros(1)}, home / "shift.safetensors")
+    (home / "patients.csv").write_text("which the network does not read")
+
+
+def test_the_files_that_a_network_reads_go_with_it_and_are_named(tmp_path: Path) -> None:
+    write_code(tmp_path)
+    kits = Kits(tmp_path, "studies = [64]\ntrunk_servers = 1", NETWORK)
+    kits.provision("--trial")
+    hospital = RunFolder(kits.kit("hospital-0"))
+
+    def checked(name: str) -> dict[str, dict[str, str]]:
+        return json.loads(splitledger("preflight", kits.kit(name), "--json", status=None).stdout)
+
+    for name in ("hospital-0", "trunk-0"):
+        code = kits.kit(name) / "network"
+        found = {path.relative_to(code).as_posix() for path in code.rglob("*") if path.is_file()}
+        assert found == {"chest.py", *READ}
+    results = checked("hospital-0")
+    assert results["network"]["verdict"] == "ok" and results["export"]["verdict"] == "warning"
+
+    for name in ("hospital-0", "trunk-0"):
+        torch.save(torch.ones(8, 16), kits.kit(name) / "network/weights/last.pt")
+        said = splitledger("start", kits.kit(name), status=2).stderr
+        assert "last.pt, which the network reads, is not the job's" in said
+    # Nor can whoever writes the job slip other weights past a hospital's approval.
+    listed = hospital.job_file.read_text()
+    hospital.job_file.write_text(listed.replace(hospital.job().network.files[READ[2]], ""))
+    assert "not in `policy.model_code`" in checked("hospital-0")["policy"]["words"]
+    job_file = RunFolder(kits.kit("trunk-0")).job_file
+    job_file.write_text(re.sub(r".*last\.pt.*", "", job_file.read_text()))
+    assert "it reads weights/last.pt, which" in checked("trunk-0")["network"]["words"]
+
+
+def test_pytorch_is_not_blamed_when_its_version_is_the_same() -> None:
+    terms = Begin("job", "torch-2.9/avx2/aa", code="theirs")
+    with pytest.raises(FatalError, match="such as weights"):
+        terms.require(replace(terms, numerics="torch-2.9/avx2/bb"))
+    with pytest.raises(FatalError, match="Install the same version of PyTorch"):
+        terms.require(replace(terms, numerics="torch-2.8/avx2/bb"))
+
+
+def test_a_network_that_cannot_be_exported_is_told_first_and_has_a_way_out(tmp_path: Path) -> None:
+    scans = make_scans(tmp_path, "--hospitals", 1, "--studies", 64)
+    write_code(tmp_path)
+    job, run = (
+        write_job(tmp_path, "trunk_servers = 1", scans.read_text(), NETWORK),
+        tmp_path / "run",
+    )
+    assert "cannot be exported" in splitledger("run", job, "--dir", run).stderr
+    said = splitledger("export", run, "--out", tmp_path / "model.pt2", status=2).stderr
+    assert "--out NAME.safetensors" in said and len(said.splitlines()) == 1
+
+    splitledger("export", run, "--out", tmp_path / "model.safetensors")
+    scan = (tmp_path / "new/scan-1.png").rename(tmp_path / "scan.png")
+    [scores] = table_of(splitledger("predict", run, scan).stdout).values()
+    guide = (ROOT / "docs/predicting.md").read_text()
+    program, weights = re.findall(r"```python\n(.*?)```", guide, re.DOTALL)
+    code = weights + "about = {'findings': range(14)}; channels, height, width = 1, 16, 16\n"
+    code += re.sub(r"(?s)extra = .*?\n\n", "", program)
+    printed = subprocess.check_output([sys.executable, "-c", code], cwd=tmp_path)
+    assert [*json.loads(printed).values()] == pytest.approx([*scores.values()], abs=1e-5)
+
+    torch.save(torch.ones(8, 16), tmp_path / "weights/last.pt")
+    said = splitledger("run", job, "--dir", run, status=2).stderr
+    assert "last.pt, which the network reads, is not the job's" in said
+
+
+@pytest.mark.parametrize("spoilt", [None, "lone scan"])
+def test_a_program_that_would_give_other_scores_counts_as_none(spoilt: str | None) -> None:
+    options = {"spoilt": spoilt}
+    choice = NetworkChoice(build="tests.learning.networks:build", options=options)
+    assert bool(export_warning(Job(studies=(64,), network=choice))) == bool(spoilt)
