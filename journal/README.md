@@ -65,6 +65,7 @@ versions are measured against it.
 | [Kits](kits.md) | a folder for each node, and keys made on site | a script that made every key |
 | [Scans](scans.md) | decode first, in processes, and fingerprint the result | threads; a digest of each file |
 | [Using the result](using-the-result.md) | a `torch.export` program | a state dict; TorchScript |
+| [Wrong answers and lost runs](wrong-answers.md) | whole patients; flagged scores; corrections once joined; watched builds | leaving findings out; a mark on disk; copying the folder |
 | [The console](console.md) | read the log; healthy means saving steps | polling the servers |
 | [First use](first-use.md) | a newcomer on ten machines, and each stumble | trusting the tutorial's test |
 

@@ -116,7 +116,7 @@ def test_a_network_that_cannot_be_exported_is_told_first_and_has_a_way_out(tmp_p
         write_job(tmp_path, "trunk_servers = 1", scans.read_text(), NETWORK),
         tmp_path / "run",
     )
-    assert "cannot be exported" in splitledger("run", job, "--dir", run).stderr
+    assert "cannot be exported" in splitledger("run", job, "--dir", run).stdout
     said = splitledger("export", run, "--out", tmp_path / "model.pt2", status=2).stderr
     assert "--out NAME.safetensors" in said and len(said.splitlines()) == 1
 

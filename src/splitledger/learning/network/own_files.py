@@ -23,7 +23,7 @@ from splitledger.learning.network.user_code import file_digest, folder_of, packa
 _NOT_THE_USERS = re.compile(r"\..*|__pycache__|(site|dist)-packages|.*\.(egg|dist)-info")
 _UNWATCHABLE = re.compile(r"[\w./-]+\.(?:safetensors|h5|onnx)")  # which are not opened by Python
 
-_watchers: list[set[str]] = []
+_watchers: dict[int, set[str]] = {}
 _read: dict[bytes, set[str]] = collections.defaultdict(set)  # kept, as code is imported only once
 
 
@@ -34,11 +34,11 @@ def watched(choice: NetworkChoice) -> Iterator[None]:
         return
     _listen()
     before, opened = set(sys.modules), set[str]()
-    _watchers.append(opened)
+    _watchers[id(opened)] = opened
     try:
         yield
     finally:
-        _watchers.remove(opened)
+        del _watchers[id(opened)]
     folder = folder_of(choice)
     found = set(_beside(folder, {path for path in opened if not path.endswith((".py", ".pyc"))}))
     for module in sys.modules.keys() - before:
@@ -94,7 +94,7 @@ def _listen() -> None:
             path, _, flags = details
             is_read = isinstance(flags, int) and flags & os.O_ACCMODE == os.O_RDONLY
             if is_read and isinstance(path, str | bytes | os.PathLike):
-                for opened in _watchers:
+                for opened in [*_watchers.values()]:
                     opened.add(os.fsdecode(path))
 
     sys.addaudithook(note)
