@@ -94,11 +94,9 @@ class Disk:
         if self.starved and self.world.chance.random() < share:
             self.world.seen[f"passing error in {port}"] += 1
             code = self.world.chance.choice([errno.EMFILE, errno.ENOMEM, errno.EIO, None])
-            error = (
-                OSError(code, os.strerror(code)) if code and port != "workers" else MemoryError()
-            )
-            self.errors.append(error)
-            raise error
+            is_memory = not code or port == "workers"
+            self.errors.append(MemoryError() if is_memory else OSError(code, os.strerror(code)))
+            raise self.errors[-1]
 
     def lose_power(self) -> None:
         for shelf in self.shelves:

@@ -151,10 +151,9 @@ class Member:
         folders = [folder for folder in self.disk.folders if folder.term]
         self.disk.folders, useful = [], []
         for folder in sorted(folders, key=lambda each: each.as_copy().rank, reverse=True):
-            if not (
-                folder.is_readable and any(each.supersedes(folder.as_copy()) for each in useful)
-            ):
-                useful.append(folder.as_copy())
+            read = folder.as_copy()
+            if not (read.is_readable and any(other.supersedes(read) for other in useful)):
+                useful.append(read)
                 self.disk.folders.append(folder)
         return useful
 

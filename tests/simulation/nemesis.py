@@ -127,19 +127,20 @@ class Nemesis:
         fault(machine)
         self._wires.refresh()
 
-    def _later(self, mend: Callable[[], object]) -> None:
+    def _later(self, mend: Callable[[], object], lasts_s: float = 0) -> None:
         def end() -> None:
             self._unmended -= 1
             mend()
             self._wires.refresh()
 
         self._unmended += 1
-        lasts_s = self._chance.uniform(0.3, 1) * self._chance.choice([0.1, 1, 1, 3, 3, 12])
+        chance = self._chance
+        lasts_s = lasts_s or chance.uniform(0.3, 1) * chance.choice([0.1, 1, 1, 3, 3, 12])
         self._world.after(STALL_S if self._alliance.shape.stalled else lasts_s, end)
 
-    def _for_a_while(self, thing: object, attribute: str, more: float) -> None:
+    def _for_a_while(self, thing: object, attribute: str, more: float, lasts_s: float = 0) -> None:
         setattr(thing, attribute, getattr(thing, attribute) + more)
-        self._later(lambda: setattr(thing, attribute, getattr(thing, attribute) - more))
+        self._later(lambda: setattr(thing, attribute, getattr(thing, attribute) - more), lasts_s)
 
     # Processes.
 
@@ -235,9 +236,11 @@ class Nemesis:
         if any(each.is_gone for each in servers) or not self._may_lose(server):
             return
         self._half_retired = server
-        if self._chance.random() < 0.7:
-            self.ledger_outage(server)
-        self._operator.think_better_of_retiring(server.name)
+        waits_s, patience_s = self._chance.choice([0, 3, 3]), self._world.about(1.5)
+        if waits_s:
+            lasts_s = waits_s + patience_s * self._chance.choice([0.5, 1.2, 1.2])
+            self._for_a_while(self._alliance.log, "outages", 1, lasts_s)
+        self._operator.think_better_of_retiring(server.name, waits_s, patience_s)
 
     # Links.
 
@@ -295,28 +298,30 @@ class Nemesis:
         self._strike(self._chance.choice(faults), self._chance.choice(self._alliance.members))
 
     def break_the_quorum(self, _: Machine) -> None:
-        """Just as an entry is committed that few have yet: perhaps two members and no server."""
-        chance, log = self._chance, self._alliance.log
-        members = chance.sample(self._alliance.members, 3)
-        if chance.random() < 0.7:
-            members.sort(key=lambda member: -len(log.etcds[member.name].watchers))
-        silent, lost, late = members
-        if log.cluster.leader is log.etcds[late.name]:
-            lost, late = late, lost
-        self.slow_disk(late)
-        if chance.random() < 0.5:
-            for server in chance.sample(self._alliance.servers, len(self._alliance.servers) - 1):
+        """Just as an entry is committed that few have yet: two members, and a server or none."""
+        chance, log, servers = self._chance, self._alliance.log, self._alliance.servers
+
+        def prepare() -> None:
+            members = chance.sample(self._alliance.members, 3)
+            if chance.random() < 0.7:
+                members.sort(key=lambda member: -len(log.etcds[member.name].watchers))
+            silent, lost, late = members
+            if log.cluster.leader is log.etcds[late.name]:
+                lost, late = late, lost
+            self.slow_disk(late)
+            for server in chance.sample(servers, chance.choice([0, len(servers) - 1])):
                 self.lose_the_ledger(server)
+            self._at_a_commit(lambda: strike(silent, lost, late))
 
-        def strike() -> None:
-            if not self._operator.is_calm:
-                self._strike(chance.choice([self.swap_member_disk] * 3 + [self.power]), lost)
-                self._strike(chance.choice([self.restart, self.kill, self.pause]), late)
-                self._strike(
-                    chance.choice([self.oversleep] * 3 + [self.isolate, self.power]), silent
-                )
+        def strike(silent: Member, lost: Member, late: Member) -> None:
+            self._strike(chance.choice([self.swap_member_disk] * 3 + [self.power]), lost)
+            self._strike(chance.choice([self.restart, self.kill, self.pause]), late)
+            self._strike(chance.choice([self.oversleep] * 3 + [self.isolate, self.power]), silent)
 
-        log.on_commit.append(strike)
+        self._at_a_commit(prepare)
+
+    def _at_a_commit(self, act: Callable[[], None]) -> None:
+        self._alliance.log.on_commit.append(lambda: self._operator.is_calm or act())
 
     def restart(self, member: Member) -> None:
         member.go_down(power=False)

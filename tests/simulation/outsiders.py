@@ -43,10 +43,15 @@ class Operator:
             self._retiring.add(node)
             self._begin(self._insist(lambda: False, orders.retire, node))
 
-    def think_better_of_retiring(self, node: str) -> None:
+    def think_better_of_retiring(self, node: str, after_s: float, patience_s: float) -> None:
         """Gives the command, stops it, and never gives it again. It may have taken effect."""
         self._given_up = process = self._alliance.spawn("operator")
-        self._begin(self._run_in(process, self._world.about(1.5), orders.retire, node))
+
+        async def give() -> None:
+            await asyncio.sleep(after_s)
+            await self._run_in(process, patience_s, orders.retire, node)
+
+        self._begin(give())
 
     @property
     def is_heard(self) -> bool:
