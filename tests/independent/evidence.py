@@ -101,6 +101,7 @@ class Evidence:
     logs: dict[str, list[tuple[bytes, bytes]]]  # each server's links and entries
     printed: list[dict]  # by `splitledger log --json`
     histories: dict[str, list[dict]]
+    abandoned: set[str]  # the steps that a twin had open when it was killed, never to return
     files: dict[str, dict[str, Path]]  # of each state folder, by their paths within it
     said: dict[str, str]  # what each node printed
     fired: list[dict]  # the events, with the launcher's times
@@ -137,6 +138,7 @@ def gather(root: Path) -> Evidence:
         logs={name: _log(root / "nodes" / name / "records.sqlite") for name in job.servers},
         printed=[json.loads(line) for line in printed.splitlines()],
         histories={name: _history(root, name) for name in job.hospitals},
+        abandoned=_open_steps(_lines(root / "twin-history/hospital-0.jsonl")),
         files={name: _files(root / "nodes" / name) for name in job.hospitals + job.servers},
         said={path.stem: path.read_text(errors="replace") for path in root.glob("logs/*.log")},
         fired=launcher.get("fired", []),
@@ -163,6 +165,11 @@ def _history(root: Path, hospital: str) -> list[dict]:
     """With its twin's, which has incarnations of its own."""
     own, twin = (_lines(root / f"{each}history/{hospital}.jsonl") for each in ("", "twin-"))
     return sorted(own + twin, key=lambda line: int(line["step_id"].split("/")[2])) if twin else own
+
+
+def _open_steps(history: list[dict]) -> set[str]:
+    last_events = {line["step_id"]: line["event"] for line in history}
+    return {step for step, event in last_events.items() if event == "submitted"}
 
 
 def _files(state: Path) -> dict[str, Path]:

@@ -11,7 +11,7 @@ from tests.independent.reading import Reading
 from tests.independent.retraining import Retraining
 
 TRUNK_FILE = re.compile(
-    r"|lock|waiting|records\.(sqlite(-shm|-wal)?|damaged)"
+    r"|lock|waiting|owner(\.draft)?|records\.(sqlite(-shm|-wal)?|damaged)"
     r"|(blobs/(gradient|sum|state)\.[^/]+|snapshots/\d+)\.(safetensors|draft)"
 )
 
@@ -91,6 +91,7 @@ def told_everything(evidence: Evidence, reading: Reading, _):
             f"{step} is in the log, but was never submitted" for step in decided - submitted
         )
         if reading.is_finished and name not in reading.retired:
+            told |= evidence.abandoned
             yield from (f"{step} was decided, but never reported" for step in decided - told)
             yield from (f"{step} has no outcome" for step in submitted - decided - told)
 
