@@ -6,11 +6,13 @@ import subprocess
 import sys
 import tarfile
 import time
+import tomllib
 from pathlib import Path
 
 from benchmarks.heat import BUILD, ROOT, Heat, Result
 from splitledger.errors import FatalError
 
+VERSIONS = ROOT / "benchmarks/versions.toml"
 STEP_BYTES = 16 << 20
 _REPORTED = (
     "refused_steps",
@@ -22,7 +24,7 @@ _REPORTED = (
 
 
 def run(heat: Heat, words: list[str]) -> Result:
-    """A word names another version of splitledger: a commit, or a folder that holds one."""
+    """A word names another version of splitledger: one in `versions.toml`, a commit or a folder."""
     heat.source = source_of(*words) if words else ROOT
     command, root = (sys.executable, "-P", "-m", "splitledger"), heat.folder.root
     training = heat.start(*command, "run", heat.job_file, "--dir", root)
@@ -43,9 +45,13 @@ def run(heat: Heat, words: list[str]) -> Result:
 def source_of(version: str) -> Path:
     if Path(version, "src/splitledger").is_dir():
         return Path(version).resolve()
-    git = subprocess.run(["git", "archive", version, "src"], cwd=ROOT, capture_output=True)
+    commit = tomllib.loads(VERSIONS.read_text()).get(version, version)
+    git = subprocess.run(["git", "archive", commit, "src"], cwd=ROOT, capture_output=True)
     if git.returncode:
-        raise FatalError(f"{version} is neither a commit nor a folder that holds splitledger.")
+        raise FatalError(
+            f"{commit} is neither a commit of this clone nor a folder that holds splitledger. "
+            f"Use a name from {VERSIONS}, in a clone that has the whole history."
+        )
     folder = BUILD / "versions" / version
     with tarfile.open(fileobj=io.BytesIO(git.stdout)) as archive:
         archive.extractall(folder, filter="data")

@@ -8,13 +8,14 @@ A journal is history: its figures and commands are of the commits that it names,
 docs](../docs/README.md) have this version's. Most options that were built can be had with `git checkout`.
 Where one was only a trial, or only reasoned through, the file says so.
 
-The first commit that did the main job from start to finish is 61d4055, tagged `first-working`. Later
-versions are measured against it.
+The first commit that did the main job from start to finish is 61d4055, which the benchmarks call
+`first-working`. Later versions are measured against it.
 
 | safety | we chose | over |
 |---|---|---|
 | [The starting design](design.md) | compute, then decide, then apply; one trunk | a pipeline of servers; trunks that are averaged |
 | [Deciding](deciding.md) | etcd only orders, and a pure function decides | a transaction in etcd for each step |
+| [Sealed leases](sealed-leases.md) | a step counts once its `Save` was seen committed in time | a time in the `Save`; the hospital confirming |
 | [Witnesses](witnesses.md) | tell a hospital once two servers have the entry on disk | one server; a majority |
 | [The ledger's gate](ledger-gate.md) | no member votes on a disk that it found | three gates that let it, which a model refuted |
 | [The history](history.md) | a write-ahead progress record beside it | memos kept by the servers; reading the history back |

@@ -36,7 +36,8 @@ We rejected letting a `Save` that arrives ahead of the cursor wait in the state 
 save a trip to the ledger when a hospital's steps finish out of order (a decision took 56 ms on average
 under full load, of which the write and its read-back were 37). But a parked step could then be saved long
 after its lease had ended, with its server dead and nobody to refuse it. Instead a server proposes only
-when the step is at the cursor, and looks at its clock then.
+when the step is at the cursor, and looks at its clock then. ([Sealed leases](sealed-leases.md) later
+replaced this rule.)
 
 ## A departure: no journal of submissions
 

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from benchmarks import product
 from tests.repository import ROOT
 
 
@@ -23,3 +24,22 @@ def test_a_contestant_is_timed_and_its_cost_explained(name: str, tmp_path: Path)
     assert run["cpu_ms_by_stage"]["arithmetic"] > 0
     assert run["cpu_ms_by_stage"]["moving"] > 0
     assert sum(run["cpu_ms_by_stage"].values()) == pytest.approx(run["cpu_ms"])
+
+
+def test_a_version_is_found_by_its_name_without_a_tag(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def git(*words: str) -> str:
+        someone = ["-c", "user.name=someone", "-c", "user.email=someone@example.org"]
+        return subprocess.check_output(["git", *someone, *words], cwd=tmp_path, text=True).strip()
+
+    (tmp_path / "src").mkdir()
+    (tmp_path / "src/old.py").touch()
+    git("init")
+    git("add", "src")
+    git("commit", "--no-gpg-sign", "--message=Begin")
+    (versions := tmp_path / "versions.toml").write_text(f'"0.1" = "{git("rev-parse", "HEAD")}"')
+    for name, value in {"ROOT": tmp_path, "BUILD": tmp_path, "VERSIONS": versions}.items():
+        monkeypatch.setattr(product, name, value)
+
+    assert (product.source_of("0.1") / "src/old.py").exists()
