@@ -26,15 +26,16 @@ def test_a_contestant_is_timed_and_its_cost_explained(name: str, tmp_path: Path)
     assert sum(run["cpu_ms_by_stage"].values()) == pytest.approx(run["cpu_ms"])
 
 
-def test_a_version_is_found_by_its_name_without_a_tag(
+def test_a_version_is_found_and_built_without_a_tag(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     def git(*words: str) -> str:
         someone = ["-c", "user.name=someone", "-c", "user.email=someone@example.org"]
         return subprocess.check_output(["git", *someone, *words], cwd=tmp_path, text=True).strip()
 
-    (tmp_path / "src").mkdir()
-    (tmp_path / "src/old.py").touch()
+    transport = Path("src/splitledger/transport")
+    (tmp_path / transport).mkdir(parents=True)
+    (tmp_path / transport / "pump.c").touch()
     git("init")
     git("add", "src")
     git("commit", "--no-gpg-sign", "--message=Begin")
@@ -42,4 +43,4 @@ def test_a_version_is_found_by_its_name_without_a_tag(
     for name, value in {"ROOT": tmp_path, "BUILD": tmp_path, "VERSIONS": versions}.items():
         monkeypatch.setattr(product, name, value)
 
-    assert (product.source_of("0.1") / "src/old.py").exists()
+    assert (product.source_of("0.1") / transport / "_pump.so").exists()
