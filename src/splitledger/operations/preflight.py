@@ -176,9 +176,7 @@ class _Machine:
         return f"allows this job, whose network is {code}"
 
     def _data(self) -> str:
-        from splitledger.audit.disks import read_standing
         from splitledger.data.opening import open_held
-        from splitledger.hospital.standing import Standing
         from splitledger.learning.scores import coverage
 
         job, name, kept = self._job, self._config.name, self._credentials.studies
@@ -186,8 +184,6 @@ class _Machine:
         studies, fingerprint = open_held(job, name, secret, kept)
         self._findings = len(studies.findings)
         if fingerprint and fingerprint.changes:
-            if isinstance(standing := read_standing(Path(self._config.state)), Standing):
-                fingerprint.require_unread(standing.batches)
             heading = (
                 "these studies have changed. The hospital will accept them as it starts, if the "
                 "log shows that no saved step has read them."
