@@ -241,6 +241,8 @@ class Nemesis:
             lasts_s = waits_s + patience_s * self._chance.choice([0.5, 1.2, 1.2])
             self._for_a_while(self._alliance.log, "outages", 1, lasts_s)
         self._operator.think_better_of_retiring(server.name, waits_s, patience_s)
+        if self._chance.random() < 0.5:  # so that what the order has left behind soon matters
+            self._later(lambda: self.break_the_quorum(server), waits_s + 1.2 * patience_s + 1)
 
     # Links.
 
@@ -270,12 +272,12 @@ class Nemesis:
         slowness[machine.host] += more
         self._later(lambda: slowness.update({machine.host: slowness[machine.host] - more}))
 
-    def _cut(self, near: list[str], far: Sequence[str]) -> None:
+    def _cut(self, near: list[str], far: Sequence[str], lasts_s: float = 0) -> None:
         outward = [(one, other) for one in near for other in far if one != other]
         inward = [(other, one) for one, other in outward]
         links = self._chance.choice([outward + inward, outward + inward, outward, inward])
         self._wires.cuts.update(links)
-        self._later(lambda: self._wires.cuts.subtract(links))
+        self._later(lambda: self._wires.cuts.subtract(links), lasts_s)
 
     def _servers(self) -> list[str]:
         return [server.name for server in self._alliance.servers]
@@ -297,8 +299,8 @@ class Nemesis:
         faults += [self.swap_member_disk] * 3
         self._strike(self._chance.choice(faults), self._chance.choice(self._alliance.members))
 
-    def break_the_quorum(self, _: Machine) -> None:
-        """Just as an entry is committed that few have yet: two members, and a server or none."""
+    def break_the_quorum(self, machine: Machine) -> None:
+        """Just as an entry is committed that few have yet: two members, and that server or none."""
         chance, log, servers = self._chance, self._alliance.log, self._alliance.servers
 
         def prepare() -> None:
@@ -308,20 +310,27 @@ class Nemesis:
             silent, lost, late = members
             if log.cluster.leader is log.etcds[late.name]:
                 lost, late = late, lost
-            self.slow_disk(late)
-            for server in chance.sample(servers, chance.choice([0, len(servers) - 1])):
-                self.lose_the_ledger(server)
-            self._at_a_commit(lambda: strike(silent, lost, late))
+            self._for_a_while(late.disk, "slowness", 500, lasts_s=2)
+            after_s = chance.choice([0, 0, self._world.about(0.004)])
+            if machine.is_server and chance.random() < 0.6:
+                self._cut([each.host for each in servers if each is not machine], MEMBERS, 1)
+                after_s = self._world.about(0.03)
+            self._at_a_commit(lambda: strike(silent, lost, late), after_s)
 
         def strike(silent: Member, lost: Member, late: Member) -> None:
             self._strike(chance.choice([self.swap_member_disk] * 3 + [self.power]), lost)
             self._strike(chance.choice([self.restart, self.kill, self.pause]), late)
             self._strike(chance.choice([self.oversleep] * 3 + [self.isolate, self.power]), silent)
 
-        self._at_a_commit(prepare)
+        self._at_a_commit(prepare, 0)
 
-    def _at_a_commit(self, act: Callable[[], None]) -> None:
-        self._alliance.log.on_commit.append(lambda: self._operator.is_calm or act())
+    def _at_a_commit(self, act: Callable[[], None], after_s: float) -> None:
+        def unless_calm() -> None:
+            if not self._operator.is_calm:
+                act()
+                self._wires.refresh()
+
+        self._alliance.log.on_commit.append(lambda: self._world.after(after_s, unless_calm))
 
     def restart(self, member: Member) -> None:
         member.go_down(power=False)

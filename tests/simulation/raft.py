@@ -145,7 +145,7 @@ class Log:
             lag_s = self.world.about(0.002 * last.drive.slowness)
             self.world.after(lag_s, self._catch_up_if_in_touch, last)
         while self.on_commit:
-            self.world.after(chance.choice([0, self.world.about(0.01)]), self.on_commit.pop())
+            self.on_commit.pop()()
         return len(cluster.entries)
 
     def land_late(self, entry: bytes) -> None:
