@@ -49,10 +49,14 @@ class Run:
         }
 
     def wall_s(self) -> float | None:
-        """A hospital borrows the trunk to score itself once its own part and the trunk's are in."""
+        """A hospital sends `Recompute` to score itself once its own part and the trunk's are in."""
         records = (path.read_text().splitlines() for path in self.folder.glob("**/egress/*.log"))
-        borrows = (next((line for line in lines if " Borrow " in line), "") for lines in records)
-        return max((float(line.split()[0]) - self.began for line in borrows if line), default=None)
+        recomputes = (
+            next((line for line in lines if " Recompute " in line), "") for lines in records
+        )
+        return max(
+            (float(line.split()[0]) - self.began for line in recomputes if line), default=None
+        )
 
     def rss_mib(self) -> dict[str, list[tuple[float, float]]]:
         """By role, the largest in each stretch of time."""

@@ -17,7 +17,7 @@ import numpy as np
 from benchmarks.staleness import Simulation, Site, Timing
 from splitledger.config.job import load_job
 from splitledger.learning.tensors import split
-from splitledger.protocol.rounds import size_bound, size_weight, usual_size
+from splitledger.protocol.rounds import norm_bound, norm_weight, usual_norm
 
 
 class Poisoner:
@@ -50,10 +50,10 @@ class Poisoned(Simulation):
             self.hostile.model = Poisoner(self.hostile.model, scale)
 
     def weigh(self, site: Site, gradient: bytes) -> float:
-        size = float(np.linalg.norm(split(gradient)[1]))
-        bound = size_bound(sorted(self.usual.values()))
-        self.usual[id(site)] = usual_size(self.usual.get(id(site)), min(size, bound))
-        by_rule = {"none": 1, "fixed": min(1, 100 / size), "median": size_weight(size, bound)}
+        norm = float(np.linalg.norm(split(gradient)[1]))
+        bound = norm_bound(sorted(self.usual.values()))
+        self.usual[id(site)] = usual_norm(self.usual.get(id(site)), min(norm, bound))
+        by_rule = {"none": 1, "fixed": min(1, 100 / norm), "median": norm_weight(norm, bound)}
         if site is not self.hostile:
             self.honest_weights.append(by_rule[self.rule])
         return by_rule[self.rule]

@@ -124,7 +124,7 @@ class Simulation:
         self.waiting.append((index - step.steps_read, self.weigh(site, shared), shared))
 
     def weigh(self, site: Site, gradient: bytes) -> float:
-        """By its size. poison.py shows that honest steps have full weight."""
+        """By its gradient norm. poison.py shows that honest steps have full weight."""
         return 1.0
 
     def _turn_rounds(self) -> None:
@@ -140,7 +140,7 @@ class Simulation:
     def _close_round(self, steps_before: int) -> None:
         most = round_span(self.round_steps)[1]
         steps, self.waiting = self.waiting[:most], self.waiting[most:]
-        weighted = [(step_weight(stale, self.bound) * size, each) for stale, size, each in steps]
+        weighted = [(step_weight(stale, self.bound) * norm, each) for stale, norm, each in steps]
         self.rounds += 1
         facts = RoundFacts(
             number=self.rounds,

@@ -1,10 +1,10 @@
 /* A ledger member is replaced at another address, while its old machine may only be asleep
- * (src/splitledger/ledger/member/gate.py, whereabouts.py and rules.py).
+ * (src/splitledger/ledger/member/supervisor.py, whereabouts.py and rules.py).
  *
- * gate.pml rests on two facts: no member commits alone, and once a cluster is founded no earlier
- * one commits again. This checks them with four machines for three places, and leaves the log out.
- * Any machine may crash at any time, and the successor may lose its disk. A sleeping machine takes
- * no step.
+ * supervisor.pml rests on two facts: no member commits alone, and once a cluster is bootstrapped no
+ * earlier one commits again. This checks them with four machines for three places, and leaves the
+ * log out. Any machine may crash at any time, and the successor may lose its disk. A sleeping
+ * machine takes no step.
  *
  * BUG_* plant a bug, and must fail.
  */
@@ -46,15 +46,15 @@ bool moved, successor_has_log;
 #else
 #define HEARS_AGAIN moved
 #endif
-#ifdef BUG_FOUNDS_WITH_THE_OLD_MEMBER
-#define MAY_FOUND(m) true
+#ifdef BUG_BOOTSTRAPS_WITH_THE_OLD_MEMBER
+#define MAY_BOOTSTRAP(m) true
 #else
-#define MAY_FOUND(m) (m != OLD || !moved)
+#define MAY_BOOTSTRAP(m) (m != OLD || !moved)
 #endif
-#ifdef BUG_SUCCESSOR_FOUNDS_AT_ONCE
-#define MAY_PAIR(m) MAY_FOUND(m)
+#ifdef BUG_SUCCESSOR_BOOTSTRAPS_AT_ONCE
+#define MAY_PAIR(m) MAY_BOOTSTRAP(m)
 #else
-#define MAY_PAIR(m) (MAY_FOUND(m) && (m != NEW || successor_has_log))
+#define MAY_PAIR(m) (MAY_BOOTSTRAP(m) && (m != NEW || successor_has_log))
 #endif
 
 /* Seats are struck off by identity, so a new one is on nobody's list. */
@@ -63,7 +63,7 @@ inline take(c, m, kind) {
   for (i : 0 .. 3) { if :: target[i] == c -> listed[i] = listed[i] & ~(1 << m) :: else fi }
 }
 
-inline found_with(m) {
+inline bootstrap_with(m) {
   listed[m] = 0; take(newest, m, VOTER); stage[m] = VOTES;
   successor_has_log = successor_has_log || m == NEW
 }
@@ -99,13 +99,13 @@ end:
 }
 
 #define PAIR(a, b) d_step { newest + 1 < CLUSTERS && IS_WAITING(a) && IS_WAITING(b) && MAY_PAIR(b) \
-  -> newest++; found_with(a); found_with(b); i = 0 }
+  -> newest++; bootstrap_with(a); bootstrap_with(b); i = 0 }
 #define TRIO(c) d_step { newest + 1 < CLUSTERS && IS_WAITING(0) && IS_WAITING(1) && IS_WAITING(c) \
-  && MAY_FOUND(c) -> newest++; found_with(0); found_with(1); found_with(c); i = 0 }
+  && MAY_BOOTSTRAP(c) -> newest++; bootstrap_with(0); bootstrap_with(1); bootstrap_with(c); i = 0 }
 
 active proctype Others() {
   byte i;
-  d_step { IS_WAITING(0) -> found_with(0); found_with(1); found_with(OLD); i = 0 };
+  d_step { IS_WAITING(0) -> bootstrap_with(0); bootstrap_with(1); bootstrap_with(OLD); i = 0 };
 end:
   do
   :: d_step { !moved && COMMITS(newest) -> moved = true }

@@ -18,8 +18,8 @@ from splitledger.protocol import signatures, state
 from splitledger.protocol.entries import (
     TRUNK,
     Begin,
-    Bundle,
     Entry,
+    GroupCommit,
     Join,
     Part,
     Refuse,
@@ -93,8 +93,8 @@ def honest(entry: Entry) -> Entry:
     """Fills in what a script has left out: the authority, a voucher or a signature."""
     if isinstance(entry, Begin):
         return replace(entry, authority=AUTHORITY)
-    if isinstance(entry, Bundle):
-        return Bundle(tuple(map(honest, entry.entries)))
+    if isinstance(entry, GroupCommit):
+        return GroupCommit(tuple(map(honest, entry.entries)))
     if not (hospital := hospital_of(entry)) or entry.signature != UNSIGNED:
         return entry
     if isinstance(entry, Join) and not entry.voucher:

@@ -43,14 +43,14 @@ def leave_a_fenced_step_open(evidence: Evidence) -> None:
 
 def rewrite_saves(evidence: Evidence, how) -> None:
     """At every server, and with a hash chain to match."""
-    link, forged = bytes.fromhex(digest(evidence.run.encode())), []
+    chain_hash, forged = bytes.fromhex(digest(evidence.run.encode())), []
     for _, entry in max(evidence.logs.values(), key=len):
-        if entry and (fields := msgspec.msgpack.decode(entry))[0] == "Bundle":
+        if entry and (fields := msgspec.msgpack.decode(entry))[0] == "GroupCommit":
             for save in (each for each in fields[1] if each[0] == "Save"):
                 how(save)
             entry = msgspec.msgpack.encode(fields)
-        link = bytes.fromhex(digest(link + entry))
-        forged.append((link, entry))
+        chain_hash = bytes.fromhex(digest(chain_hash + entry))
+        forged.append((chain_hash, entry))
     evidence.logs = dict.fromkeys(evidence.logs, forged)
 
 
@@ -139,7 +139,7 @@ FORGERIES = [
     ("told_everything", leave_a_fenced_step_open),
     ("in_order", swap_two_submissions),
     ("snapshots", take_an_earlier_part),
-    ("copies", lose_sums),
+    ("replicas", lose_sums),
     ("trunk_disks", lambda e: e.files["trunk-1"].update(spool=Path("spool"))),
     ("no_tracebacks", lambda e: e.said.update({"trunk-1": "Traceback (most recent call last)"})),
     ("on_time", lambda e: e.fired[0].update(saved=e.job.total_steps)),
@@ -153,7 +153,7 @@ FORGERIES = [
         "durable_at_the_hospital",
         lambda e: change(lines(e, "hospital", "recorded"), "at_s", lambda s: s + 9),
     ),
-    ("witnessed", lambda e: change(lines(e, "trunk", "archived"), "position", lambda p: p - 1)),
+    ("replicated", lambda e: change(lines(e, "trunk", "archived"), "position", lambda p: p - 1)),
     ("shut_out", revoke_unheeded),
     ("absences", retire_one_that_is_there),
     ("boundary", share_a_score),

@@ -19,14 +19,14 @@ from pathlib import Path
 # The outermost coroutine of a task that is in one of these modules decides its stage.
 STAGES = {
     "rounds": (
-        "trunk/closer",
+        "trunk/aggregator",
         "trunk/sums",
         "trunk/tally",
         "trunk/versions",
         "trunk/snapshots",
     ),
     "replication": (
-        "trunk/copies",
+        "trunk/replicas",
         "trunk/repair",
         "storage/blobs",
         "hospital/books",
@@ -35,10 +35,10 @@ STAGES = {
     "ledger": (
         "splitledger/ledger/",
         "aiohttp/",
-        "trunk/follower",
+        "trunk/log_reader",
         "trunk/archive",
         "trunk/peers",
-        "trunk/witnesses",
+        "trunk/replication",
         "trunk/scribe",
         "hospital/errands",
         "hospital/home",

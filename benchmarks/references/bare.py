@@ -62,7 +62,7 @@ class Hospital:
         drawn = self._ports.chance.choices(job.servers, k=2)
         server, began_s = min(drawn, key=self._took_s.get), now_s()
         async with self._ports.network.dial(server) as channel:
-            await channel.send(messages.Borrow(0, BATCH_STUDIES, backward=True))
+            await channel.send(messages.Recompute(0, BATCH_STUDIES, backward=True))
             await channel.receive(messages.Grant)
             await channel.send(messages.Activations(), own.activations)
             await channel.receive(messages.Features)
@@ -96,7 +96,7 @@ class Server:
 
     async def _answer(self, channel: Channel, opening: messages.Message) -> None:
         match opening:
-            case messages.Borrow():
+            case messages.Recompute():
                 await self._with_room(channel)
             case messages.Store():
                 self._sums.append((int(opening.blob.label), bytes(await channel.receive_payload())))

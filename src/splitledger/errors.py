@@ -7,7 +7,7 @@ _SHORTAGES = ("can't start new thread", "can't allocate memory")  # in Python's 
 
 
 class BadInputError(Exception):
-    """The user must mend something first. The message names the file, the field and the mend."""
+    """The user must fix something first. The message names the file, the field and the fix."""
 
 
 class FatalError(Exception):

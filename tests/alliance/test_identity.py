@@ -20,7 +20,7 @@ from splitledger.protocol import messages as m
 from splitledger.protocol.entries import Join, Mark, Part, Refuse, Retire
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError
 from splitledger.protocol.signatures import Signer
-from splitledger.protocol.steps import Blob, Step, StepId, first_link
+from splitledger.protocol.steps import Blob, Step, StepId, first_chain_hash
 from splitledger.transport.network import TlsNetwork
 from tests.alliance.kits import Kits
 from tests.clusters import Run, splitledger, wait_until
@@ -135,9 +135,9 @@ def strangers_are_turned_away(kits: Kits) -> None:
 def each_role_keeps_to_its_own(kits: Kits) -> None:
     blob, lists = Blob.gradient(THEIRS.id, DIGEST), Authorities(kits.root / "authorities").revoked()
     own_openings = {
-        "hospital-1": [m.Ask(THEIRS, 0), m.Borrow(0, 1, False), m.Follow(0, 0, DIGEST)],
-        "trunk-0": [m.Store(blob), m.Fetch(blob), m.FetchVersion(0), m.Witness(0)],
-        "ledger-0": [m.Testify(())],
+        "hospital-1": [m.Ask(THEIRS, 0), m.Recompute(0, 1, False), m.Follow(0, 0, DIGEST)],
+        "trunk-0": [m.Store(blob), m.Fetch(blob), m.FetchVersion(0), m.Replicate(0)],
+        "ledger-0": [m.AskHighWaterMark(())],
         "operator": [m.Inspect(), m.Propose(Mark(0)), m.Propose(Retire("hospital-0")), lists],
     }
     for name in own_openings:
@@ -148,11 +148,11 @@ def each_role_keeps_to_its_own(kits: Kits) -> None:
         for opening in (m.Fetch(Blob("sum", "1", DIGEST)), m.Inventory()):
             assert answer(kits, who, opening) == "forbidden", opening
     assert answer(kits, issue(kits, "hospital-1"), m.FetchLog(0)) == "forbidden"
-    assert answer(kits, issue(kits, "hospital-9"), m.Borrow(0, 1, False)) == "forbidden"
+    assert answer(kits, issue(kits, "hospital-9"), m.Recompute(0, 1, False)) == "forbidden"
 
 
 def a_hospital_cannot_speak_for_another(kits: Kits) -> None:
-    who, link = kits.credentials("hospital-1"), first_link(load_kit(kits.root).run)
+    who, chain_hash = kits.credentials("hospital-1"), first_chain_hash(load_kit(kits.root).run)
     for opening in (
         m.Ask(THEIRS, 0),
         m.Vote(THEIRS, 0, 0, DIGEST, DIGEST),
@@ -168,7 +168,7 @@ def a_hospital_cannot_speak_for_another(kits: Kits) -> None:
 
     async def read_and_vote() -> None:
         async with dial(kits, who) as channel:
-            await channel.send(m.Follow(0, 0, link))
+            await channel.send(m.Follow(0, 0, chain_hash))
             news = repr(await channel.receive(m.News))
             assert "hospital-1" in news and "hospital-0" not in news
             await channel.send(signer.signed(m.Ask(Step(StepId("hospital-1", 1, 0), 0), 0)))

@@ -1,4 +1,4 @@
-"""Seven common mistakes in one run. Each node names the mend, and after it nothing is lost."""
+"""Seven common mistakes in one run. Each node names the fix, and after it nothing is lost."""
 
 import shutil
 from collections.abc import Callable
@@ -30,7 +30,7 @@ def stop(kits: Kits, name: str) -> None:
 
 
 def spoil(path: Path, old: bytes, new: bytes) -> Callable[[], object]:
-    """Returns the mend."""
+    """Returns the fix."""
     whole = path.read_bytes()
     assert old in whole
     path.write_bytes(whole.replace(old, new))
@@ -38,10 +38,10 @@ def spoil(path: Path, old: bytes, new: bytes) -> Callable[[], object]:
 
 
 def a_wrong_cut_shape(kits: Kits) -> None:
-    mend = spoil(kits.kit(SERVER) / "network/small.py", b"block(8, 16)", b"block(4, 16)")
+    fix = spoil(kits.kit(SERVER) / "network/small.py", b"block(8, 16)", b"block(4, 16)")
     said = complaint_of(kits, SERVER)
     assert "the trunk cannot take the bottom's output, which is 8×32×32" in said and "agree" in said
-    mend()
+    fix()
 
 
 def a_link_too_slow_for_the_lease(kits: Kits) -> None:
@@ -61,12 +61,12 @@ def a_link_too_slow_for_the_lease(kits: Kits) -> None:
 
 def a_corrupt_image_and_a_row_without_a_file(kits: Kits) -> None:
     scans = kits.kit(SITE) / "scans" / SITE
-    mend = spoil(scans / "00001.png", b"IDAT", b"what")
+    fix = spoil(scans / "00001.png", b"IDAT", b"what")
     (scans / "00003.dcm").rename(aside := kits.home / "aside")
     said = complaint_of(kits, SITE)
     assert "00001.png: cannot be read" in said and "Replace it" in said
     assert "line 5, 00003.dcm: no such file" in said and "or remove the row" in said
-    mend()
+    fix()
     aside.rename(scans / "00003.dcm")
 
 
@@ -93,7 +93,7 @@ def a_second_process(kits: Kits) -> None:
         assert "is in use by another process. Stop that one" in complaint_of(kits, name)
 
 
-def test_each_is_named_with_its_mend_and_loses_nothing(tmp_path: Path) -> None:
+def test_each_is_named_with_its_fix_and_loses_nothing(tmp_path: Path) -> None:
     job = make_scans(tmp_path, "--hospitals", 1, "--studies", 64, "--epochs", 10).read_text()
     shutil.copy(EXAMPLES / "networks/small.py", tmp_path)
     size = ("trunk_servers = 1", "in_flight = 1", "lease_s = 2")

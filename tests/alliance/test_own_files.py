@@ -1,4 +1,4 @@
-"""Mistakes in a node's own files are named, with their mend, before the node uses them."""
+"""Mistakes in a node's own files are named, with their fix, before the node uses them."""
 
 import asyncio
 from pathlib import Path
@@ -33,7 +33,7 @@ def member(name: str) -> str:
         ('proxy = "https://proxy"', "http://NAME:PASSWORD@HOST:PORT"),
     ],
 )
-def test_a_bad_node_file_names_the_mend(tmp_path: Path, lines: str, words: str) -> None:
+def test_a_bad_node_file_names_the_fix(tmp_path: Path, lines: str, words: str) -> None:
     (path := tmp_path / "node.toml").write_text(NODE + lines)
     with pytest.raises(BadInputError) as error:
         load_node(path)

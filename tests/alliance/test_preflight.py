@@ -1,4 +1,4 @@
-"""What stands in a node's way is named with its mend, by `preflight` and by the node itself."""
+"""What stands in a node's way is named with its fix, by `preflight` and by the node itself."""
 
 import asyncio
 import contextlib
@@ -55,7 +55,7 @@ def tinyproxy(home: Path, allowed_port: int) -> Iterator[int]:
         proxy.wait()
 
 
-def test_preflight_names_each_mend(tmp_path: Path) -> None:
+def test_preflight_names_each_fix(tmp_path: Path) -> None:
     with Kits(tmp_path, "studies = [320]", "trunk_servers = 1") as kits:
         kits.provision()
         address = load_kit(kits.kit(SITE)).servers["trunk-0"]
@@ -63,7 +63,7 @@ def test_preflight_names_each_mend(tmp_path: Path) -> None:
         assert (
             "has no certificate yet. Run `splitledger certificate request`" in found["certificate"]
         )
-        assert found["connections"] == "skipped: mend the certificate first"
+        assert found["connections"] == "skipped: fix the certificate first"
         assert found["data"] == "ok: 320 studies, 14 findings"
 
         with socket.create_server(split_address(load_kit(kits.kit("ledger-0")).listen)):

@@ -88,7 +88,7 @@ def test_a_request_is_signed_for_its_own_name_and_fits_its_own_key(tmp_path: Pat
         ('trunk-0 = "a:443"', "Give a host name or an IPv4 address alone"),
     ],
 )
-def test_a_bad_alliance_file_names_the_mend(tmp_path: Path, hosts: str, words: str) -> None:
+def test_a_bad_alliance_file_names_the_fix(tmp_path: Path, hosts: str, words: str) -> None:
     kits = Kits(tmp_path, "studies = [32]", "trunk_servers = 1")
     kits.file.write_text(f'job = "job.toml"\n[hosts]\n{hosts}')
     assert words in splitledger("provision", kits.file, "--dir", kits.root, status=2).stderr

@@ -17,11 +17,11 @@ from splitledger.audit.verify.folder import verify
 from splitledger.concurrency import Waits, race
 from splitledger.config.folder import RunFolder
 from splitledger.data.opening import open_hospital
-from splitledger.hospital.standing import Standing
+from splitledger.hospital.state import HospitalState
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.entries import (
-    Bundle,
     Entry,
+    GroupCommit,
     Part,
     Save,
     Saved,
@@ -53,7 +53,7 @@ class Forger:
         self.lease_left_ms: dict[Save, int] = {}
         for position, items in itertools.groupby(self.log.items, lambda item: item.position):
             entry = decode_entry(self.log.rows[position - 1].entry)
-            if isinstance(entry, Bundle):
+            if isinstance(entry, GroupCommit):
                 self.entries += [i.fact.save for i in items if isinstance(i.fact, Saved)]
             else:
                 self.entries.append(entry)
@@ -79,7 +79,9 @@ class Forger:
             asyncio.run(self._archive(server))
         for hospital, feed in read_facts(self.folder).feeds.items():
             last = feed[-1]
-            self.amend_standing(hospital, heard=len(feed), position=last.position, link=last.link)
+            self.amend_hospital_state(
+                hospital, heard=len(feed), position=last.position, chain_hash=last.chain_hash
+            )
 
     async def _archive(self, server: str) -> None:
         for path in self.folder.state(server).glob("records.*"):
@@ -98,11 +100,13 @@ class Forger:
         hospital = hospital_of(entry)
         return self._signers[hospital].signed(entry) if hospital else entry
 
-    def standing(self, hospital: str) -> Standing:
-        return disks.read_standing(self.folder.state(hospital))
+    def hospital_state(self, hospital: str) -> HospitalState:
+        return disks.read_hospital_state(self.folder.state(hospital))
 
-    def amend_standing(self, hospital: str, **fields: Any) -> None:
-        self.write_record(hospital, "checkpoint", 0, replace(self.standing(hospital), **fields))
+    def amend_hospital_state(self, hospital: str, **fields: Any) -> None:
+        self.write_record(
+            hospital, "checkpoint", 0, replace(self.hospital_state(hospital), **fields)
+        )
 
     def write_record(self, node: str, table: str, key: int, value: msgspec.Struct) -> None:
         with contextlib.closing(SqliteRecords(self.folder.state(node), Waits())) as records:
@@ -127,9 +131,12 @@ class Forger:
         """Makes `weights` the hospital's final ones: on its disk and, if `filed`, in the log."""
         own = private_digest(disks.secret_of(self.folder, hospital), weights)
         part_path(self.folder.state(hospital), self.final).write_bytes(weights)
-        standing = self.standing(hospital)
-        states, parts = [*standing.states[:-1], weights], standing.parts | {self.final: own}
-        self.amend_standing(hospital, states=states, parts=parts)
+        hospital_state = self.hospital_state(hospital)
+        states, parts = (
+            [*hospital_state.states[:-1], weights],
+            hospital_state.parts | {self.final: own},
+        )
+        self.amend_hospital_state(hospital, states=states, parts=parts)
         if filed:
             part = self.final_part(hospital)
             self.substitute(part, replace(part, digest=own))

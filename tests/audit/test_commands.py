@@ -33,7 +33,7 @@ def test_baseline_scores_the_site_that_it_trained_on(folder) -> None:
     assert list(json.loads(done.stdout)["auroc"]["hospitals"]) == ["hospital-1"]
 
 
-def test_bad_input_names_the_mend(folder) -> None:
+def test_bad_input_names_the_fix(folder) -> None:
     no_run = splitledger("log", folder.root / "nodes", status=2)
     no_choice = splitledger("baseline", folder.job_file, status=2)
     assert "given to `run` or `provision`" in no_run.stderr

@@ -137,8 +137,8 @@ def test_a_flipped_bit_in_a_part(forger, node) -> None:
 
 
 def test_a_flipped_bit_in_a_checkpoint_with_a_valid_checksum(forger) -> None:
-    *older, newest = forger.standing(SITE).states
-    forger.amend_standing(SITE, states=[*older, with_flipped_bit(newest)])
+    *older, newest = forger.hospital_state(SITE).states
+    forger.amend_hospital_state(SITE, states=[*older, with_flipped_bit(newest)])
     assert f"does not match its part of snapshot {forger.final}" in problems(forger)
     assert differing(replayed(forger)) == [SITE]
 

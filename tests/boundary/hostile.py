@@ -21,10 +21,10 @@ from splitledger.config.node import NodeConfig, load_node, split_address
 from splitledger.identity.credentials import Credentials
 from splitledger.learning import numerics
 from splitledger.protocol.entries import Refuse
-from splitledger.protocol.messages import Borrow, Done, Follow, Grant, News, Propose
+from splitledger.protocol.messages import Done, Follow, Grant, News, Propose, Recompute
 from splitledger.protocol.ports import LinkError
 from splitledger.protocol.steps import Step, StepId
-from splitledger.transport.crowd import MOST_STRANGERS, SITE_CONNECTIONS
+from splitledger.transport.limits import MOST_STRANGERS, SITE_CONNECTIONS
 from splitledger.transport.network import TlsNetwork
 
 
@@ -39,7 +39,8 @@ async def flood(node: NodeConfig) -> None:
                 async with network.dial(server) as channel:
                     await channel.send(opening)
                     await channel.receive(answer)
-                    await asyncio.sleep(hold_s)  # it ticks meanwhile, and so keeps its room
+                    # It sends keepalives meanwhile, and so keeps its room.
+                    await asyncio.sleep(hold_s)
             except LinkError:
                 await asyncio.sleep(1 if answer is Grant else 10)  # a handshake is dear to both
 
@@ -56,7 +57,7 @@ async def flood(node: NodeConfig) -> None:
             await asyncio.sleep(10)
 
     floods = [
-        *[(Borrow(0, 32, True), Grant, hold_s) for hold_s in (0.9, 0.9, 0.9, 8)] * 4,
+        *[(Recompute(0, 32, True), Grant, hold_s) for hold_s in (0.9, 0.9, 0.9, 8)] * 4,
         *[(junk, Done, 0)] * 2 * SITE_CONNECTIONS,
         *[(Follow(0, 2**30, bytes(16)), News, 0)] * 16,
     ]

@@ -17,9 +17,9 @@ from splitledger.concurrency import now_s, race, stop
 from splitledger.config.node import split_address
 from splitledger.identity.authorities import Authorities
 from splitledger.protocol.entries import Refuse, decode_entry
-from splitledger.protocol.messages import Borrow, Done, Grant, Message
+from splitledger.protocol.messages import Done, Grant, Message, Recompute
 from splitledger.protocol.ports import Channel, LinkError
-from splitledger.transport import crowd
+from splitledger.transport import limits
 from splitledger.transport.network import TlsNetwork
 from tests.clusters import Run, splitledger, write_job
 from tests.medmnist import write_npz
@@ -83,7 +83,7 @@ def test_honest_sites_train_and_learn_beside_hostile_ones(tmp_path: Path) -> Non
     entries = (decode_entry(row.entry) for row in read_facts(run.folder).rows)
     junk = sum(isinstance(e, Refuse) and e.step.id.hospital == FLOODER for e in entries)
     assert 64 < junk < 2 * (80 + 4 * took_s)
-    most = crowd.MOST_STRANGERS + crowd.SITE_CONNECTIONS
+    most = limits.MOST_STRANGERS + limits.SITE_CONNECTIONS
     assert max(sockets) < 1.5 * most  # with its files, and the honest nodes' sockets
     assert 0 < max(hostile_sockets) <= most + CLOSING  # twice as many are tried
     splitledger("verify", run.folder.root)
@@ -93,7 +93,7 @@ def test_a_server_holds_exactly_as_many_connections_as_it_says(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """Twice as many are tried of each kind, and all are held until they have been counted."""
-    monkeypatch.setattr(crowd, "HANDSHAKE_S", 600.0)
+    monkeypatch.setattr(limits, "HANDSHAKE_S", 600.0)
     allow_many_sockets()
     authorities = Authorities.found(tmp_path / "authorities")
     trunk, site = (authorities.issue(name, tmp_path / name) for name in ("trunk-0", FLOODER))
@@ -108,18 +108,18 @@ def test_a_server_holds_exactly_as_many_connections_as_it_says(
         await asyncio.sleep(0)
         network, granted = TlsNetwork(site, {"trunk-0": address}), 0
         held.callback(network.close)
-        for _ in range(2 * crowd.SITE_CONNECTIONS):
+        for _ in range(2 * limits.SITE_CONNECTIONS):
             with contextlib.suppress(LinkError):
                 channel = await held.enter_async_context(network.dial("trunk-0"))
-                await channel.send(Borrow(0, 32, True))
+                await channel.send(Recompute(0, 32, True))
                 await channel.receive(Grant)
                 granted += 1
         strangers = []
-        for _ in range(2 * crowd.MOST_STRANGERS):
+        for _ in range(2 * limits.MOST_STRANGERS):
             reader, writer = await asyncio.open_connection(*split_address(address))
             held.callback(writer.close)
             strangers.append(reader)
-        await strangers[crowd.MOST_STRANGERS - 1].read()  # the last that must be put out
+        await strangers[limits.MOST_STRANGERS - 1].read()  # the last that must be put out
         await asyncio.sleep(0.1)
         return granted, sum(not reader.at_eof() for reader in strangers)
 
@@ -131,7 +131,7 @@ def test_a_server_holds_exactly_as_many_connections_as_it_says(
         assert asyncio.run(count(address)) == (192, 256)  # as docs/threat-model.md has them
 
 
-async def linger(own: crowd.Crowd, address: str) -> None:
+async def linger(own: limits.ConnectionLimits, address: str) -> None:
     with contextlib.suppress(TimeoutError):
         async with own.stranger(address):
             await asyncio.Future()
@@ -139,16 +139,16 @@ async def linger(own: crowd.Crowd, address: str) -> None:
 
 def test_a_flood_of_strangers_puts_out_only_its_own() -> None:
     async def flood() -> tuple[bool, int]:
-        own = crowd.Crowd()
-        addresses = ["honest", *["flood"] * 2 * crowd.MOST_STRANGERS]
+        own = limits.ConnectionLimits()
+        addresses = ["honest", *["flood"] * 2 * limits.MOST_STRANGERS]
         tasks = [asyncio.create_task(linger(own, address)) for address in addresses]
         for _ in range(10):
             await asyncio.sleep(0)
         return tasks[0].done(), sum(not task.done() for task in tasks)
 
-    assert asyncio.run(flood()) == (False, crowd.MOST_STRANGERS)
+    assert asyncio.run(flood()) == (False, limits.MOST_STRANGERS)
 
 
 def test_a_handshake_has_a_deadline(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(crowd, "HANDSHAKE_S", 0.01)
-    asyncio.run(asyncio.wait_for(linger(crowd.Crowd(), "anywhere"), 60))
+    monkeypatch.setattr(limits, "HANDSHAKE_S", 0.01)
+    asyncio.run(asyncio.wait_for(linger(limits.ConnectionLimits(), "anywhere"), 60))

@@ -6,7 +6,7 @@ import contextlib
 import pytest
 
 from splitledger.config.job import Job
-from splitledger.protocol.messages import Borrow, Grant
+from splitledger.protocol.messages import Grant, Recompute
 from splitledger.protocol.ports import LinkError
 from tests.simulation.machines import Alliance
 from tests.simulation.network import FakeNetwork
@@ -21,7 +21,7 @@ async def squat(network: FakeNetwork, server: str, hold_s: float) -> None:
     while True:
         with contextlib.suppress(LinkError):
             async with network.dial(server) as channel:
-                await channel.send(Borrow(0, 32, backward=True))
+                await channel.send(Recompute(0, 32, backward=True))
                 await channel.receive(Grant)
                 await asyncio.sleep(hold_s)
                 raise LinkError("it hangs up")

@@ -50,8 +50,8 @@ def test_news_of_a_step_that_it_never_voted_for_is_not_acted_on(
 
             truth, feeds.news = feeds.news, lie
             sent = scene.record.sent
-            await scene.until(lambda: "Borrow" in sent or "cannot have happened" in caplog.text)
-            assert "Borrow" not in sent
+            await scene.until(lambda: "Recompute" in sent or "cannot have happened" in caplog.text)
+            assert "Recompute" not in sent
 
     play(tmp_path, story)
 

@@ -89,11 +89,11 @@ def test_a_snapshot_is_not_called_complete_on_the_word_of_one_disk(
         async with launch(job, tmp_path / "run") as cluster:
             await cluster.finish()
             final = await cluster.operator.newest()
-        unwitnessed = replace(final, witnessed=(0, b""))
+        unreplicated = replace(final, replicated=(0, b""))
         pending = replace(final.snapshots[0], awaited=["hospital-0"])
         # The entry that completed it is lost, with the one disk that held it.
-        answers = [unwitnessed, unwitnessed]
-        without_it = replace(final, snapshots=[pending], witnessed=(final.position, b""))
+        answers = [unreplicated, unreplicated]
+        without_it = replace(final, snapshots=[pending], replicated=(final.position, b""))
 
         async def inspect(_server: str) -> Status:
             return answers.pop() if answers else without_it

@@ -84,7 +84,7 @@ def test_a_member_that_dials_a_peer_is_known_by_its_socket(links: Links) -> None
 
 
 def share_the_link(links: Links) -> tuple[float, float]:
-    """How long two connections take over 10 MB between them, and a tick on a third meanwhile."""
+    """How long two connections take over 10 MB in all, and a keepalive on a third meanwhile."""
     with (
         hospital_to_server(links, "trunk-0") as first,
         hospital_to_server(links, "trunk-1") as second,
@@ -94,18 +94,18 @@ def share_the_link(links: Links) -> tuple[float, float]:
         data, started_s = os.urandom(5_000_000), time.monotonic()
         bulk = [threads.submit(carry_s, *ends, data) for ends in (first, second)]
         time.sleep(0.2)
-        tick_s = carry_s(*third, b"\0")
+        keepalive_s = carry_s(*third, b"\0")
         for each in bulk:
             each.result()
-        return time.monotonic() - started_s, tick_s
+        return time.monotonic() - started_s, keepalive_s
 
 
 def test_a_paced_link_is_no_faster_than_it_should_be(links: Links) -> None:
-    bulk_s, tick_s = share_the_link(links)
-    assert bulk_s >= 80 / MBIT_S and tick_s >= RTT_S / 2
+    bulk_s, keepalive_s = share_the_link(links)
+    assert bulk_s >= 80 / MBIT_S and keepalive_s >= RTT_S / 2
 
 
 @pytest.mark.drill
 def test_a_paced_link_is_no_slower_than_it_should_be(links: Links) -> None:
-    bulk_s, tick_s = share_the_link(links)
-    assert bulk_s < 1.1 * 80 / MBIT_S and tick_s < RTT_S / 2 + 0.03
+    bulk_s, keepalive_s = share_the_link(links)
+    assert bulk_s < 1.1 * 80 / MBIT_S and keepalive_s < RTT_S / 2 + 0.03

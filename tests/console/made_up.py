@@ -17,9 +17,9 @@ from splitledger.console.web.page import page
 from splitledger.console.web.store import Store
 from splitledger.protocol.entries import (
     Begin,
-    Bundle,
     Closed,
     Entry,
+    GroupCommit,
     Join,
     Refuse,
     Round,
@@ -54,7 +54,7 @@ class MadeUp:
         state, step = self.chronicle.state, self._next(hospital)
         read = state.version, state.applied, step.batch
         save = Save(step, "trunk-0", ("trunk-1", "trunk-2"), *read, DIGEST, DIGEST, 0, 0)
-        self.write(Bundle((save, Seal(step.id, 1))), is_watched=is_watched)
+        self.write(GroupCommit((save, Seal(step.id, 1))), is_watched=is_watched)
         if len(state.unapplied) == 32:
             self.write(Round(state.version + 1, state.saved, "trunk-0", DIGEST, DIGEST, None))
 

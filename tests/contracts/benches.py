@@ -66,7 +66,7 @@ class RealBench:
     async def on_the_way(self, data: bytes) -> bytes:
         return data
 
-    def mend(self) -> None:
+    def fix(self) -> None:
         for flowing in self._flowing.values():
             flowing.set()
 
@@ -84,7 +84,7 @@ class RealBench:
         serving = asyncio.create_task(
             TlsNetwork(credentials, {}, f"127.0.0.1:{port}").serve(handler)
         )
-        self.mend()
+        self.fix()
         async with await asyncio.start_server(
             functools.partial(self._relay, port), "127.0.0.1"
         ) as relay:
@@ -146,7 +146,7 @@ class FakeBench:
         self._wires.cuts[source, SERVER if source == CLIENT else CLIENT] = 1
         self._wires.refresh()
 
-    def mend(self) -> None:
+    def fix(self) -> None:
         self._wires.cuts.clear()
         self._wires.refresh()
 

@@ -27,10 +27,10 @@ async def test_a_damaged_gradient_is_only_missing(bench: Bench) -> None:
 async def test_going_back_for_a_snapshot_leaves_the_checkpoint(bench: Bench) -> None:
     store = store_on(bench)
     for snapshot, state in (0, b"first"), (1, b"second"), (None, b"present"):
-        store.standing.states = [state]
+        store.state.states = [state]
         await store.checkpoint(snapshot)
     bench.garble_record("markers", 1)
     with store.rewound(2):
-        assert store.standing.states == [b"first"]
+        assert store.state.states == [b"first"]
         await store.checkpoint(1)
-    assert store.standing.states == store_on(bench).standing.states == [b"present"]
+    assert store.state.states == store_on(bench).state.states == [b"present"]

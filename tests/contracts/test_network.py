@@ -7,7 +7,7 @@ import struct
 import pytest
 
 from splitledger.identity.authorities import Authorities
-from splitledger.protocol.messages import Content, Done, Grant, Inspect, Message, Witness
+from splitledger.protocol.messages import Content, Done, Grant, Inspect, Message, Replicate
 from splitledger.protocol.ports import DEAF_S, SILENCE_S, Channel, DeclinedError, LinkError, Network
 from splitledger.transport.channel import MAX_MESSAGE_BYTES
 from splitledger.transport.network import TlsNetwork
@@ -76,7 +76,7 @@ async def test_a_message_of_the_wrong_shape_never_reaches_the_handler(bench: Ben
     async with bench.served_by(echo) as network:
         with pytest.raises(LinkError):
             async with network.dial(SERVER) as channel:
-                await channel.send(Witness("not a number"))
+                await channel.send(Replicate("not a number"))
                 await channel.receive(Content)
 
 
@@ -97,7 +97,7 @@ async def talk_across_a_cut(bench: Bench, sources: list[str], for_s: float) -> N
         await channel.receive(Grant)
         for source in sources:
             bench.cut(source)
-        asyncio.get_running_loop().call_later(for_s, bench.mend)
+        asyncio.get_running_loop().call_later(for_s, bench.fix)
         await channel.send(Done())
         await channel.receive(Done)
 

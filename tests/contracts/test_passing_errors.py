@@ -19,7 +19,7 @@ from splitledger.protocol.steps import Blob, digest
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.records import MalformedError, SqliteRecords
 from splitledger.transport.network import TlsNetwork
-from splitledger.trunk.copies import Copies
+from splitledger.trunk.replicas import Replicas
 from tests.clusters import without_descriptors
 
 SECRET = b"secret"
@@ -62,9 +62,9 @@ def test_a_draining_server_waits_for_a_copy_that_it_cannot_read(tmp_path: Path) 
         await (blobs := BlobStore(BlobFiles(tmp_path))).write(blob, b"sum")
         with (
             mock.patch("pathlib.Path.read_bytes", side_effect=[OSError(errno.EIO, "I/O"), b"sum"]),
-            mock.patch.object(Copies, "_keep", copies_kept),
+            mock.patch.object(Replicas, "_keep", copies_kept),
         ):
-            await Copies(peers, blobs, mock.Mock(), Waits()).hand_over(blob)
+            await Replicas(peers, blobs, mock.Mock(), Waits()).hand_over(blob)
 
     asyncio.run(drain())
     copies_kept.assert_awaited_once_with(blob, b"sum", ["trunk-1"])

@@ -74,6 +74,6 @@ def test_a_payload_that_stops_halfway_is_given_up(tmp_path: Path) -> None:
         async with bench.served_by(echo) as network:
             with pytest.raises(LinkError, match="silent"):
                 await echoed(network, PAYLOAD)
-            bench.mend()
+            bench.fix()
 
     Cutting(tmp_path).run(test)

@@ -24,11 +24,11 @@ from splitledger.process import ThreadWorkers
 from splitledger.protocol.entries import Begin, Retire, encode
 from splitledger.protocol.messages import (
     Activations,
-    Borrow,
     Done,
     Features,
     Grant,
     Inspect,
+    Recompute,
     Status,
     Store,
 )
@@ -92,9 +92,9 @@ class Bench:
             async with network.dial(SERVER) as channel:
                 yield channel
 
-    async def borrow(self, studies: int) -> None:
+    async def recompute(self, studies: int) -> None:
         async with self.dial("hospital-1") as channel:
-            await channel.send(Borrow(0, studies, backward=True))
+            await channel.send(Recompute(0, studies, backward=True))
             await channel.receive(Grant)
             await channel.send(Activations(), bytes(studies * self.model.cut.activation_bytes))
             await channel.receive(Features)
@@ -127,18 +127,18 @@ def serve(folder: Path, story: Callable[[Bench], Awaitable[None]]) -> None:
 def test_an_exception_in_the_trunk_ends_only_its_pass(tmp_path: Path, studies: int) -> None:
     async def story(bench: Bench) -> None:
         with pytest.raises(DeclinedError, match="model-failed"):
-            await bench.borrow(studies)
-        await bench.borrow(2)
+            await bench.recompute(studies)
+        await bench.recompute(2)
 
     serve(tmp_path, story)
 
 
-def test_a_retired_hospital_borrows_nothing(tmp_path: Path) -> None:
+def test_a_retired_hospital_recomputes_nothing(tmp_path: Path) -> None:
     async def story(bench: Bench) -> None:
         await bench.ledger.append(encode(Retire("hospital-1")))
         await bench.server.archive.changed.until(lambda: bench.server.archive.state.retired)
         with pytest.raises(DeclinedError, match="fenced"):
-            await bench.borrow(2)
+            await bench.recompute(2)
 
     serve(tmp_path, story)
 
@@ -165,7 +165,7 @@ def test_a_bug_in_a_conversation_ends_only_that(
         bench.server._inspection.status = partial(fail, KeyError("planted"))
         with pytest.raises(LinkError):
             await bench.inspect()
-        await bench.borrow(2)
+        await bench.recompute(2)
 
     serve(tmp_path, story)
     assert "planted" in caplog.text
@@ -229,5 +229,5 @@ def test_a_step_whose_pass_raises_is_refused_and_trained_again(
         assert not scene.server._proposals.has_open
 
     monkeypatch.setattr(TrunkHashes, "forward", failing_once)
-    monkeypatch.setattr("splitledger.hospital.servers.SHUN_S", -1)
+    monkeypatch.setattr("splitledger.hospital.servers.SUSPECT_S", -1)
     play(tmp_path, story)

@@ -19,7 +19,7 @@ def test_no_step_is_saved_whose_vote_left_after_the_quorum_was_gone(tmp_path) ->
             await cluster.until_saved(8)
             roles = {}
             while sorted(roles.values()) != ["follower", "follower", "leader"]:
-                roles = await cluster.operator.offices(await cluster.operator.survey())
+                roles = await cluster.operator.raft_roles(await cluster.operator.survey())
             followers = [cluster.nodes[name] for name in roles if roles[name] == "follower"]
             for member in followers:
                 member.signal(signal.SIGSTOP)

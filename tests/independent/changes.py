@@ -46,7 +46,7 @@ def pauses(evidence: Evidence, reading: Reading, _):
 
 
 def stages(evidence: Evidence, reading: Reading, _):
-    """A server grants nothing, and holds no copy that counts, before it has enlisted."""
+    """A server grants nothing, and holds no replica that counts, before it has enlisted."""
     for step in reading.saved:
         for server in {step.save.server, *step.save.shard} - reading.lineups_from(step.position)[0]:
             if server not in reading.retired:
@@ -54,7 +54,7 @@ def stages(evidence: Evidence, reading: Reading, _):
 
 
 def draining(evidence: Evidence, reading: Reading, _):
-    """A server that has its own drain on disk takes no more copies."""
+    """A server that has its own drain on disk takes no more replicas."""
     for life in evidence.lives_of("trunk"):
         if ("drain", life.node) not in reading.counted:
             continue

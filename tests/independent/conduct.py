@@ -12,7 +12,7 @@ from tests.independent.records import TRUNK_FILE
 from tests.independent.retraining import Retraining
 
 STUDY_BYTES = {"Activations": 4 * 32 * 64 * 64, "FeatureGradient": 4 * 128}
-_STORING_S = 1.0  # from choosing the servers for a blob until its first copy is durable
+_STORING_S = 1.0  # from choosing the servers for a blob until its first replica is durable
 RSS_SLACK_MIB = 256  # versions, sums and kernels, none of which grow with the load
 
 # All that a hospital may say, with N for a number, D for a digest, R for a reason, H for itself,
@@ -20,7 +20,7 @@ RSS_SLACK_MIB = 256  # versions, sums and kernels, none of which grow with the l
 _STEP = r"\[\[H N N\] N\]"
 _STEPS = rf"\[({_STEP} ?){{0,64}}\]"
 _SAYINGS = re.compile(
-    rf"\[(Ask {_STEP} N S|Borrow N N (True|False)|Activations|FeatureGradient"
+    rf"\[(Ask {_STEP} N S|Recompute N N (True|False)|Activations|FeatureGradient"
     rf"|Vote {_STEP} N N D D S"
     r"|Follow N N D|AskRevoked|AskSnapshots|Failure R"
     rf"|Propose \[(Refuse {_STEP} R|Part N H N D|Join H N D {_STEPS} (None|\[K DER DER\])) S\])\]"
@@ -70,7 +70,7 @@ def boundary(evidence: Evidence, reading: Reading, _):
         for talk in life.conversations():
             if talk.peer not in evidence.job.servers:
                 yield f"{life.node} spoke to {talk.peer}"
-            studies = talk.opening[2] if talk.opening[0] == "Borrow" else 0
+            studies = talk.opening[2] if talk.opening[0] == "Recompute" else 0
             if talk.opening[0] == "Ask":
                 studies = evidence.job.batch_studies(life.node, talk.opening[1][1])
             for frame in (frame for frame in talk.frames if frame["what"] == "sent"):
@@ -92,11 +92,11 @@ def payloads(evidence: Evidence, reading: Reading, retraining: Retraining):
 
 
 def _proposals(life: Life) -> list[dict]:
-    """With a line for each entry in a bundle. To hand one to a scribe is to propose it."""
+    """With a line for each entry in a group commit. To hand one to a scribe is to propose it."""
     found = []
     for line in life.of("proposed", "posted", "read", "sent"):
         kind, *fields = line.get("entry") or line["message"]
-        if kind == "Bundle":
+        if kind == "GroupCommit":
             found += [line | {"entry": each} for each in fields[0]]
         elif kind == "HandIn":
             found.append({"what": "proposed", "entry": fields[0], "at_s": line["began_s"]})
@@ -191,9 +191,9 @@ def durable_at_the_trunk(evidence: Evidence, reading: Reading, _):
                 known = _archived_by(archived, min(*times_s.values(), line["at_s"]) - _STORING_S)
                 left = min(map(len, reading.lineups_from(known)))
                 if len(disks) < min(2, left) or (kind == "Save" and set(fields[2]) - disks):
-                    yield f"{life.node} proposed {kind} {fields[0]} with copies on {sorted(disks)}"
+                    yield f"{life.node} proposed {kind} {fields[0]} while it was on {sorted(disks)}"
                 elif len(disks) < min(3, left):
-                    yield Note(f"a {kind} was proposed with two copies, not three")
+                    yield Note(f"a {kind} was proposed with two replicas, not three")
 
 
 def durable_at_the_hospital(evidence: Evidence, reading: Reading, retraining: Retraining):
@@ -212,7 +212,7 @@ def durable_at_the_hospital(evidence: Evidence, reading: Reading, retraining: Re
                 yield f"{step} was voted for before its gradient was on the hospital's disk"
 
 
-def _witnessing(life: Life, reading: Reading, *whats: str):
+def _replicating(life: Life, reading: Reading, *whats: str):
     """Those lines, each with how much of the log was then on its disk, and how much on two."""
     here = elsewhere = 0
     for line in life.of("archived", "got", *whats):
@@ -225,20 +225,23 @@ def _witnessing(life: Life, reading: Reading, *whats: str):
             elsewhere = max(elsewhere, line["message"][1])
 
 
-def witnessed(evidence: Evidence, reading: Reading, _):
+def replicated(evidence: Evidence, reading: Reading, _):
     """No hospital hears of an entry until it is on two disks, and all that it hears is the log."""
     for life in evidence.lives_of("trunk"):
-        for line, here, on_two in _witnessing(life, reading, "sent"):
+        for line, here, on_two in _replicating(life, reading, "sent"):
             kind, *fields = line["message"]
             if kind == "Heartbeat" and fields[0] > here:
                 yield f"{life.node} claimed {fields[0]} entries on its disk, which had {here}"
             elif kind == "News" and fields[0] and fields[0][-1][0] > on_two:
-                yield f"{life.node} told of entry {fields[0][-1][0]} before it was witnessed"
-    links = {position: link.hex() for position, (link, _) in enumerate(reading.entries, start=1)}
+                yield f"{life.node} told of entry {fields[0][-1][0]} before it was replicated"
+    chain_hashes = {
+        position: chain_hash.hex()
+        for position, (chain_hash, _) in enumerate(reading.entries, start=1)
+    }
     for life in evidence.lives_of("hospital"):
         for news in life.frames("got", "News"):
-            for position, link, _ in news["message"][1]:
-                if links.get(position) != link:
+            for position, chain_hash, _ in news["message"][1]:
+                if chain_hashes.get(position) != chain_hash:
                     yield f"{life.node} was told of entry {position}, which the log has lost"
 
 
@@ -268,7 +271,7 @@ def kept(evidence: Evidence, reading: Reading, _):
     """A blob is deleted, or written over, only once the entry that frees it is on two disks."""
     needed = _needed_until(reading)
     for life in evidence.lives_of("trunk"):
-        for line, _, on_two in _witnessing(life, reading, "removed", "renamed"):
+        for line, _, on_two in _replicating(life, reading, "removed", "renamed"):
             path = PurePath(line["path"])
             is_early = path.suffix == ".safetensors" and needed.get(path.stem, 0) > on_two
             if is_early and f"{path.name} is damaged" not in evidence.said.get(life.node, ""):

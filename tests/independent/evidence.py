@@ -19,9 +19,18 @@ from blake3 import blake3
 from splitledger.config.job import Job, load_job
 
 _OPENINGS = {
-    *("Ask", "Borrow", "Follow", "Propose", "AskRevoked", "Inspect", "Testify", "Locate"),
+    *(
+        "Ask",
+        "Recompute",
+        "Follow",
+        "Propose",
+        "AskRevoked",
+        "Inspect",
+        "AskHighWaterMark",
+        "Locate",
+    ),
     *("AskSnapshots", "Examine", "LookAround"),
-    *("HandIn", "Store", "Fetch", "FetchVersion", "FetchLog", "AddUp", "Witness"),
+    *("HandIn", "Store", "Fetch", "FetchVersion", "FetchLog", "AddUp", "Replicate"),
 }
 
 
@@ -98,7 +107,7 @@ class Evidence:
     sharing: set[str]  # the hospitals whose policy lets their scores out
     starts: dict[str, bytes]  # each node's first weights, if the run began from a snapshot
     addresses: dict[str, set[str]]  # of the trunk servers, by hospital; empty after a resume
-    logs: dict[str, list[tuple[bytes, bytes]]]  # each server's links and entries
+    logs: dict[str, list[tuple[bytes, bytes]]]  # each server's chain hashes and entries
     printed: list[dict]  # by `splitledger log --json`
     histories: dict[str, list[dict]]
     abandoned: set[str]  # the steps that a twin had open when it was killed, never to return

@@ -109,11 +109,11 @@ class Deeds:
             async with getattr(self._cluster.nodes[name], how)():
                 await meanwhile(name)
 
-        patterns = [self._closer()] if target == "closer" else target.split("+")
+        patterns = [self._aggregator()] if target == "aggregator" else target.split("+")
         names = [name for pattern in patterns for name in self._cluster.job.targets(pattern)]
         await asyncio.gather(*map(strike, names))
 
-    def _closer(self) -> str:
+    def _aggregator(self) -> str:
         """The server that last proposed a round, as the taps show."""
         rounds = [(0.0, "trunk-0")]
         for path in self._folder.root.glob("taps/trunk-*"):

@@ -19,7 +19,7 @@ class Save(NamedTuple):
     private_digest: str
     activation_bytes: int
     gradient_bytes: int
-    size: float
+    gradient_norm: float
     signature: str
 
 
@@ -40,7 +40,7 @@ class Decided:
 class Round(NamedTuple):
     version: int
     steps: int
-    closer: str
+    aggregator: str
     sum_digest: str
     served_digest: str
     state_digest: str | None
@@ -139,7 +139,7 @@ class Reading:
         if save := self._prepared.get(tuple(step)):
             self._decide(save.step, save if lease_left_ms > 0 else None)
 
-    def _bundle(self, entries: list) -> None:
+    def _groupcommit(self, entries: list) -> None:
         for kind, *fields in entries:
             getattr(self, f"_{kind.lower()}")(*fields)
 

@@ -17,10 +17,10 @@ TRUNK_FILE = re.compile(
 
 
 def one_log(evidence: Evidence, reading: Reading, _):
-    link = digest(evidence.run.encode())
+    chain_hash = digest(evidence.run.encode())
     for position, (stored, entry) in enumerate(reading.entries, start=1):
-        link = digest(bytes.fromhex(link) + entry)
-        if link != stored.hex():
+        chain_hash = digest(bytes.fromhex(chain_hash) + entry)
+        if chain_hash != stored.hex():
             yield f"the hash chain breaks at {position}"
             return
     last = reading.decided[-1].position if reading.decided else 0
@@ -131,7 +131,7 @@ def snapshots(evidence: Evidence, reading: Reading, retraining: Retraining):
                     yield f"{node} does not hold snapshot {number} as of step {snapshot.steps}"
 
 
-def copies(evidence: Evidence, reading: Reading, _):
+def replicas(evidence: Evidence, reading: Reading, _):
     """At the end every version can be made again without the hospitals, from any of three disks."""
     servers = [server for server in evidence.job.servers if server not in reading.retired]
     checkpoints = (each.version for each in reading.rounds[: reading.pruned] if each.state_digest)

@@ -35,7 +35,7 @@ class Retraining:
         self._served = {0: self._trunk.served(self._trunk_state)}
         self._last_reader = {step.save.version: n for n, step in enumerate(reading.saved)}
         self._pending: list[tuple[int, float, str, bytes]] = []  # as `_round` names them
-        self._usual_sizes: dict[str, float] = {}
+        self._usual_norms: dict[str, float] = {}
         self._train()
 
     def _train(self) -> None:
@@ -78,24 +78,26 @@ class Retraining:
         contained = self._reading.rounds[save.version - 1].steps if save.version else 0
         late, bound = index - contained, self._job.staleness_steps
         ratio = 1.0 if late <= bound else max(bound, 1) / late
-        weight = ratio * ratio * self._by_size(step, trunk_gradient)
+        weight = ratio * ratio * self._by_norm(step, trunk_gradient)
         self._pending.append((late, weight, save.shard[0], trunk_gradient))
 
-    def _by_size(self, step: Decided, gradient: bytes) -> float:
-        size, usual = step.save.size, self._usual_sizes
+    def _by_norm(self, step: Decided, gradient: bytes) -> float:
+        gradient_norm, usual = step.save.gradient_norm, self._usual_norms
         norm = math.hypot(*map(np.linalg.norm, safetensors.numpy.load(gradient).values()))
-        if not math.isclose(size, norm, rel_tol=1e-3):
-            self.differences.append(f"{step.step_id} has size {norm}, but the log has {size}")
+        if not math.isclose(gradient_norm, norm, rel_tol=1e-3):
+            self.differences.append(
+                f"{step.step_id} has norm {norm}, but the log has {gradient_norm}"
+            )
         bound = max(1, 8 * sorted(usual.values())[(len(usual) - 1) // 2]) if usual else 100
-        before = usual.get(step.hospital, min(size, bound))
-        usual[step.hospital] = before + (min(size, bound) - before) / 8
-        return 1.0 if size <= bound else (bound / size) * (bound / size)
+        before = usual.get(step.hospital, min(gradient_norm, bound))
+        usual[step.hospital] = before + (min(gradient_norm, bound) - before) / 8
+        return 1.0 if gradient_norm <= bound else (bound / gradient_norm) * (bound / gradient_norm)
 
     def _round(self, closing: Round, progress: float) -> None:
         bound, pending, self._pending = self._job.staleness_steps, self._pending, []
         weights, subtotals, sums = [each[1] for each in pending], defaultdict(dict), {}
-        for _, weight, summer, gradient in pending:
-            own = subtotals[summer]
+        for _, weight, partial_aggregator, gradient in pending:
+            own = subtotals[partial_aggregator]
             for name, values in safetensors.numpy.load(gradient).items():
                 own[name] = own.get(name, np.float32(0)) + values * np.float32(weight)
         for subtotal in subtotals.values():

@@ -129,18 +129,18 @@ SCHEDULES = {
             f"{at} stop trunk-5 4 & wait 0.2; stop trunk-* 4" for at in (0.1, 0.3, 0.5, 0.7)
         ),
     ),
-    "summers": Schedule(
+    "partial-aggregators": Schedule(
         _WIDE + _LONG_ROUNDS,
         "0.1 kill trunk-3 2, 0.2 pause trunk-4 5, 0.3 mute trunk-3 4, 0.3 deafen trunk-4 4,"
         "0.45 kill trunk-3 3, 0.45 kill trunk-4 3, 0.45 kill trunk-5 3, 0.45 snapshot,"
         "0.65 wipe trunk-3 0, 0.65 kill trunk-0 0, 0.65 wipe ledger-0 0,"
         "0.8 kill trunk-0 5, 0.8 kill trunk-3 5, 0.8 kill trunk-6 5, 0.9 wipe hospital-4 0",
     ),
-    "closers": Schedule(
+    "aggregators": Schedule(
         _WIDE + _LONG_ROUNDS,
         "0.1 pause trunk-0 6, 0.25 mute trunk-1 5, 0.4 deafen trunk-2 5, 0.4 snapshot",
-        "0.5 kill closer 1, 0.6 stop closer 5, 0.7 snapshot & kill closer 0,"
-        "0.8 stop closer 6 & wait 1.8; stop closer 4, 0.95 kill closer 0",
+        "0.5 kill aggregator 1, 0.6 stop aggregator 5, 0.7 snapshot & kill aggregator 0,"
+        "0.8 stop aggregator 6 & wait 1.8; stop aggregator 4, 0.95 kill aggregator 0",
     ),
     "hubs": Schedule(
         _WIDE.replace("= 9", "= 12") + _LONG_ROUNDS,

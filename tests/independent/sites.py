@@ -100,7 +100,8 @@ def revoke_and_renew(home: Path, root: Path) -> str:
             kits.enrol("hospital-1")
             kits.until_more_saved("hospital-1", 10)
 
-            # The closer is revoked, and a member dies while the members restart their etcd in turn.
+            # The aggregator is revoked, and a member dies while the members restart their etcd in
+            # turn.
             kits.revoke("trunk-0")
             time.sleep(6)
             kits.restart("ledger-2")
@@ -149,7 +150,7 @@ def train_on_files(home: Path, root: Path) -> str:
             old = kits.last_tap("hospital-1")
             kits.restart("hospital-1", "trunk-0", "ledger-0")
             wait_until(lambda: kits.last_tap("hospital-1") != old, within_s=120)
-            wait_until(lambda: '"Borrow"' in kits.last_tap("hospital-1"), within_s=120)
+            wait_until(lambda: '"Recompute"' in kits.last_tap("hospital-1"), within_s=120)
             shutil.rmtree(cache["hospital-1"], ignore_errors=True)
             kits.until_more_saved("hospital-1", 5)
 

@@ -63,7 +63,7 @@ class Stream:
                         self._note("began")
                     self._note_if_whole()
             else:
-                if data[0]:  # a zero is a tick
+                if data[0]:  # a zero is a keepalive
                     self._notebook.note("stray", line=self._line, byte=data[0])
                 data = data[1:]
 

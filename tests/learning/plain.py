@@ -10,12 +10,14 @@ from splitledger.config.job import Job
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.trunk import Trunk
 
-RATES = {"bottom": 0.002, "trunk": 0.001, "head": 0.003}
+LEARNING_RATES = {"bottom": 0.002, "trunk": 0.001, "head": 0.003}
 
 
 def standard_job(optimiser):
     """A job that does just what `torch.optim` does: two epochs, each with a short last batch."""
-    rates = "\n".join(f"{part}_rate = {rate}" for part, rate in RATES.items())
+    learning_rates = "\n".join(
+        f"{part}_learning_rate = {learning_rate}" for part, learning_rate in LEARNING_RATES.items()
+    )
     return f"""
         studies = [140]
         epochs = 2
@@ -29,7 +31,7 @@ def standard_job(optimiser):
         optimiser = "{optimiser}"
         momentum = 0.9
         schedule = "constant"
-        {rates}
+        {learning_rates}
     """
 
 
@@ -43,7 +45,8 @@ def train_unsplit(job: Job, hospital: BottomAndHead):
     model = _network()
     model.load_state_dict(weights_in(hospital.initial_state(), Trunk(job).initial_state()))
     groups = [
-        {"params": getattr(model, part).parameters(), "lr": rate} for part, rate in RATES.items()
+        {"params": getattr(model, part).parameters(), "lr": learning_rate}
+        for part, learning_rate in LEARNING_RATES.items()
     ]
     adam = job.training.optimiser == "adam"
     optimiser = torch.optim.Adam(groups) if adam else torch.optim.SGD(groups, momentum=0.9)

@@ -124,8 +124,8 @@ def test_a_round_of_late_steps_moves_the_trunk_less(hospital, trunk) -> None:
     assert late.norm() / full.norm() == pytest.approx(0.1, rel=0.01)
 
 
-def test_a_rate_of_zero_freezes_the_trunk(hospital, trunk) -> None:
-    frozen = Trunk(Job(studies=JOB.studies, training=Training(trunk_rate=0)))
+def test_a_learning_rate_of_zero_freezes_the_trunk(hospital, trunk) -> None:
+    frozen = Trunk(Job(studies=JOB.studies, training=Training(trunk_learning_rate=0)))
     real, served = moved(frozen, step(hospital, trunk)[1], staleness=15)
     assert not real.any() and not served.any()
 

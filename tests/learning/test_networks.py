@@ -216,7 +216,7 @@ def test_run_does_not_resume_with_changed_code(tmp_path) -> None:
     code = shutil.copy(NETWORKS / "small.py", tmp_path / "mine.py")
     job = write_job(tmp_path, 'studies = [64]\n[network]\nbuild = "mine:build"\npath = "."')
     with prepared(job, RunFolder(tmp_path / "run")):
-        code.write_text(code.read_text() + "\nMENDED = True\n")
+        code.write_text(code.read_text() + "\nFIXED = True\n")
     said = splitledger("run", job, "--dir", tmp_path / "run", status=2).stderr
     assert "before the code of mine:build changed. Give `--dir` a new folder" in said
 

@@ -1,4 +1,4 @@
-"""Three real ledger members, and stand-ins for the trunk servers that write, follow and testify."""
+"""Three real ledger members, and stand-ins for the trunk servers that write, follow and report."""
 
 import asyncio
 import contextlib
@@ -25,16 +25,16 @@ from splitledger.ledger.client import EtcdLedger
 from splitledger.ledger.gateway import Gateway, MemberError, open_session
 from splitledger.protocol.entries import Move
 from splitledger.protocol.messages import (
+    AskHighWaterMark,
     FetchLog,
+    HighWaterMark,
     Locate,
     Located,
     Log,
     Message,
-    Testify,
-    Testimony,
 )
 from splitledger.protocol.ports import Channel, LedgerUnavailableError
-from splitledger.protocol.steps import first_link, next_link
+from splitledger.protocol.steps import first_chain_hash, next_chain_hash
 from splitledger.transport.network import TlsNetwork
 from tests.clusters import is_alive
 
@@ -74,7 +74,7 @@ class Server:
         self._tasks: list[asyncio.Task[None]] = []
 
     def start(self) -> None:
-        work = (self._follow(), self._network.serve(self._testify))
+        work = (self._follow(), self._network.serve(self._report_high_water_mark))
         self._tasks = [asyncio.create_task(coroutine) for coroutine in work]
 
     async def stop(self) -> None:
@@ -97,18 +97,23 @@ class Server:
                 async for entries in self.ledger.follow(len(self.log)):
                     self.log += entries
 
-    async def _testify(self, channel: Channel, question: Message) -> None:
+    async def _report_high_water_mark(self, channel: Channel, question: Message) -> None:
         if isinstance(question, Locate):
             await channel.send(Located(self.added, self.moves, self.claims_durable))
             return
         if isinstance(question, FetchLog):
             await channel.send(Log(self.log[question.after :][:7], b""))
             return
-        assert isinstance(question, Testify)
+        assert isinstance(question, AskHighWaterMark)
         self.ledger.fence()
         marks = [mark for mark in (*question.marks, len(self.log)) if mark <= len(self.log)]
-        links = {m: functools.reduce(next_link, self.log[:m], first_link("test")) for m in marks}
-        await channel.send(Testimony(len(self.log), links, self.retired, self.added, self.moves))
+        chain_hashes = {
+            m: functools.reduce(next_chain_hash, self.log[:m], first_chain_hash("test"))
+            for m in marks
+        }
+        await channel.send(
+            HighWaterMark(len(self.log), chain_hashes, self.retired, self.added, self.moves)
+        )
 
 
 class Rig:

@@ -1,4 +1,4 @@
-"""When the ledger may be founded again, and from which copy."""
+"""When the ledger may be bootstrapped again, and from which copy."""
 
 import functools
 
@@ -7,9 +7,9 @@ from msgspec.structs import replace
 from splitledger.ledger.member.rules import (
     BLANK,
     UNREADABLE,
+    BootstrapFrom,
     Copy,
     Fetch,
-    Found,
     Stop,
     Verdict,
     Wait,
@@ -17,8 +17,8 @@ from splitledger.ledger.member.rules import (
     has_gap,
 )
 from splitledger.protocol.entries import Move, Retire, encode
-from splitledger.protocol.messages import Testimony as Seen
-from splitledger.protocol.steps import first_link, next_link
+from splitledger.protocol.messages import HighWaterMark as Seen
+from splitledger.protocol.steps import first_chain_hash, next_chain_hash
 
 SERVERS = [f"trunk-{index}" for index in range(4)]
 
@@ -30,25 +30,25 @@ def copy(log: str, lineage: str = "x", term: int = 2, trimmed: int = 0) -> Copy:
 
 def seen(log: str, retired: tuple[str, ...] = ()) -> Seen:
     entries = [entry.encode() for entry in log]
-    links = {
-        mark: functools.reduce(next_link, entries[:mark], first_link("test"))
+    chain_hashes = {
+        mark: functools.reduce(next_chain_hash, entries[:mark], first_chain_hash("test"))
         for mark in range(len(log) + 1)
     }
-    return Seen(len(log), links, retired)
+    return Seen(len(log), chain_hashes, retired)
 
 
-def verdict(disks: list[Copy | None], *testimonies: Seen, reached: int = 0) -> Verdict:
-    """The servers that testify are the first ones."""
+def verdict(disks: list[Copy | None], *high_water_marks: Seen, reached: int = 0) -> Verdict:
+    """The servers that report are the first ones."""
     members = {f"ledger-{index}": [disk] if disk else [] for index, disk in enumerate(disks)}
-    return decide(members, dict(zip(SERVERS, testimonies, strict=False)), SERVERS, (), reached)
+    return decide(members, dict(zip(SERVERS, high_water_marks, strict=False)), SERVERS, (), reached)
 
 
-def test_one_member_founds_nothing() -> None:
+def test_one_member_bootstraps_nothing() -> None:
     assert verdict([copy("ab")], *[seen("ab")] * 4) == Wait("another ledger member")
 
 
 def test_the_first_start_is_told_from_three_wiped_disks() -> None:
-    assert verdict([None] * 3, *[seen("")] * 4) == Found(BLANK)
+    assert verdict([None] * 3, *[seen("")] * 4) == BootstrapFrom(BLANK)
     assert verdict([None] * 3, *[seen("")] * 3, seen("a")) == Fetch("trunk-3", BLANK, 1)
     assert isinstance(verdict([None] * 3, *[seen("")] * 4, reached=1), Stop)
     assert isinstance(verdict([None] * 3), Wait)
@@ -56,64 +56,66 @@ def test_the_first_start_is_told_from_three_wiped_disks() -> None:
 
 def test_two_members_need_every_server() -> None:
     disks = [copy("ab"), copy("abc")]
-    assert verdict(disks, *[seen("ab")] * 4) == Found(copy("abc"))
+    assert verdict(disks, *[seen("ab")] * 4) == BootstrapFrom(copy("abc"))
     waiting = verdict(disks, *[seen("ab")] * 3)
     assert waiting == Wait("the third ledger member, or trunk-3 to say how far the log had come")
 
 
 def test_members_that_lack_an_entry_fetch_it_from_the_furthest_server() -> None:
-    testimonies = [seen(""), seen("a"), seen("ab"), seen("a")]
+    high_water_marks = [seen(""), seen("a"), seen("ab"), seen("a")]
     fetch = Fetch("trunk-2", copy("", term=0), through=2)
-    assert verdict([None, copy("a")], *testimonies) == fetch
-    assert isinstance(verdict([None, copy("a")], *testimonies[:3]), Wait)
-    assert verdict([None, copy("a"), copy("ab")], *testimonies) == Found(copy("ab"))
-    assert verdict([None, copy("a"), copy("a")], *testimonies) == fetch
-    assert isinstance(verdict([None, copy("a"), copy("a")], *testimonies[:3]), Wait)
+    assert verdict([None, copy("a")], *high_water_marks) == fetch
+    assert isinstance(verdict([None, copy("a")], *high_water_marks[:3]), Wait)
+    assert verdict([None, copy("a"), copy("ab")], *high_water_marks) == BootstrapFrom(copy("ab"))
+    assert verdict([None, copy("a"), copy("a")], *high_water_marks) == fetch
+    assert isinstance(verdict([None, copy("a"), copy("a")], *high_water_marks[:3]), Wait)
 
 
 def test_as_many_entries_are_not_the_same_entries() -> None:
     deposed_leader = copy("axyd", trimmed=1)
     assert isinstance(verdict([deposed_leader, None], *[seen("abcd")] * 4), Fetch)
-    assert isinstance(verdict([copy("abcd", trimmed=1), None], *[seen("abcd")] * 4), Found)
+    assert isinstance(verdict([copy("abcd", trimmed=1), None], *[seen("abcd")] * 4), BootstrapFrom)
 
 
 def test_three_members_need_half_of_the_servers() -> None:
     disks = [copy("axyz", term=2), copy("abc", term=3), None]
-    assert verdict(disks, seen("a"), seen("a")) == Found(copy("abc", term=3))
+    assert verdict(disks, seen("a"), seen("a")) == BootstrapFrom(copy("abc", term=3))
     assert isinstance(verdict(disks, seen("a")), Wait)
 
 
 def test_a_later_cluster_outranks_any_term_of_an_earlier_one() -> None:
     disks = [copy("axyz", "x", term=9), copy("ab", "xy"), None]
-    assert verdict(disks, seen("a"), seen("a")) == Found(copy("ab", "xy"))
+    assert verdict(disks, seen("a"), seen("a")) == BootstrapFrom(copy("ab", "xy"))
 
 
 def test_rival_clusters_are_judged_only_by_every_server() -> None:
     disks = [copy("axyz", "xyz"), copy("ab", "xw"), None]
     assert isinstance(verdict(disks, *[seen("a")] * 3), Wait)
-    assert verdict(disks, *[seen("a")] * 3, seen("ab")) == Found(copy("ab", "xw"))
+    assert verdict(disks, *[seen("a")] * 3, seen("ab")) == BootstrapFrom(copy("ab", "xw"))
 
 
 def test_a_retired_server_is_neither_awaited_nor_believed() -> None:
     disks = [copy("ab"), copy("ab")]
     knows = seen("ab", retired=("trunk-3",))
-    assert isinstance(verdict(disks, knows, seen(""), seen("a")), Found)
-    assert isinstance(verdict(disks, knows, seen(""), seen("a"), seen("abx")), Found)
+    assert isinstance(verdict(disks, knows, seen(""), seen("a")), BootstrapFrom)
+    assert isinstance(verdict(disks, knows, seen(""), seen("a"), seen("abx")), BootstrapFrom)
     knows = seen("ab", retired=("trunk-2",))
     assert isinstance(verdict(disks, knows, seen(""), seen("abx", retired=("trunk-3",))), Wait)
 
 
-def test_a_server_that_only_another_knows_of_must_testify_too() -> None:
+def test_a_server_that_only_another_knows_of_must_report_too() -> None:
     knowing = replace(seen("ab"), addresses={"trunk-4": "there:1"})
     waits = verdict([copy("ab")] * 2, knowing, *[seen("a")] * 3)
     assert isinstance(waits, Wait) and "trunk-4" in waits.on
 
 
 def test_a_successor_stands_for_a_member_only_once_it_has_had_the_log() -> None:
-    testimonies = [replace(seen("ab"), moves={"ledger-1": Move("ledger-1", 1, "a:1", "a:2")})] * 4
-    assert isinstance(verdict([copy("ab"), None], *testimonies), Wait)
-    assert isinstance(verdict([copy("ab"), None, None], *testimonies), Found)
-    assert isinstance(verdict([copy("ab"), copy("a")], *testimonies), Found)
+    high_water_marks = [
+        replace(seen("ab"), moves={"ledger-1": Move("ledger-1", 1, "a:1", "a:2")})
+    ] * 4
+    assert isinstance(verdict([copy("ab"), None], *high_water_marks), Wait)
+    assert isinstance(verdict([copy("ab"), None, None], *high_water_marks), BootstrapFrom)
+    assert isinstance(verdict([copy("ab"), copy("a")], *high_water_marks), BootstrapFrom)
 
 
 def test_what_was_fetched_must_hold_every_servers_log() -> None:
@@ -123,7 +125,7 @@ def test_what_was_fetched_must_hold_every_servers_log() -> None:
             disks, dict(zip(SERVERS, map(seen, logs), strict=False)), SERVERS, [copy(log)]
         )
 
-    assert with_fetched("abc", "a", "abc", "ab", "") == Found(copy("abc"))
+    assert with_fetched("abc", "a", "abc", "ab", "") == BootstrapFrom(copy("abc"))
     assert isinstance(with_fetched("axc", "a", "abc", "ab", ""), Fetch)
     assert isinstance(with_fetched("ab", "a", "abc", "ab", ""), Fetch)
     assert isinstance(with_fetched("abc", "a", "abc", "ax", ""), Stop)
@@ -131,15 +133,15 @@ def test_what_was_fetched_must_hold_every_servers_log() -> None:
 
 
 def test_a_rebuilt_log_leaves_behind_only_what_three_servers_have_on_disk() -> None:
-    testimonies = [replace(seen("abcde"), durable=durable) for durable in (5, 1, 2, 4)]
-    assert verdict([None] * 2, *testimonies) == Fetch("trunk-0", replace(BLANK, trimmed=2), 5)
+    high_water_marks = [replace(seen("abcde"), durable=durable) for durable in (5, 1, 2, 4)]
+    assert verdict([None] * 2, *high_water_marks) == Fetch("trunk-0", replace(BLANK, trimmed=2), 5)
 
 
 def test_disks_that_a_stray_write_has_spoilt_prove_nothing() -> None:
     behind = [seen("a")] * 3
     assert isinstance(verdict([UNREADABLE, UNREADABLE, copy("a")], *behind), Wait)
     assert isinstance(verdict([UNREADABLE, None, copy("a")], *behind), Wait)
-    assert isinstance(verdict([UNREADABLE, copy("a"), copy("a")], *behind), Found)
+    assert isinstance(verdict([UNREADABLE, copy("a"), copy("a")], *behind), BootstrapFrom)
 
 
 def test_a_log_that_is_trimmed_beyond_every_server_is_of_no_use() -> None:
@@ -151,27 +153,29 @@ def test_a_log_that_is_trimmed_beyond_every_server_is_of_no_use() -> None:
     assert not has_gap(3, said, [*SERVERS, "trunk-4"], reached=2)
 
 
-def test_no_log_is_founded_that_ends_before_it_is_known_to_have_reached() -> None:
+def test_no_log_is_bootstrapped_that_ends_before_it_is_known_to_have_reached() -> None:
     old = [seen("a")] * 4
     assert isinstance(verdict([copy("a")] * 3, *old, reached=2), Stop)
     assert isinstance(verdict([copy("a")] * 3, *old[:3], reached=2), Wait)
     assert isinstance(verdict([copy("a")] * 2, *old, reached=2), Wait)
-    assert verdict([copy("a"), copy("ab")], *old, reached=2) == Found(copy("ab"))
+    assert verdict([copy("a"), copy("ab")], *old, reached=2) == BootstrapFrom(copy("ab"))
 
 
-def test_a_founding_that_relies_on_an_order_writes_it_into_the_log() -> None:
+def test_a_bootstrap_that_relies_on_an_order_writes_it_into_the_log() -> None:
     asked = replace(seen("a"), retiring=("trunk-3",))
     entries = [b"a", b"b", encode(Retire("trunk-3"))]
-    founded = verdict([copy("ab"), None], asked, seen("a"), seen(""))
-    assert founded == Found(replace(copy("ab"), entries=entries))
+    bootstrapped = verdict([copy("ab"), None], asked, seen("a"), seen(""))
+    assert bootstrapped == BootstrapFrom(replace(copy("ab"), entries=entries))
     assert isinstance(verdict([copy("ab"), None], asked, seen("a")), Wait)
-    assert verdict([copy("ab"), None, None], asked, seen("a"), seen("")) == Found(copy("ab"))
+    assert verdict([copy("ab"), None, None], asked, seen("a"), seen("")) == BootstrapFrom(
+        copy("ab")
+    )
 
 
 def test_a_server_that_answers_is_heard_although_it_is_being_retired() -> None:
     asked = replace(seen("a"), retiring=("trunk-3",))
     assert verdict([copy("a"), None], *[asked] * 3, seen("abc")).server == "trunk-3"
-    assert verdict([copy("abc"), None], *[asked] * 3, seen("abc")) == Found(copy("abc"))
+    assert verdict([copy("abc"), None], *[asked] * 3, seen("abc")) == BootstrapFrom(copy("abc"))
 
 
 def test_a_later_cluster_supersedes_only_a_copy_whose_entries_it_has() -> None:

@@ -1,4 +1,4 @@
-"""The gate with real trunk servers and a real operator, and no launcher to notice anything."""
+"""The supervisor with real trunk servers and a real operator, and no launcher to watch."""
 
 import asyncio
 import os
@@ -41,8 +41,8 @@ def kill(kits: Kits, *names: str) -> None:
         kits.processes[name].wait()
 
 
-def foundings(kits: Kits) -> int:
-    return sum(kits.said_by(name).count("founding the ledger") for name in kits.job.members)
+def bootstraps(kits: Kits) -> int:
+    return sum(kits.said_by(name).count("bootstrapping the ledger") for name in kits.job.members)
 
 
 def test_an_order_to_retire_lasts_only_as_long_as_its_command(kits: Kits) -> None:
@@ -52,10 +52,10 @@ def test_an_order_to_retire_lasts_only_as_long_as_its_command(kits: Kits) -> Non
     with pytest.raises(subprocess.TimeoutExpired):  # which kills it
         subprocess.run([*SPLITLEDGER, "retire", kits.root, "trunk-2"], timeout=8)
     kill(kits, "trunk-2")
-    before = foundings(kits)
+    before = bootstraps(kits)
     kits.start("ledger-0", "ledger-1")
-    wait_until(lambda: "trunk-2 to say" in kits.waiting("ledger-0") or foundings(kits) > before)
-    assert foundings(kits) == before
+    wait_until(lambda: "trunk-2 to say" in kits.waiting("ledger-0") or bootstraps(kits) > before)
+    assert bootstraps(kits) == before
 
     splitledger("retire", kits.root, "trunk-2")  # a member and a server are gone for good
     kits.until_more_saved(HOSPITAL)
@@ -84,10 +84,10 @@ def test_the_loss_of_every_disk_is_noticed(kits: Kits) -> None:
     kill(kits, *kits.job.nodes)
     for name in kits.job.nodes:
         shutil.rmtree(state(kits, name))
-    before = foundings(kits)
+    before = bootstraps(kits)
     kits.start(*kits.job.nodes)
     wait_until(
-        lambda: foundings(kits) > before or any(kits.processes[name].poll() for name in members)
+        lambda: bootstraps(kits) > before or any(kits.processes[name].poll() for name in members)
     )
-    assert foundings(kits) == before
+    assert bootstraps(kits) == before
     assert any("saved steps are lost" in kits.said_by(name) for name in members)

@@ -8,16 +8,16 @@ import pytest
 
 from splitledger.ledger import layout
 from splitledger.ledger.gateway import Gateway, MemberError, _Done
-from splitledger.ledger.layout import FOUNDING_KEY, LOG_KEY, Founding
+from splitledger.ledger.layout import BOOTSTRAP_KEY, LOG_KEY, Bootstrap
 from tests.ledger.rig import MEMBERS, A, Rig, running_rig, until, waited
 
-_EARLIER = layout.founding_values(Founding(("forged",), -100, -100), [])[FOUNDING_KEY]
+_EARLIER = layout.bootstrap_values(Bootstrap(("forged",), -100, -100), [])[BOOTSTRAP_KEY]
 _TWO_AT_ONCE = [{"request_put": {"key": key, "value": layout.seal(b"")}} for key in (LOG_KEY, b"x")]
 STRAYS = {
     "another key": [("kv/put", {"key": b"x", "value": b"y"})],
     "a bad checksum": [("kv/put", {"key": LOG_KEY, "value": b"unsealed"})],
     "a deletion": [("kv/deleterange", {"key": b"\0", "range_end": b"\0"})],
-    "another founding": [("kv/put", {"key": FOUNDING_KEY, "value": _EARLIER})],
+    "another bootstrap": [("kv/put", {"key": BOOTSTRAP_KEY, "value": _EARLIER})],
     "a transaction": [("kv/txn", {"success": _TWO_AT_ONCE})],
     "an alarm": [("maintenance/alarm", {"action": "ACTIVATE", "memberID": 1, "alarm": "NOSPACE"})],
     "a corruption": [
@@ -40,8 +40,8 @@ async def write_astray(rig: Rig, kind: str) -> None:
                 await Gateway(session, rig.members[A].client)._call(path, request, _Done)
 
 
-def foundings(rig: Rig) -> int:
-    return sum(rig.output(name).count("founding the ledger") for name in MEMBERS)
+def bootstraps(rig: Rig) -> int:
+    return sum(rig.output(name).count("bootstrapping the ledger") for name in MEMBERS)
 
 
 @pytest.mark.parametrize("kinds", [[*STRAYS][:5], [*STRAYS][5:]], ids=["values", "others"])
@@ -51,9 +51,9 @@ async def test_the_ledger_heals_by_itself(tmp_path: Path, kinds: list[str]) -> N
         for kind in kinds:
             await rig.commit(kind.encode())
             await rig.until_repaired()
-            before = foundings(rig)
+            before = bootstraps(rig)
             await write_astray(rig, kind)
-            await until(lambda before=before: foundings(rig) >= before + 2)
+            await until(lambda before=before: bootstraps(rig) >= before + 2)
             await rig.until_repaired()
         await rig.assert_log(*(kind.encode() for kind in kinds))
 
@@ -89,7 +89,9 @@ async def test_a_disk_that_cannot_be_read_for_a_while_is_not_taken_for_lost(tmp_
         (folder,) = rig.state(A).glob("etcd-*")
         (obstacle := folder / "member" / "wal" / "z.wal").mkdir()  # to read it is an `OSError`
         rig.start(*MEMBERS[:2])
-        await until(lambda: "an error to pass" in rig.waiting(A) or "founding" in rig.output(A))
+        await until(
+            lambda: "an error to pass" in rig.waiting(A) or "bootstrapping" in rig.output(A)
+        )
         assert "an error to pass" in rig.waiting(A)
         obstacle.rmdir()
         await rig.assert_log(b"before")

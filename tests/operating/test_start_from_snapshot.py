@@ -8,7 +8,7 @@ from safetensors.numpy import load_file
 from splitledger.storage.files import part_path
 from tests.clusters import event, splitledger, train, write_job
 
-FROZEN = "[training]\ntrunk_rate = 0\nbottom_rate = 0\nhead_rate = 0"
+FROZEN = "[training]\ntrunk_learning_rate = 0\nbottom_learning_rate = 0\nhead_learning_rate = 0"
 
 
 def test_a_new_run_starts_with_the_weights_of_a_snapshot(tmp_path: Path) -> None:

@@ -3,9 +3,9 @@
 from splitledger.config.job import Job
 from splitledger.config.training import Training
 from splitledger.protocol.entries import (
-    Bundle,
     Entry,
     Fact,
+    GroupCommit,
     Round,
     Save,
     Seal,
@@ -29,11 +29,11 @@ def prepare(of: Step, private_version: int = 0, version: int = 0) -> Save:
     return honest(Save(of, "trunk-0", ("trunk-0",), *read, DIGEST, DIGEST, 0, 0))
 
 
-def sealed(prepared: Save) -> Bundle:
-    return Bundle((prepared, Seal(prepared.step.id, lease_left_ms=1)))
+def sealed(prepared: Save) -> GroupCommit:
+    return GroupCommit((prepared, Seal(prepared.step.id, lease_left_ms=1)))
 
 
-def save(of: Step, private_version: int = 0, version: int = 0) -> Bundle:
+def save(of: Step, private_version: int = 0, version: int = 0) -> GroupCommit:
     return sealed(prepare(of, private_version, version))
 
 

@@ -66,7 +66,7 @@ def test_a_step_that_read_weights_from_the_future_is_refused(
     assert kinds(state, save(step(0), **read)) == ["Refused"]
 
 
-def test_of_two_closers_the_first_counts(state: State) -> None:
+def test_of_two_aggregators_the_first_counts(state: State) -> None:
     land(state, save(step(0)), save(step(1)), save(step(2)))
     (closed,) = land(state, close(1, 2), close(1, 3), close(2, 4))
     assert isinstance(closed, Closed)
@@ -104,9 +104,9 @@ def test_a_step_of_a_hospital_that_is_yet_to_be_admitted_is_not_over(state: Stat
 
 
 def test_nonsense_takes_a_position_and_decides_nothing(state: State) -> None:
-    before = state.position, state.link
+    before = state.position, state.chain_hash
     assert state.read(b"\xc1 nonsense") == state.read(b"") == []
-    assert (state.position - 2, state.link != before[1]) == (before[0], True)
+    assert (state.position - 2, state.chain_hash != before[1]) == (before[0], True)
 
 
 def test_a_checkpoint_of_the_state_goes_on_as_the_state_does(state: State) -> None:
@@ -154,9 +154,9 @@ def test_a_site_with_enormous_gradients_can_neither_use_them_nor_move_the_bound(
     state = State.initial(Job(studies=(3200, 3200)), "run")
     land(state, Begin("job", "numerics"), Join(A, 1, DIGEST, ()), Join(B, 1, DIGEST, ()))
 
-    def weight(hospital: str, number: int, size: float) -> float:
+    def weight(hospital: str, number: int, norm: float) -> float:
         entry = prepare(step(number, hospital=hospital), private_version=number)
-        [saved] = land(state, sealed(msgspec.structs.replace(entry, size=size)))
+        [saved] = land(state, sealed(msgspec.structs.replace(entry, gradient_norm=norm)))
         return saved.weight
 
     assert weight(B, 0, 1e9) < 1e-12

@@ -31,7 +31,7 @@ import safetensors.torch
 import torch
 from torch import nn
 
-from layers import Gate
+from layers import Supervisor
 from splitledger import SplitNetwork
 
 HERE = Path(__file__).parent
@@ -42,7 +42,7 @@ def build(setting):
     last = nn.Linear(16, 8)
     last.weight.data = torch.load(HERE / "weights" / "last.pt") + SHIFT
     return SplitNetwork(
-        bottom=nn.Sequential(nn.Conv2d(1, 4, 4, stride=4), Gate()),
+        bottom=nn.Sequential(nn.Conv2d(1, 4, 4, stride=4), Supervisor()),
         trunk=nn.Sequential(nn.Conv2d(4, 4, 2, stride=2), nn.BatchNorm2d(4), nn.Flatten(), last),
         head=nn.Linear(8, setting.findings),
         input_shape=(1, 16, 16),
@@ -52,7 +52,7 @@ LAYERS = """
 import torch
 
 
-class Gate(torch.nn.Module):
+class Supervisor(torch.nn.Module):
     def __init__(self):
         super().__init__()
         self.gain = 1 + torch.rand(4, 1, 1)  # from the hospital's secret, and in no `state_dict`

@@ -75,7 +75,7 @@ def test_a_file_that_crashes_its_decoder_is_named(
         open_studies(small_site(tmp_path), NAME)
 
 
-def test_the_mend_for_a_wrong_count_works(tmp_path: Path) -> None:
+def test_the_fix_for_a_wrong_count_works(tmp_path: Path) -> None:
     with pytest.raises(BadInputError, match=r"`scans.held_out_share = 0.3`, or have the job say 9"):
         open_studies(small_site(tmp_path, studies=7), NAME)
     assert open_studies(small_site(tmp_path, 7, held_out_share=0.3), NAME).held_out_count == 3

@@ -2,7 +2,7 @@
 
 A proposal may land twice, or long after its sender was told that nothing is known. A watch stays
 with one member, which may deliver an entry seconds after it was committed, and even after the
-others have founded a new cluster without it. Only a fence stops that.
+others have bootstrapped a new cluster without it. Only a fence stops that.
 """
 
 import asyncio
@@ -10,7 +10,7 @@ from collections.abc import AsyncIterator, Iterable
 
 from splitledger.errors import FatalError
 from splitledger.ledger.client import GIVE_UP_S, HEDGE_S, QUIET_S, STUCK_S
-from splitledger.protocol.messages import Office
+from splitledger.protocol.messages import RaftRole
 from splitledger.protocol.ports import LedgerUnavailableError, TrimmedError
 from tests.simulation.raft import MEMBERS, Etcd, Log
 from tests.simulation.world import Process
@@ -51,7 +51,7 @@ class FakeLedger:
             self._log.onlooker.trimmed(through)
             etcd.cluster.trimmed = max(etcd.cluster.trimmed, through)
 
-    async def offices(self) -> dict[str, Office]:
+    async def raft_roles(self) -> dict[str, RaftRole]:
         return {}
 
     def learn(self, addresses: Iterable[str]) -> None:

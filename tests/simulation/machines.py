@@ -21,7 +21,7 @@ from splitledger.trunk.server import ServerPorts, TrunkServer
 from tests.signing import AUTHORITY, secret_of, voucher_of
 from tests.simulation.disk import Disk, FakeBlobFiles, FakeParts, FakeRecords
 from tests.simulation.ledger import FakeLedger
-from tests.simulation.members import Member, gates_in
+from tests.simulation.members import Member, supervisors_in
 from tests.simulation.model import HospitalHashes, Overflows, TrunkHashes
 from tests.simulation.network import FakeNetwork, Wires
 from tests.simulation.oracle import RUN, Oracle
@@ -48,7 +48,7 @@ class Alliance:
         self.servers = [Machine(self, name, name) for name in shape.job.servers]
         self.hospitals = [Machine(self, name, name) for name in shape.job.hospitals]
         self._patches = contextlib.ExitStack()
-        self._patches.enter_context(gates_in(world))
+        self._patches.enter_context(supervisors_in(world))
         self.members: list[Member] = []
         for name in MEMBERS:
             self.members.append(Member(name, self.log, self.members, self.spawn, shape.job.servers))

@@ -1,8 +1,9 @@
-"""The ledger's members: the production gate, in front of the etcds of `raft.py`.
+"""The ledger's members: the production supervisor, in front of the etcds of `raft.py`.
 
-Whether to found a cluster, and from which copy of the log, is decided by the real `Gate`, `Desk`
-and rules, on the real servers' testimony. What `member/process.py` does around them is modelled:
-it runs one etcd until that is of no use, and deletes older folders once that one votes.
+Whether to bootstrap a cluster, and from which copy of the log, is decided by the real `Supervisor`,
+`RecoveryEndpoint` and rules, on the real servers' high-water marks. What `member/process.py` does
+around them is modelled: it runs one etcd until that is of no use, and deletes older folders once
+that one votes.
 """
 
 import asyncio
@@ -17,10 +18,14 @@ from splitledger.concurrency import first_cause, now_s, race
 from splitledger.config import node
 from splitledger.ledger.member import progress
 from splitledger.ledger.member import whereabouts as whereabouts_module
-from splitledger.ledger.member.desk import Desk, Desks, Invitation
-from splitledger.ledger.member.gate import RETRY_S, Admission, Gate
 from splitledger.ledger.member.process import PATIENCE_S
+from splitledger.ledger.member.recovery_endpoint import (
+    Invitation,
+    RecoveryEndpoint,
+    RecoveryEndpoints,
+)
 from splitledger.ledger.member.rules import Copy
+from splitledger.ledger.member.supervisor import RETRY_S, Admission, Supervisor
 from splitledger.ledger.member.whereabouts import Whereabouts
 from tests.simulation.network import FakeNetwork
 from tests.simulation.oracle import RUN
@@ -33,8 +38,8 @@ _TURNS_APART = 4
 
 
 @contextlib.contextmanager
-def gates_in(world: World) -> Iterator[None]:
-    """Gives the gate the seed's chance, and a file in memory for how far the log has come."""
+def supervisors_in(world: World) -> Iterator[None]:
+    """Gives the supervisor the seed's chance, and a file in memory for how far the log has come."""
     with (
         mock.patch.object(whereabouts_module, "random", world.chance),
         mock.patch.multiple(progress, Path=lambda folder: folder, write_durably=_OneFile.write),
@@ -74,7 +79,7 @@ class Member:
         self.disk = Drive()
         self.process: Process | None = None
         self.network: FakeNetwork | None = None
-        self.desk: Desk | None = None
+        self.endpoint: RecoveryEndpoint | None = None
         self.waits_for = ""
         self.is_gone = False
         self._world, self._spawn = log.world, spawn
@@ -95,7 +100,7 @@ class Member:
             self.log.wires.dark.add(self.host)
         if self.process:
             self.process.kill()
-            self.process = self.desk = None
+            self.process = self.endpoint = None
             self.log.wires.refresh()
 
     def come_up(self) -> None:
@@ -134,7 +139,7 @@ class Member:
             self._world.require(not process.alive, complaint)
 
     async def _live(self, process: Process, whereabouts: Whereabouts, etcd: Etcd | None) -> None:
-        gate = _Gate(self, whereabouts)
+        supervisor = _Supervisor(self, whereabouts)
         while True:
             if etcd:
                 await self._until_useless(etcd)
@@ -142,9 +147,11 @@ class Member:
                 etcd.is_stopped = True
             while self.disk.failing:
                 await asyncio.sleep(0.5)
-            self.desk = Desk(self.name, self._read_copies(), whereabouts.progress.reached, 0)
-            way_in = await gate.way_in(self.desk)
-            self.desk, self.waits_for = None, ""
+            self.endpoint = RecoveryEndpoint(
+                self.name, self._read_copies(), whereabouts.progress.reached, 0
+            )
+            way_in = await supervisor.way_in(self.endpoint)
+            self.endpoint, self.waits_for = None, ""
             etcd = self._start_etcd(process, way_in)
 
     def _read_copies(self) -> list[Copy]:
@@ -163,10 +170,10 @@ class Member:
             self._world.note(self.host, "joins")
             self._world.seen["member joined"] += 1
             return log.start(process, self.disk, log.cluster, votes=False)
-        founding = way_in.founding
-        self._world.note(self.host, "founds at", founding.position, "with", *way_in.spells)
-        self._world.seen[f"ledger founded by {len(way_in.spells)}"] += 1
-        cluster = log.cluster_founded(founding.lineage, founding.trimmed, way_in.carried)
+        bootstrap = way_in.bootstrap
+        self._world.note(self.host, "bootstraps at", bootstrap.position, "with", *way_in.nonces)
+        self._world.seen[f"ledger bootstrapped by {len(way_in.nonces)}"] += 1
+        cluster = log.cluster_bootstrapped(bootstrap.lineage, bootstrap.trimmed, way_in.carried)
         return log.start(process, self.disk, cluster, votes=True)
 
     async def _until_useless(self, etcd: Etcd) -> None:
@@ -180,7 +187,7 @@ class Member:
                 continue
             others = [each for each in self.members if each is not self and self.hears(each)]
             has_moved_on = self.log.committing() and self.log.cluster is not etcd.cluster
-            turns = 1 if has_moved_on or any(each.desk for each in others) else _TURNS_APART
+            turns = 1 if has_moved_on or any(each.endpoint for each in others) else _TURNS_APART
             if others and now_s() - committed_s > turns * PATIENCE_S:
                 return
 
@@ -190,10 +197,10 @@ class Member:
         self.waits_for = on
 
 
-class _Gate(Gate):
+class _Supervisor(Supervisor):
     def __init__(self, member: Member, whereabouts: Whereabouts) -> None:
         super().__init__(whereabouts, None, member.network, member.say_waiting)
-        self.desks = _Desks(member, whereabouts)
+        self.endpoints = _RecoveryEndpoints(member, whereabouts)
         self._member = member
 
     async def _join(self) -> Admission:
@@ -212,7 +219,7 @@ class _Gate(Gate):
                         return Admission(list(MEMBERS), 0)
 
 
-class _Desks(Desks):
+class _RecoveryEndpoints(RecoveryEndpoints):
     def __init__(self, member: Member, whereabouts: Whereabouts) -> None:
         super().__init__(whereabouts, None)
         self._member = member
@@ -220,15 +227,19 @@ class _Desks(Desks):
     async def _ask(self, member: str, question: str, body: Any, *_: object) -> Any:
         """The question may be lost, or else the answer to it."""
         other = self._member.members[MEMBERS.index(member)]
-        if not await self._crosses_to(other) or not other.desk or other.desk.invitation.done():
+        if (
+            not await self._crosses_to(other)
+            or not other.endpoint
+            or other.endpoint.invitation.done()
+        ):
             return None
         match question:
-            case "spell":
-                reply = other.desk.spell
+            case "nonce":
+                reply = other.endpoint.nonce
             case "copies":
-                reply = other.desk.copies if body == other.desk.spell else None
+                reply = other.endpoint.copies if body == other.endpoint.nonce else None
             case "invitation":
-                reply = other.desk.accept(body)
+                reply = other.endpoint.accept(body)
         return reply if await self._crosses_to(other) else None
 
     async def _crosses_to(self, other: Member) -> bool:

@@ -100,7 +100,7 @@ class HospitalHashes:
 
 
 class TrunkHashPass:
-    size = 1.0
+    gradient_norm = 1.0
 
     def __init__(self, served: bytes, activations: Buffer, overflows: Overflows) -> None:
         self._studies = len(activations) // CUT.activation_bytes

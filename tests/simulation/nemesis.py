@@ -46,7 +46,13 @@ class Nemesis:
             *(self.kill_then_power, self.leave_only_the_ledger),
             *(self.cut_link, self.partition, self.slow_disk, self.slow_link, self.slow_processors),
             *(self.wipe, self.roll_back, self.damage, self.vanish, self.retire, self.twin),
-            *(self.blackout, self.ledger_outage, self.flaky_ledger, self.snapshot, self.testimony),
+            *(
+                self.blackout,
+                self.ledger_outage,
+                self.flaky_ledger,
+                self.snapshot,
+                self.ask_high_water_mark,
+            ),
             *(self.admit, self.add_server, self.drain, self.pause_run, self.prune),
             *(self.retire_with_steps_on_their_way, self.starve, self.starve_the_servers),
         ]
@@ -127,10 +133,10 @@ class Nemesis:
         fault(machine)
         self._wires.refresh()
 
-    def _later(self, mend: Callable[[], object], lasts_s: float = 0) -> None:
+    def _later(self, fix: Callable[[], object], lasts_s: float = 0) -> None:
         def end() -> None:
             self._unmended -= 1
-            mend()
+            fix()
             self._wires.refresh()
 
         self._unmended += 1
@@ -350,7 +356,7 @@ class Nemesis:
         if process := member.process:
             process.pause()
             self._unmended += 1
-            self._alliance.log.on_founding.append(wake)
+            self._alliance.log.on_bootstrap.append(wake)
             self._world.after(STALL_S, wake)
 
     def swap_member_disk(self, member: Member) -> None:
@@ -376,8 +382,8 @@ class Nemesis:
         self._last_member_loss = member
         return True
 
-    def testimony(self, _: Machine) -> None:
-        self._operator.take_testimony()
+    def ask_high_water_mark(self, _: Machine) -> None:
+        self._operator.ask_high_water_marks()
 
     def snapshot(self, _: Machine) -> None:
         self._operator.snapshot()
@@ -439,7 +445,7 @@ class Nemesis:
             return True
         if half := self._half_retired:
             oracle, stages = self._alliance.oracle, self._replay.stages
-            if half.name in self._replay.retired and oracle.is_witnessed(stages[half.name][1]):
+            if half.name in self._replay.retired and oracle.is_replicated(stages[half.name][1]):
                 self._last_loss = half, list(half.disk.blobs.visible), self._replay.position
             elif half.name in oracle.proposed_retired or self._operator.is_heard:
                 return False

@@ -1,8 +1,8 @@
 """Conversations as `transport/` holds them, without the sockets.
 
 Frames are really encoded, and arrive in order or not at all. A cut link holds them back, as TCP
-does, so they may arrive long after their sender gave up. Ticks are not sent one by one: each end
-knows since when they would have stopped arriving.
+does, so they may arrive long after their sender gave up. Keepalives are not sent one by one: each
+end knows since when they would have stopped arriving.
 """
 
 import asyncio
@@ -54,7 +54,7 @@ class Wires:
         return self.world.about(self._latency_s * max(self.slowness[source], self.slowness[target]))
 
     def refresh(self) -> None:
-        """To be called when a link was cut or mended, or a process paused, resumed or killed."""
+        """To be called when a link was cut or healed, or a process paused, resumed or killed."""
         for end in list(self.ends):
             end.refresh()
 
@@ -80,7 +80,7 @@ class End:
         self._waiter: asyncio.Future[None] | None = None
         self._quiet_since_s: float | None = self._world.now_s
         self._blocked_since_s: float | None = None  # by a cut, or by a pause at the other end
-        self._ticking = self._mid_send = self._closed = False
+        self._sends_keepalives = self._mid_send = self._closed = False
 
     def silent_s(self) -> float:
         if self._quiet_since_s is None or (self._inbox and self._inbox[0]):
@@ -94,7 +94,7 @@ class End:
         if len(payload) >= _BULK_BYTES:
             self._mid_send = True
             await asyncio.sleep(3 * self._delay_s())
-            is_answered = self.other.on_first_frame is None  # nobody ticks before the opening
+            is_answered = self.other.on_first_frame is None  # no keepalives before the opening
             while is_answered and self._quiet_since_s is not None and not self._inbox:
                 await self._wait()
             if self._inbox and self._inbox[-1] is None:
@@ -133,7 +133,7 @@ class End:
         return memoryview(payload)
 
     def open(self) -> None:
-        self._ticking = True
+        self._sends_keepalives = True
         self._wires.ends[self] = None
         self.refresh()
 
@@ -141,7 +141,7 @@ class End:
         """Without `hang_up` the connection is kept for reuse, and the other end hears nothing."""
         if self._closed:
             return
-        self._closed, self._ticking = True, False
+        self._closed, self._sends_keepalives = True, False
         self._wires.tap(self, None, b"")
         if hang_up and not self.other._closed:
             self._post(None)
@@ -155,7 +155,7 @@ class End:
         is_clear = self._wires.reaches(process.host, other.process.host)
         is_blocked = not is_clear or process.pauses > 0
         other._note_blocked(is_blocked)
-        if self._ticking and not is_blocked and not self._is_deaf():
+        if self._sends_keepalives and not is_blocked and not self._is_deaf():
             if other._quiet_since_s is not None and other._mid_send:
                 wake(other._waiter)
             other._quiet_since_s = None

@@ -11,9 +11,9 @@ from splitledger.config.job import Job
 from splitledger.protocol import messages
 from splitledger.protocol.entries import (
     TRUNK,
-    Bundle,
     Enlist,
     Entry,
+    GroupCommit,
     Leave,
     Part,
     Refuse,
@@ -26,9 +26,9 @@ from splitledger.protocol.entries import (
     decode_entry,
     encode,
 )
-from splitledger.protocol.messages import Ask, Borrow, Message, News, Status, Testimony
+from splitledger.protocol.messages import Ask, HighWaterMark, Message, News, Recompute, Status
 from splitledger.protocol.models import Scores
-from splitledger.protocol.steps import Blob, StepId, first_link, next_link
+from splitledger.protocol.steps import Blob, StepId, first_chain_hash, next_chain_hash
 from tests.simulation.disk import Disk
 from tests.simulation.model import ACTIVATIONS, FEATURE_GRADIENT, HELD_OUT, PRIVATE
 from tests.simulation.network import End
@@ -42,10 +42,10 @@ _DECLARED: dict[type, tuple[bytes, ...]] = {
     messages.Activations: (ACTIVATIONS, HELD_OUT),
     messages.FeatureGradient: (FEATURE_GRADIENT,),
     **dict.fromkeys(
-        (Ask, Borrow, messages.Vote, messages.Follow, messages.Propose, messages.Failure), (b"",)
+        (Ask, Recompute, messages.Vote, messages.Follow, messages.Propose, messages.Failure), (b"",)
     ),
 }
-_CHATTER = (messages.Heartbeat, messages.Witness, messages.Follow, messages.Inspect, Status)
+_CHATTER = (messages.Heartbeat, messages.Replicate, messages.Follow, messages.Inspect, Status)
 
 
 @dataclass
@@ -62,9 +62,9 @@ class Oracle:
         self.replay = Replay(world, job)
         self.disks: dict[str, list[Disk]] = collections.defaultdict(list)  # a twin has its own
         self.histories = collections.defaultdict(History, {n: History() for n in job.hospitals})
-        self.proposed_retired: set[str] = set()  # to the ledger, or to a founding
+        self.proposed_retired: set[str] = set()  # to the ledger, or to a bootstrap
         self._world, self._require = world, world.require
-        self._links = [first_link(RUN)]
+        self._chain_hashes = [first_chain_hash(RUN)]
         self._landed: list[tuple[bytes, float]] = []  # and when
         self._first_job = job
         self._relied_on = (
@@ -104,21 +104,22 @@ class Oracle:
                 self._votes.add(message.step.id)
             case messages.Propose(entry=Retire(node=node)):
                 self._dismissed.add(node)
-            case Borrow(backward=True):
+            case Recompute(backward=True):
                 self._world.seen["gradient recomputed"] += 1
             case messages.Fetch():
                 self._world.seen[f"{message.blob.kind} fetched"] += 1
             case messages.Log() if message.entries:
                 self._world.seen["log copied from a peer"] += 1
-            case Testimony():
+            case HighWaterMark():
                 self.proposed_retired.update(message.retiring)
                 is_true = end.process.name in self.replay.retired or all(
-                    self._links[at : at + 1] == [link] for at, link in message.links.items()
+                    self._chain_hashes[at : at + 1] == [chain_hash]
+                    for at, chain_hash in message.chain_hashes.items()
                 )
-                self._require(is_true, f"witness: {end.process.name} testifies to another log")
+                self._require(is_true, f"replicated: {end.process.name} reports another log")
             case Status():
                 self._check_snapshots(message)
-                self._relied_on = max(self._relied_on, message.witnessed[0])
+                self._relied_on = max(self._relied_on, message.replicated[0])
 
     def _left_hospital(self, name: str, message: Message, payload: bytes) -> None:
         self._require(
@@ -153,8 +154,8 @@ class Oracle:
         for item in news.items:
             self._relied_on = max(self._relied_on, item.position)
             self._require(
-                self.is_witnessed(item.position),
-                f"witness: a hospital is told of entry {item.position}, which too few disks have",
+                self.is_replicated(item.position),
+                f"replicated: a hospital is told of entry {item.position}, on too few disks",
             )
             if isinstance(item.fact, Saved):
                 self._check_outcome(item.fact.save.step.id, "saved")
@@ -211,11 +212,11 @@ class Oracle:
     def landed(self, data: bytes) -> None:
         entry = decode_entry(data)
         self._landed.append((data, self._world.now_s))
-        self._links.append(next_link(self._links[-1], data))
+        self._chain_hashes.append(next_chain_hash(self._chain_hashes[-1], data))
         self.replay.position += 1
-        if isinstance(entry, Bundle):
-            self._world.seen["several Saves in a bundle"] += len(entry.entries) > 1
-        for each in entry.entries if isinstance(entry, Bundle) else [entry]:
+        if isinstance(entry, GroupCommit):
+            self._world.seen["several Saves in a group commit"] += len(entry.entries) > 1
+        for each in entry.entries if isinstance(entry, GroupCommit) else [entry]:
             self._read(each)
 
     def _read(self, entry: Entry | None) -> None:
@@ -226,7 +227,7 @@ class Oracle:
             case Enlist() if replay.stages[entry.server][0] == "added":
                 self._require(
                     self._logged_on(replay.stages[entry.server][1]) >= self._enough(2),
-                    f"witness: {entry.server} enlists before the others could testify to it",
+                    f"replicated: {entry.server} enlists before the others could report it",
                 )
             case Leave() if replay.stages[entry.server] == ("draining", entry.since):
                 self._check_handed_over(entry.server)
@@ -240,7 +241,7 @@ class Oracle:
                 )
             case Round() if entry.version == len(replay.versions):
                 for blob in filter(None, [entry.sum_blob, entry.state_blob]):
-                    self._check_copies(blob)
+                    self._check_replicas(blob)
             case Part() if entry.party != TRUNK:
                 self._require(
                     any(disk.parts.kept(entry.snapshot) for disk in self.disks[entry.party]),
@@ -248,19 +249,19 @@ class Oracle:
                 )
         replay.read(entry)
 
-    def founded(self, entries: list[bytes]) -> None:
-        """A new cluster may lack what was committed but never witnessed, and may have a tail."""
+    def bootstrapped(self, entries: list[bytes]) -> None:
+        """A new cluster may lack what was committed but never replicated, and may have a tail."""
         pairs = zip(self._landed, entries, strict=False)
         kept = len(list(itertools.takewhile(lambda pair: pair[0][0] == pair[1], pairs)))
         if kept < len(self._landed):
-            self._world.seen["committed entry lost at a founding"] += 1
+            self._world.seen["committed entry lost at a bootstrap"] += 1
             self._world.note("ledger", "loses all after", kept)
             self._require(
-                self._relied_on <= kept and not self.is_witnessed(kept + 1),
-                f"durable: the ledger is founded without entry {kept + 1}, which was witnessed",
+                self._relied_on <= kept and not self.is_replicated(kept + 1),
+                f"durable: a bootstrap lacks entry {kept + 1}, which was replicated",
             )
             self._go_back_to(kept)
-        self._world.seen["tail carried over by a founding"] += kept < len(entries)
+        self._world.seen["tail carried over by a bootstrap"] += kept < len(entries)
         for entry in entries[kept:]:
             self.landed(entry)
 
@@ -270,7 +271,7 @@ class Oracle:
         outside = world.now_s, world.trace, world.seen
         world.trace, world.seen = None, collections.Counter()
         self.replay.__init__(world, self._first_job)  # in place, as others hold it
-        self._landed, self._links = [], self._links[:1]
+        self._landed, self._chain_hashes = [], self._chain_hashes[:1]
         self._read = self.replay.read  # what was true of the disks then need not be now
         for entry, world.now_s in landed:
             self.landed(entry)
@@ -280,7 +281,7 @@ class Oracle:
             lost = disk.records.lost
             disk.records.lost = {k: v for k, v in lost.items() if k[0] != "log" or k[1] <= position}
         for blob in self.replay.needed:
-            self._check_copies(blob)
+            self._check_replicas(blob)
 
     def trimmed(self, through: int) -> None:
         self._require(
@@ -296,18 +297,18 @@ class Oracle:
             and any(d.records.kept_value(own) for d in self.disks[step.hospital]),
             f"durable: {step} is saved, but its hospital has not recorded it",
         )
-        self._check_copies(save.blob)
-        self._world.seen["saved on two copies"] += len(save.shard) == 2 < self._enough(3)
+        self._check_replicas(save.blob)
+        self._world.seen["saved on two replicas"] += len(save.shard) == 2 < self._enough(3)
 
-    def _check_copies(self, blob: Blob) -> None:
+    def _check_replicas(self, blob: Blob) -> None:
         servers = self.replay.servers_at("added", "serving", "draining", "retired")
-        copies = sum(disk.blobs.kept(blob) for disk in self._disks_of(servers))
+        replicas = sum(disk.blobs.kept(blob) for disk in self._disks_of(servers))
         self._require(
-            copies >= self._enough(2),
-            f"durable: the log names {blob.kind} {blob.label}, which is on {copies} disks",
+            replicas >= self._enough(2),
+            f"durable: the log names {blob.kind} {blob.label}, which is on {replicas} disks",
         )
 
-    def is_witnessed(self, position: int) -> bool:
+    def is_replicated(self, position: int) -> bool:
         return self._logged_on(position) >= self._enough(2)
 
     def _logged_on(self, position: int) -> int:
@@ -326,8 +327,8 @@ class Oracle:
                 f"durable: {server} leaves with {blob.kind} {blob.label} on too few other disks",
             )
 
-    def _enough(self, copies: int) -> int:
-        return min(copies, self.replay.fewest_servers)
+    def _enough(self, replicas: int) -> int:
+        return min(replicas, self.replay.fewest_servers)
 
     # Inside the nodes.
 
@@ -383,7 +384,7 @@ class Oracle:
 
     # When all is done.
 
-    def short_of_copies(self, servers: list[str]) -> list[str]:
+    def short_of_replicas(self, servers: list[str]) -> list[str]:
         shelves = [self.disks[server][0].blobs.visible for server in servers]
         return sorted(
             f"{blob.kind} {blob.label}"
@@ -395,8 +396,8 @@ class Oracle:
         """Of the nodes that are still in the run."""
         replay, disks = self.replay, [self.disks[server][0] for server in servers]
         self._require(replay.is_closing, "progress: the job is called finished with steps left")
-        short = self.short_of_copies(servers)
-        self._require(not short, f"repair: all are settled, but {short} lack copies")
+        short = self.short_of_replicas(servers)
+        self._require(not short, f"repair: all are settled, but {short} lack replicas")
         for number, marker in enumerate(replay.markers):
             holders = [(TRUNK, [disk]) for disk in disks] + [(h, self.disks[h]) for h in hospitals]
             holders = [(party, own) for party, own in holders if party in {TRUNK, *marker.states}]

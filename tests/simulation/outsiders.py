@@ -13,7 +13,7 @@ from unittest import mock
 from splitledger.errors import BadInputError, FatalError
 from splitledger.operations import operator as connection
 from splitledger.operations import orders
-from splitledger.protocol.messages import Inspect, Message, Status, Testify, Testimony
+from splitledger.protocol.messages import AskHighWaterMark, HighWaterMark, Inspect, Message, Status
 from splitledger.protocol.ports import LinkError, M
 from tests.simulation.machines import Alliance
 from tests.simulation.network import FakeNetwork
@@ -28,7 +28,7 @@ class Operator:
         self._alliance = alliance
         self._world, self._replay = alliance.world, alliance.oracle.replay
         self._desk = alliance.spawn("operator")
-        self._gate = alliance.spawn("ledger-0")
+        self._supervisor = alliance.spawn("ledger-0")
         self.holds = 0  # pauses that it has yet to try to end
         self.is_calm = False  # from then on it cuts no command short
         self._given_up: Process | None = None  # the last `retire` that it thought better of
@@ -104,10 +104,12 @@ class Operator:
 
         self._begin(self._give(prune))
 
-    def take_testimony(self) -> None:
+    def ask_high_water_marks(self) -> None:
         for server in self._replay.job.servers:
-            question = Testify((self._replay.position // 2,))
-            self._errands.append(self._gate.create_task(self._ask(server, question, Testimony)))
+            question = AskHighWaterMark((self._replay.position // 2,))
+            self._errands.append(
+                self._supervisor.create_task(self._ask(server, question, HighWaterMark))
+            )
 
     def look_after(self) -> None:
         """Does what the nodes' own messages ask of an operator."""

@@ -2,8 +2,8 @@
 
 An entry is committed when a leader and one other voter hold it. The third member gets it later, or
 never. A leader that has lost its quorum still takes proposals, into a *tail* that a later election
-or founding may commit or drop. Within one cluster nothing committed is ever lost. Whether the next
-cluster has it is up to the real gate: see `members.py`.
+or bootstrap may commit or drop. Within one cluster nothing committed is ever lost. Whether the next
+cluster has it is up to the real supervisor: see `members.py`.
 """
 
 from collections.abc import Callable
@@ -24,7 +24,7 @@ class Onlooker(Protocol):
 
     def landed(self, entry: bytes) -> None: ...
 
-    def founded(self, entries: list[bytes]) -> None: ...
+    def bootstrapped(self, entries: list[bytes]) -> None: ...
 
     def trimmed(self, through: int) -> None: ...
 
@@ -103,7 +103,7 @@ class Log:
         self.outages = 0  # in which no server reaches any member
         self.flakiness = 0.0  # the share of appends that go wrong in each of three ways
         self.on_commit: list[Callable[[], None]] = []  # each is called once
-        self.on_founding: list[Callable[[], None]] = []  # likewise
+        self.on_bootstrap: list[Callable[[], None]] = []  # likewise
         self.world.after(0, self._beat)
 
     def start(self, process: Process, drive: Drive, cluster: Cluster, votes: bool) -> Etcd:
@@ -114,9 +114,11 @@ class Log:
         self.etcds[process.name] = etcd
         return etcd
 
-    def cluster_founded(self, lineage: tuple[str, ...], trimmed: int, kept: list[bytes]) -> Cluster:
-        while self.on_founding:
-            self.world.after(0, self.on_founding.pop())
+    def cluster_bootstrapped(
+        self, lineage: tuple[str, ...], trimmed: int, kept: list[bytes]
+    ) -> Cluster:
+        while self.on_bootstrap:
+            self.world.after(0, self.on_bootstrap.pop())
         entries = [*self.cluster.entries[:trimmed], *kept]
         return self.clusters.setdefault(lineage, Cluster(lineage, entries, trimmed))
 
@@ -201,13 +203,13 @@ class Log:
         cluster = leader.cluster
         if not leader.folder.term and not is_first:
             cluster.term += 1
-            self._catch_up(leader, leader)  # the founding is on one disk before it is committed
+            self._catch_up(leader, leader)  # the bootstrap is on one disk before it is committed
             return
         cluster.leader, cluster.term = leader, cluster.term + 1
         self.world.note("ledger", leader.process.name, "leads in term", cluster.term)
         if cluster is not self.cluster:
             self.cluster = cluster
-            self.onlooker.founded(cluster.entries)
+            self.onlooker.bootstrapped(cluster.entries)
         self.world.seen["tail committed by an election"] += bool(leader.folder.tail)
         self._commit(list(leader.folder.tail))
         self._catch_up(leader, leader)

@@ -267,8 +267,13 @@ class Replay:
         steps = self.steps[start : closing.steps]
         subtotals: dict[str, bytes] = {}
         for step in steps:
-            summer, term = step.save.shard[0], (step.weight, self._gradients[step.index])
-            subtotals[summer] = self.trunk.add(subtotals.get(summer), [term])
+            partial_aggregator, term = (
+                step.save.shard[0],
+                (step.weight, self._gradients[step.index]),
+            )
+            subtotals[partial_aggregator] = self.trunk.add(
+                subtotals.get(partial_aggregator), [term]
+            )
         self._world.seen["round of several subtotals"] += len(subtotals) > 1
         total = self.trunk.add(None, [(1.0, subtotal) for subtotal in subtotals.values()])
         facts = round_facts(closing.version, steps, self.job.staleness_steps)

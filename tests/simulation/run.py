@@ -86,11 +86,12 @@ async def _awaited(alliance: Alliance, operator: Operator) -> list[str]:
     hospitals = [each.host for each in alliance.in_the_run(alliance.hospitals) if each.process]
     if awaited := hospitals or await operator.unsettled():
         return awaited
-    # The others cannot know yet that a server which has vanished will not be back with its copies.
+    # The others cannot know yet that a server which has vanished will not be back with its
+    # replicas.
     servers = [each.name for each in alliance.in_the_run(alliance.servers)]
     retired = alliance.oracle.replay.retired
     has_vanished = any(each.is_gone and each.name not in retired for each in alliance.servers)
-    return alliance.oracle.short_of_copies(servers) if has_vanished else []
+    return alliance.oracle.short_of_replicas(servers) if has_vanished else []
 
 
 def _check_gaps(alliance: Alliance, nemesis: Nemesis, stalled: Role) -> float:

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from splitledger.config.job import Job
 from splitledger.hospital.attempt import Attempts
 from splitledger.protocol.entries import Drain, encode
-from splitledger.protocol.messages import Borrow, FetchLog, Grant, Log
+from splitledger.protocol.messages import FetchLog, Grant, Log, Recompute
 from splitledger.protocol.ports import LinkError
 from tests.simulation.machines import Alliance
 from tests.simulation.network import FakeNetwork
@@ -29,14 +29,14 @@ def training_without_hospital_1() -> Iterator[Alliance]:
         alliance.end()
 
 
-def test_a_hospital_that_only_borrows_the_trunk_is_not_absent() -> None:
+def test_a_hospital_that_only_recomputes_the_trunk_is_not_absent() -> None:
     """One that is rebuilding its weights asks for no news until it has done a whole page."""
 
     async def rebuild(network: FakeNetwork) -> None:
         for hold_s in [0.0] * 5 + [1.4 * JOB.retire_after_s]:
             with contextlib.suppress(LinkError):
                 async with network.dial("trunk-2") as channel:  # not the server that retires
-                    await channel.send(Borrow(0, 32, backward=True))
+                    await channel.send(Recompute(0, 32, backward=True))
                     await channel.receive(Grant)
                     await asyncio.sleep(hold_s)
                     raise LinkError("it hangs up")

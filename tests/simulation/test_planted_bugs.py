@@ -16,21 +16,21 @@ from splitledger.hospital.history import History
 from splitledger.hospital.home import HomeServer
 from splitledger.hospital.node import Hospital
 from splitledger.hospital.snapshots import OwnParts
-from splitledger.hospital.standing import Standing
+from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import Store
 from splitledger.protocol.entries import Refuse, Refused, Saved
 from splitledger.protocol.lease import Lease
 from splitledger.protocol.room import Room
-from splitledger.protocol.rounds import by_summer
+from splitledger.protocol.rounds import by_partial_aggregator
 from splitledger.protocol.state import State
 from splitledger.storage.blobs import BlobStore
-from splitledger.trunk import copies, sums
-from splitledger.trunk.copies import Copies
+from splitledger.trunk import replicas, sums
+from splitledger.trunk.high_water_mark import HighWaterMarks
 from splitledger.trunk.peers import Peers
 from splitledger.trunk.repair import Repair
+from splitledger.trunk.replicas import Replicas
+from splitledger.trunk.replication import Replication
 from splitledger.trunk.sums import Sums
-from splitledger.trunk.testimony import Testimonies
-from splitledger.trunk.witnesses import Witnesses
 from tests.simulation.disk import Shelf
 from tests.simulation.ledger import FakeLedger
 from tests.simulation.run import AGAINST_THE_LEDGER, simulate
@@ -70,14 +70,14 @@ def without_waiting(patch: Patch, owner: type, name: str, result: object = None)
 # Durability.
 
 
-@breaks("durable", "witness")
+@breaks("durable", "replicated")
 def skipped_fsync(patch: Patch) -> None:
     patch.setattr(Shelf, "sync", lambda self: None)
 
 
 @breaks("durable")
-def copy_acknowledged_before_it_is_written(patch: Patch) -> None:
-    without_waiting(patch, Copies, "_store_here", result=True)
+def replica_acknowledged_before_it_is_written(patch: Patch) -> None:
+    without_waiting(patch, Replicas, "_store_here", result=True)
 
 
 @breaks("durable")
@@ -86,13 +86,13 @@ def vote_before_record(patch: Patch) -> None:
 
 
 @breaks("durable")
-def one_copy_will_do(patch: Patch) -> None:
-    patch.setattr(copies, "FEWEST_COPIES", 1)
+def one_replica_will_do(patch: Patch) -> None:
+    patch.setattr(replicas, "FEWEST_REPLICAS", 1)
 
 
 @breaks("durable")
 def round_proposed_before_its_sum_is_kept(patch: Patch) -> None:
-    without_waiting(patch, Copies, "keep_for_good")
+    without_waiting(patch, Replicas, "keep_for_good")
 
 
 @breaks("durable")
@@ -104,16 +104,16 @@ def gradients_dropped_before_their_step_is_decided(patch: Patch) -> None:
 
 @breaks("durable")
 def ledger_trimmed_before_it_is_archived(patch: Patch) -> None:
-    patch.setattr(Peers, "archived_on", lambda self, copies: self._archive.state.position)
+    patch.setattr(Peers, "archived_on", lambda self, replicas: self._archive.state.position)
 
 
-@breaks("witness")
-def told_before_witnessed(patch: Patch) -> None:
-    patch.setattr(Witnesses, "witnessed", property(lambda self: self._archive.durable))
+@breaks("replicated")
+def told_before_replicated(patch: Patch) -> None:
+    patch.setattr(Replication, "replicated", property(lambda self: self._archive.durable))
 
 
 @breaks("repair")
-def lost_copies_not_made_again(patch: Patch) -> None:
+def lost_replicas_not_made_again(patch: Patch) -> None:
     patch.setattr(Repair, "_refill", lambda *_: asyncio.sleep(0))
     patch.setattr(Repair, "settled", True)
 
@@ -129,21 +129,21 @@ def unreadable_blob_taken_for_damaged(patch: Patch) -> None:
         return data
 
 
-# The ledger's gate.
+# The ledger's supervisor.
 
 
-@breaks("durable", "witness", "crash", seeds=LEDGER_SEEDS)
-def testimony_without_a_fence(patch: Patch) -> None:
+@breaks("durable", "replicated", "crash", seeds=LEDGER_SEEDS)
+def high_water_mark_without_a_fence(patch: Patch) -> None:
     patch.setattr(FakeLedger, "fence", lambda self: None)
 
 
-@breaks("durable", "witness", "crash", seeds=LEDGER_SEEDS)
+@breaks("durable", "replicated", "crash", seeds=LEDGER_SEEDS)
 def order_to_retire_outlasts_its_command(patch: Patch) -> None:
-    @around(patch, Testimonies, "pass_on_retirement")
+    @around(patch, HighWaterMarks, "pass_on_retirement")
     async def _(true, self, operator, server):
         self.given_up = (*getattr(self, "given_up", ()), server)
 
-    @around(patch, Testimonies, "testify")
+    @around(patch, HighWaterMarks, "report_high_water_mark")
     def _(true, self, question):
         said = true(question)
         retired = (*said.retired_servers, *getattr(self, "given_up", ()))
@@ -157,7 +157,7 @@ def order_to_retire_outlasts_its_command(patch: Patch) -> None:
 def a_pause_not_heeded(patch: Patch) -> None:
     @around(patch, Hospital, "_may_submit")
     def _(true, self):
-        self.standing.paused = False
+        self.state.paused = False
         return true()
 
 
@@ -208,7 +208,7 @@ def apply_before_decision(patch: Patch) -> None:
         step = refused.step.id
         key = step.incarnation << 32 | step.sequence
         if gradient := self._ports.records.read("gradients", key):
-            self.standing.states[-1] = self._model.apply(self.standing.states[-1], gradient, 0.0)
+            self.state.states[-1] = self._model.apply(self.state.states[-1], gradient, 0.0)
         true(refused)
 
 
@@ -248,12 +248,12 @@ def late_steps_summed_at_full_weight(patch: Patch) -> None:
 
 @breaks("replay")
 def subtotals_added_in_another_order(patch: Patch) -> None:
-    patch.setattr(sums, "by_summer", lambda steps: by_summer(steps)[::-1])
+    patch.setattr(sums, "by_partial_aggregator", lambda steps: by_partial_aggregator(steps)[::-1])
 
 
 @breaks("replay", "crash")
 def rebuilt_on_the_newest_weights(patch: Patch) -> None:
-    patch.setattr(Standing, "state_after", lambda self, applied: self.states[-1])
+    patch.setattr(HospitalState, "state_after", lambda self, applied: self.states[-1])
 
 
 @breaks("snapshots")
@@ -268,10 +268,10 @@ def round_across_a_marker(patch: Patch) -> None:
 def part_written_from_older_weights(patch: Patch) -> None:
     @around(patch, OwnParts, "write")
     async def _(true, self, marked):
-        standing = self._store.standing
-        states, standing.states = standing.states, standing.states[:1]
+        state = self._store.state
+        states, state.states = state.states, state.states[:1]
         await true(marked)
-        standing.states = states
+        state.states = states
 
 
 # The boundary, memory and progress.

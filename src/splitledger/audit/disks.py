@@ -11,7 +11,7 @@ from typing import TypeVar
 import msgspec
 
 from splitledger.config.folder import RunFolder
-from splitledger.hospital.standing import Standing
+from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.steps import Blob, digest
@@ -58,22 +58,22 @@ def read_records(state: Path) -> dict[tuple[str, int], bytes]:
         return {(table, key): value for table, key, value in rows if (table, key) != OWNER_KEY}
 
 
-def read_standing(state: Path) -> Standing | DamagedError | None:
+def read_hospital_state(state: Path) -> HospitalState | DamagedError | None:
     """A hospital's checkpoint, or what is wrong with its records."""
     try:
         stored = read_records(state).get(("checkpoint", 0))
-        return msgspec.msgpack.decode(stored, type=Standing) if stored else None
+        return msgspec.msgpack.decode(stored, type=HospitalState) if stored else None
     except DamagedError as error:
         return error
     except msgspec.DecodeError as error:
         return DamagedError(f"{records_path(state)}: the checkpoint is unreadable: {error}")
 
 
-def read_markers(state: Path) -> Iterator[Standing]:
+def read_markers(state: Path) -> Iterator[HospitalState]:
     """Where a hospital stood at each snapshot's marker, as far as its records can be read."""
     with contextlib.suppress(DamagedError), contextlib.closing(RecordReader(state)) as records:
         for _, _, stored in records.rows("markers"):
-            yield msgspec.msgpack.decode(stored, type=Standing)
+            yield msgspec.msgpack.decode(stored, type=HospitalState)
 
 
 def parts_held(state: Path) -> list[int]:

@@ -21,7 +21,7 @@ from splitledger.protocol.entries import TRUNK, Admitted, Marked, Refused, Saved
 from splitledger.protocol.messages import Item
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.state import State
-from splitledger.protocol.steps import first_link, next_link
+from splitledger.protocol.steps import first_chain_hash, next_chain_hash
 from splitledger.storage.records import RecordReader
 from splitledger.trunk.archive import Logged
 
@@ -93,7 +93,9 @@ def read_facts(folder: RunFolder) -> Log:
 def decide(job: Job, run: str, rows: list[Logged], is_reported: bool = False) -> Log:
     state = State.initial(job, run)
     items = [
-        Item(state.position, state.link, fact) for row in rows for fact in state.read(row.entry)
+        Item(state.position, state.chain_hash, fact)
+        for row in rows
+        for fact in state.read(row.entry)
     ]
     return Log(state.grown(job), run, rows, items, state, state.finished and is_reported)
 
@@ -145,17 +147,17 @@ def _reaches(state: Path, position: int) -> bool:
 
 
 def _intact_rows(state: Path, run: str) -> list[Logged]:
-    """A server's copy of the log, up to the first gap, bad checksum or broken link."""
+    """A server's copy of the log, up to the first gap, bad checksum or broken hash chain."""
     rows: list[Logged] = []
-    link = first_link(run)
+    chain_hash = first_chain_hash(run)
     with (
         contextlib.suppress(DamagedError, msgspec.DecodeError),
         contextlib.closing(RecordReader(state)) as records,
     ):
         for _, position, value in records.rows("log"):
             row = decode_logged(value)
-            link = next_link(link, row.entry)
-            if (position, link) != (len(rows) + 1, row.link):
+            chain_hash = next_chain_hash(chain_hash, row.entry)
+            if (position, chain_hash) != (len(rows) + 1, row.chain_hash):
                 break
             rows.append(row)
     return rows

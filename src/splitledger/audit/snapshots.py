@@ -20,8 +20,8 @@ def load_part(folder: RunFolder, log: Log, number: int, party: str) -> bytes:
     """One party's weights and optimiser, as safetensors. `party` is a hospital, or `TRUNK`."""
     if not 0 <= number < len(log.state.snapshots):
         known = ", ".join(map(str, range(len(log.state.snapshots))))
-        mend = f"Use one of: {known}." if known else "Take one first."
-        raise BadInputError(f"{folder.root}: the run has no snapshot {number}. {mend}")
+        fix = f"Use one of: {known}." if known else "Take one first."
+        raise BadInputError(f"{folder.root}: the run has no snapshot {number}. {fix}")
     snapshot = log.state.snapshots[number]
     if not snapshot.complete:
         pending = describe_pending(log, number)

@@ -5,7 +5,7 @@ need when they run: a ledger member or `--help` should not wait for PyTorch, and
 be pinned before anything imports it.
 
 However a command fails, `main` ends it with one line and no traceback: with status 2 if the user
-has something to mend, and 1 otherwise.
+has something to fix, and 1 otherwise.
 """
 
 import errno

@@ -51,7 +51,7 @@ def provision(
 
 @app.command(rich_help_panel=_PANEL)
 def preflight(kit: Kit, as_json: AsJson = False) -> None:
-    """Check on a node's machine all that it will need, and say how to mend what is lacking."""
+    """Check on a node's machine all that it will need, and say how to fix what is lacking."""
     numerics.pin()
     from splitledger.operations.preflight import preflight
 

@@ -91,7 +91,7 @@ def drain(
     server: Server,
     wait_s: Annotated[float, typer.Option(min=0, help="How long to wait for it.")] = 600,
 ) -> None:
-    """Have a trunk server take no more steps, hand over its copies, and leave for good."""
+    """Have a trunk server take no more steps, hand over its replicas, and leave for good."""
     from splitledger.operations import orders
 
     folder = RunFolder(root)

@@ -66,7 +66,7 @@ def trunk(kit: Kit, form: Format = "text") -> None:
 
 @app.command(rich_help_panel=_PANEL)
 def ledger(kit: Kit, form: Format = "text") -> None:
-    """Run a ledger member: etcd, behind a gate."""
+    """Run a ledger member: etcd, under a supervisor."""
     with _started("ledger", kit, form) as config:
         from splitledger.ledger.member.process import run_member
 

@@ -98,7 +98,7 @@ def _check_job(job: Job, job_file: Path) -> None:
 
 
 def _check_scans(job: Job, folder: RunFolder) -> None:
-    """Fills the hospitals' caches too. The job may still be mended, as the run is not founded."""
+    """Fills the hospitals' caches too. The job may still be fixed, as the run has not begun."""
     problems = []
     for name in job.hospitals if job.data.findings else ():
         try:

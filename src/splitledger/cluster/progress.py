@@ -54,11 +54,11 @@ class Progress:
         while True:
             await self._changed.until(lambda: server.pid and not server.is_paused)
             pid = server.pid
-            status = await self._operator.inspect(server.name, seen := self._logbook.witnessed)
+            status = await self._operator.inspect(server.name, seen := self._logbook.replicated)
             self._answers[server.name] = pid, status
             if status:
-                if seen == self._logbook.witnessed and status.witnessed[0] > (seen or [0])[0]:
-                    self._logbook.witnessed = status.witnessed
+                if seen == self._logbook.replicated and status.replicated[0] > (seen or [0])[0]:
+                    self._logbook.replicated = status.replicated
                 self._note(server, status)
             await asyncio.sleep(_FRESH_S * len(self._servers) * random.uniform(0.5, 1.5))
 

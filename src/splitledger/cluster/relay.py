@@ -5,7 +5,8 @@ word, hang-ups included. They arrive when it heals, as TCP's retransmissions wou
 can come long after its sender gave up.
 
 A paced hospital has one `Wire` each way, which all its connections share. Each connection books a
-few milliseconds of it at a time, so they take turns and a tick never waits behind a whole payload.
+few milliseconds of it at a time, so they take turns and a keepalive never waits behind a whole
+payload.
 
 The launcher writes the `Plan` to our standard input, and then `Conditions` whenever they change.
 We end when it does.

@@ -24,7 +24,7 @@ def read_toml(path: Path, schema: type[T]) -> T:
     except OSError as error:
         raise BadInputError(f"{path}: {error.strerror}. Check the path.") from None
     except (tomllib.TOMLDecodeError, UnicodeDecodeError) as error:
-        raise BadInputError(f"{path}: not valid TOML: {error}. Mend the syntax there.") from None
+        raise BadInputError(f"{path}: not valid TOML: {error}. Fix the syntax there.") from None
     except msgspec.ValidationError as error:
         raise BadInputError(f"{path}: {_explain(str(error), schema)}") from None
 
@@ -43,15 +43,15 @@ def _without_none(value: Any) -> Any:
 
 
 def _explain(complaint: str, schema: type) -> str:
-    """Turns msgspec's complaint into `field: problem. Mend.`"""
+    """Turns msgspec's complaint into `field: problem. Fix.`"""
     problem, _, place = complaint.partition(" - at `$.")
     place = place.rstrip("`")
     prefix = f"{place}." if place else ""
     if unknown := re.fullmatch(r"Object contains unknown field `(.*)`", problem):
         keys = [field.name for field in _type_at(schema, place).fields]
         near = difflib.get_close_matches(unknown[1], keys, n=1)
-        mend = f"Did you mean `{near[0]}`?" if near else f"Use one of: {', '.join(keys)}."
-        return f"`{prefix}{unknown[1]}` is not a known key. {mend}"
+        fix = f"Did you mean `{near[0]}`?" if near else f"Use one of: {', '.join(keys)}."
+        return f"`{prefix}{unknown[1]}` is not a known key. {fix}"
     if missing := re.fullmatch(r"Object missing required field `(.*)`", problem):
         return f"`{prefix}{missing[1]}` is missing. Add it."
     if problem.startswith("Invalid enum value"):

@@ -123,7 +123,7 @@ class Job(Section, frozen=True, kw_only=True):
 
     @property
     def total_steps(self) -> int:
-        """As the run began. The rates follow from it, so a later hospital leaves it alone."""
+        """As the run began. Learning rates follow from it, so a later hospital leaves it alone."""
         return sum(map(self.steps_of, self.hospitals[: len(self.studies)]))
 
     @property
@@ -176,7 +176,7 @@ def batch_size(studies: int, batch: int) -> int:
 
 
 def check_members(table: str, names: Iterable[str]) -> None:
-    """Any two members may found a ledger, so with a fourth there could be two ledgers at once."""
+    """Any two members may bootstrap a ledger, so with a fourth there could be two at once."""
     for name in names:
         if name not in MEMBERS:
             raise ValueError(

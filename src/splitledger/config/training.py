@@ -18,9 +18,9 @@ class Training(Section, frozen=True, kw_only=True):
     round_steps: Annotated[int, Meta(ge=1)] | None = None
     staleness_steps: Annotated[int, Meta(ge=0)] | None = None
     optimiser: Optimiser = "muon"
-    bottom_rate: Rate | None = None  # a rate of 0 freezes its part
-    trunk_rate: Rate | None = None
-    head_rate: Rate | None = None
+    bottom_learning_rate: Rate | None = None  # a learning rate of 0 freezes its part
+    trunk_learning_rate: Rate | None = None
+    head_learning_rate: Rate | None = None
     momentum: Annotated[float, Meta(ge=0, lt=1)] | None = None
     weight_decay: Rate | None = None  # of the trunk's matrices
     schedule: Literal["decay", "constant"] = "decay"

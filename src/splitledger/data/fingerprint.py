@@ -79,8 +79,8 @@ class Fingerprint:
             try:
                 write_durably(self._path, msgspec.msgpack.encode(self._now))
             except OSError as error:
-                mend = "Let this user write there."
-                raise BadInputError(f"{self._path}: {error.strerror}. {mend}") from None
+                fix = "Let this user write there."
+                raise BadInputError(f"{self._path}: {error.strerror}. {fix}") from None
         for change in self.changes.values():
             log.info("accepted, as no saved step has read it: %s", change)
         self._kept, self.changes = self._now, {}

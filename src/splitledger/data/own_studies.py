@@ -110,7 +110,7 @@ class OwnStudies:
 
     def _check_overlap(self, is_folder: bool) -> None:
         if overlaps := list(split.overlaps(self.training, self.held_out, self.known)):
-            mend = (
+            fix = (
                 "Give all of a patient's studies, and all copies of a scan, the same `held_out`, "
                 f"or remove that column to have them divided by patient. {_OVERRULE}"
                 if is_folder
@@ -118,7 +118,7 @@ class OwnStudies:
             )
             heading = (
                 f"{self.origin}: {len(overlaps):,} of {self._hospital}'s held-out studies overlap "
-                f"with those to train on, so its score would be too good. {mend}"
+                f"with those to train on, so its score would be too good. {fix}"
             )
             raise BadInputError("\n  ".join([heading, *overlaps]))
 
@@ -127,20 +127,20 @@ class OwnStudies:
         has, spare = len(self.training), len(self.held_out)
         is_by_share = any(study.is_held_out is None for study in self._listed)
         if not spare:
-            mend = "Hold some out to score on."
+            fix = "Hold some out to score on."
             if is_by_share:
-                mend = f"Raise `scans.held_out_share` to take a whole patient. {_OVERRULE}"
-            raise BadInputError(f"{self.origin}: no study is held out. {mend}")
+                fix = f"Raise `scans.held_out_share` to take a whole patient. {_OVERRULE}"
+            raise BadInputError(f"{self.origin}: no study is held out. {fix}")
         if has != wanted:
-            mend = f"add {wanted - has:,}" if has < wanted else f"hold out {has - wanted:,} more"
+            fix = f"add {wanted - has:,}" if has < wanted else f"hold out {has - wanted:,} more"
             if is_by_share and wanted < has + spare:
                 share = 1 - wanted / (has + spare)
                 fits = len(split.divide(self._listed, self.known, share)[0]) == wanted
-                mend = f"set `scans.held_out_share = {share:.7g}`" if fits else _BY_HAND
+                fix = f"set `scans.held_out_share = {share:.7g}`" if fits else _BY_HAND
             raise BadInputError(
                 f"{self.origin}: {self._hospital} has {has:,} studies to train on, beside "
                 f"{spare:,} held out, but the job's `studies` says {wanted:,}. "
-                f"Either {mend}, or have the job say {has}."
+                f"Either {fix}, or have the job say {has}."
             )
 
     def _read(self, studies: list[Study], indices: Indices) -> Batch:

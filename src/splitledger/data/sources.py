@@ -60,8 +60,8 @@ def list_folder(scans: Scans, findings: tuple[str, ...], shape: Shape) -> Listin
         elif name in studies:
             problems.append(f"{place}: an earlier row has this file too. Remove one.")
         elif not (os.access(path, os.R_OK) and path.is_file()):
-            mend = "Put it there for this user to read, or remove the row."
-            problems.append(f"{place}: no such file in {folder}. {mend}")
+            fix = "Put it there for this user to read, or remove the row."
+            problems.append(f"{place}: no such file in {folder}. {fix}")
         else:
             studies[name] = Study(
                 name,
@@ -131,7 +131,7 @@ def list_dataset(scans: Scans, hospital: str, findings: tuple[str, ...], shape: 
                     raise ValueError("it differs each time: move augmentation into the bottom")
                 studies.append(Study(name, labels, is_held_out, decode, None))
             except Exception as error:
-                problems.append(f"{name}: {why(error)}. Mend it, or leave it out.")
+                problems.append(f"{name}: {why(error)}. Fix it, or leave it out.")
     return Listing(origin, studies, problems)
 
 
@@ -147,7 +147,7 @@ def datasets(scans: Scans, hospital: str, origin: str) -> list[tuple[str, bool |
             training, held_out = made
             found = [("item", False, training), ("held-out item", True, held_out)]
         for _, _, dataset in found:
-            len(dataset)  # one without a length fails here, where the mend is said
+            len(dataset)  # one without a length fails here, where the fix is said
         return found
     except Exception as error:
         raise BadInputError(

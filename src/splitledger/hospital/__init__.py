@@ -2,7 +2,7 @@
 
 * One step: `attempt.py` takes it through a trunk server, which `servers.py` chooses.
 * All that leaves: `boundary.py` checks it, and `egress.py` records it.
-* What it knows: `standing.py`, which `store.py` keeps on disk and `rebuilding.py` computes again.
+* What it knows: `state.py`, which `store.py` keeps on disk and `rebuilding.py` computes again.
 * Beside steps: `home.py` fetches news and proposes entries; `snapshots.py`; `scoring.py`.
 * For its own people: `history.py` and `diary.py` say what happened, `gauges.py` how it is doing.
   `progress.py` takes the history through a loss of power.

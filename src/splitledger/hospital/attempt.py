@@ -75,9 +75,9 @@ class Attempts:
             traceback.clear_frames(error.__traceback__)  # which hold the step's buffers
         await its_turn.wait()
         attempt.uplink_free.set()
-        standing = self._store.standing
+        state = self._store.state
         # A `Refuse` counts only at the cursor, so the earlier steps must be decided first.
-        await self._changed.until(lambda: standing.sequence >= attempt.step.id.sequence)
+        await self._changed.until(lambda: state.sequence >= attempt.step.id.sequence)
         refuse = self._store.signer.signed(Refuse(attempt.step, reason))
         return await self._home.propose(refuse, lambda: attempt.is_decided)
 
@@ -95,7 +95,7 @@ class Attempts:
         try:
             async with self._boundary.exchange(server, studies) as exchange:
                 with self._waits.on("room on a trunk server"):
-                    ask = Ask(step, self._store.standing.position)
+                    ask = Ask(step, self._store.state.position)
                     await exchange.ask(self._store.signer.signed(ask))
                 began_s = now_s()  # the wait for room says more of the pace than of this server
                 try:

@@ -23,7 +23,6 @@ from splitledger.protocol.messages import (
     Ask,
     AskRevoked,
     AskSnapshots,
-    Borrow,
     Done,
     Failure,
     FeatureGradient,
@@ -32,6 +31,7 @@ from splitledger.protocol.messages import (
     Grant,
     News,
     Propose,
+    Recompute,
     Revoked,
     Snapshots,
     Vote,
@@ -45,7 +45,7 @@ from splitledger.protocol.steps import StepId, digest
 
 Outgoing = (
     Ask
-    | Borrow
+    | Recompute
     | Activations
     | FeatureGradient
     | Vote
@@ -150,7 +150,7 @@ class Exchange:
         # What the server says that it read and computed, once the pass has turned back.
         self.version, self.trunk_digest = 0, b""
 
-    async def ask(self, request: Ask | Borrow) -> None:
+    async def ask(self, request: Ask | Recompute) -> None:
         await self._outlet.send(request)
         reach("hospital.asked")
         await self._channel.receive(Grant)
@@ -218,7 +218,7 @@ class Boundary:
         """The features that this version of the trunk gives, for studies that are not trained."""
         studies = len(activations.data) // self._cut.activation_bytes
         async with self.exchange(server, studies) as exchange:
-            await exchange.ask(Borrow(version, studies, backward=False))
+            await exchange.ask(Recompute(version, studies, backward=False))
             await exchange.upload(activations)
             return bytes(await exchange.features())
 
@@ -248,7 +248,7 @@ class Boundary:
     async def _dial(
         self, server: str, payload_bytes: dict[type, int]
     ) -> AsyncIterator[tuple[Outlet, Channel]]:
-        """Every conversation ends, even with a server that ticks for ever and says nothing."""
+        """Every conversation ends, even with a server that sends only keepalives for ever."""
         is_pass = bool(payload_bytes)
         try:
             async with asyncio.timeout(self._longest_s), self._network.dial(server) as channel:

@@ -9,7 +9,7 @@ from pathlib import Path
 from splitledger.concurrency import Waits
 from splitledger.config.node import NodeConfig
 from splitledger.hospital.diary import DiaryFiles
-from splitledger.hospital.standing import Standing
+from splitledger.hospital.state import HospitalState
 from splitledger.monitoring.metrics import Metrics
 from splitledger.storage.files import write_durably
 from splitledger.transport.trust import Trust
@@ -23,7 +23,7 @@ _WRITE_EVERY_S = 10.0
 class Gauges:
     _path: Path
     _config: NodeConfig
-    _standing: Standing
+    _state: HospitalState
     _diary: DiaryFiles
     _trust: Trust
     _waits: Waits
@@ -45,12 +45,12 @@ class Gauges:
 
     def _exposition(self) -> bytes:
         metrics = Metrics("splitledger_site", run=self._config.run, hospital=self._config.name)
-        standing, diary, expires = self._standing, self._diary, self._trust.own.expires.timestamp()
+        state, diary, expires = self._state, self._diary, self._trust.own.expires.timestamp()
         metrics.gauge("written_timestamp_seconds", "When this file was written", time.time())
-        metrics.gauge("job_steps", "Its steps in the job", standing.batches.total)
-        metrics.gauge("saved_steps", "Saved steps that its weights hold", standing.batches.saved)
-        metrics.gauge("paused", "1 if the operator has paused the run", standing.paused)
-        metrics.gauge("done", "1 if it has nothing left to do", standing.scored)
+        metrics.gauge("job_steps", "Its steps in the job", state.batches.total)
+        metrics.gauge("saved_steps", "Saved steps that its weights hold", state.batches.saved)
+        metrics.gauge("paused", "1 if the operator has paused the run", state.paused)
+        metrics.gauge("done", "1 if it has nothing left to do", state.scored)
         metrics.gauge("waiting", "1 if it is held up", bool(self._waits.describe()))
         metrics.gauge("certificate_expiry_timestamp_seconds", "When that expires", expires)
         for event in ("submitted", "saved", "refused"):

@@ -98,10 +98,10 @@ class Hospital:
         self._open: dict[StepId, tuple[Attempt, asyncio.Task[None]]] = {}
 
         self._store = store = Store(name, run, job, model, secret, ports.records)
-        self.standing = standing = store.standing
+        self.state = state = store.state
         self._history = History(run, ports.diary)
         network, workers, waits = ports.network, ports.passes, ports.waits
-        network.learn(standing.addresses)
+        network.learn(state.addresses)
         self._servers = servers = Servers(network, ports.chance)
         self.boundary = boundary = Boundary(
             name, network, ports.egress, model.cut, job.lease_s, policy
@@ -110,17 +110,17 @@ class Hospital:
         self._attempts = Attempts(
             job, model, workers, store, boundary, servers, home, changed, waits
         )
-        self._rebuilder = Rebuilder(job, model, workers, standing, boundary, home)
+        self._rebuilder = Rebuilder(job, model, workers, state, boundary, home)
         self._refusals = Refusals(changed, waits)
         self._parts = OwnParts(name, ports.parts, store, home, changed)
         self._scorer = Scorer(
-            name, job, policy, model, workers, standing, store.signer, home, ports.diary, changed
+            name, job, policy, model, workers, state, store.signer, home, ports.diary, changed
         )
 
     async def run(self) -> None:
         """Returns when its part of the final snapshot is filed and its model is scored."""
-        self._require_own_key(self.standing.key)
-        await self._history.resume(self.standing.cursor(self._name))  # even if it has finished
+        self._require_own_key(self.state.key)
+        await self._history.resume(self.state.cursor(self._name))  # even if it has finished
         await race(self._train_or_report(), self._history.keep_writing())
 
     async def _train_or_report(self) -> None:
@@ -131,10 +131,10 @@ class Hospital:
             raise
 
     async def _train(self) -> None:
-        for snapshot in sorted(self.standing.parts):
+        for snapshot in sorted(self.state.parts):
             if not await self._parts.restore(snapshot):
                 await self._remake_part(snapshot)
-        if self.standing.scored:
+        if self.state.scored:
             return
         async with self._tasks, self._rebuilder, contextlib.AsyncExitStack() as ending:
             ending.callback(self._end_rebuild_wait)
@@ -167,8 +167,8 @@ class Hospital:
     async def _take_part(self) -> None:
         await self._changed.until(lambda: self._is_caught_up)
         while not self._has_joined:
-            await self._join(self.standing.incarnation)
-        self._ports.accept_studies(self.standing.batches)
+            await self._join(self.state.incarnation)
+        self._ports.accept_studies(self.state.batches)
         await race(self._submit(), self._parts.keep_filing())
 
     async def _join(self, last: int) -> None:
@@ -176,15 +176,15 @@ class Hospital:
         join = self._store.signer.signed(
             Join(self._name, last + 1, self._nonce, self._history.left_open(last), voucher)
         )
-        await self._home.propose(join, lambda: self.standing.incarnation > last)
+        await self._home.propose(join, lambda: self.state.incarnation > last)
 
     async def _submit(self) -> None:
-        standing, uplink_free = self.standing, asyncio.Event()
+        state, uplink_free = self.state, asyncio.Event()
         uplink_free.set()
         for sequence in itertools.count():
             await self._changed.until(self._may_submit)
-            step = Step(StepId(self._name, standing.incarnation, sequence), self._next_batch())
-            attempt = Attempt(step, standing.states[-1], standing.applied)
+            step = Step(StepId(self._name, state.incarnation, sequence), self._next_batch())
+            attempt = Attempt(step, state.states[-1], state.applied)
             self._history.submitted(step)
             reach("hospital.submitted")
             task = self._tasks.create_task(self._make(attempt, uplink_free))
@@ -203,11 +203,11 @@ class Hospital:
         await both(give_turn(), self._attempts.make(attempt, its_turn))
 
     def _may_submit(self) -> bool:
-        most = min(self._job.in_flight, self.standing.batches.left)
-        return len(self._open) < most and not self.standing.paused
+        most = min(self._job.in_flight, self.state.batches.left)
+        return len(self._open) < most and not self.state.paused
 
     def _next_batch(self) -> int:
-        batches = self.standing.batches
+        batches = self.state.batches
         taken = {attempt.step.batch for attempt, _ in self._open.values()}
         untaken = (batch for batch in range(batches.below, batches.total) if batch not in taken)
         return next(filter(batches.needs, untaken))
@@ -215,12 +215,12 @@ class Hospital:
     # Hearing what was decided.
 
     async def _follow(self) -> None:
-        standing = self.standing
+        state = self.state
         while True:
             asked_s = now_s()
             await self._history.sync()
-            news = await self._home.news(Follow(standing.heard, standing.position, standing.link))
-            standing.addresses = news.addresses
+            news = await self._home.news(Follow(state.heard, state.position, state.chain_hash))
+            state.addresses = news.addresses
             self._ports.network.learn(news.addresses)
             self._servers.heard(news.loads)
             await self._hear(news.items)
@@ -232,15 +232,15 @@ class Hospital:
             await asyncio.sleep(max(0, asked_s + _FOLLOW_S - now_s()))
 
     async def _hear(self, items: Iterable[Item]) -> None:
-        standing, self._unheard = self.standing, collections.deque(items)
+        state, self._unheard = self.state, collections.deque(items)
         while self._unheard:
             item = self._unheard.popleft()
-            if not standing.can_follow(item, self._name) or self._is_forged(item):
+            if not state.can_follow(item, self._name) or self._is_forged(item):
                 await self._distrust_home()
                 break
             await self._act_on(item)
-            standing.heard += 1
-            standing.position, standing.link = item.position, item.link
+            state.heard += 1
+            state.position, state.chain_hash = item.position, item.chain_hash
             self._changed.notify()
             if isinstance(item.fact, Marked):
                 await self._checkpoint(item.fact.snapshot)
@@ -275,13 +275,13 @@ class Hospital:
 
     async def _apply(self, saved: Saved) -> None:
         """The one place where a hospital's weights change."""
-        standing, save = self.standing, saved.save
+        hospital_state, save = self.state, saved.save
         reach("hospital.told")
         gradient = self._store.gradient(save) or await self._recompute(save)
         state = await self._ports.updates.run(
-            self._model.apply, standing.states[-1], gradient, saved.progress
+            self._model.apply, hospital_state.states[-1], gradient, saved.progress
         )
-        standing.add_step(save.step.batch, state, self._job.in_flight)
+        hospital_state.add_step(save.step.batch, state, self._job.in_flight)
         reach("hospital.applied")
         if attempt := self._close(save.step, cancel=False):
             self._ports.diary.note_loss(saved.index, attempt.loss)
@@ -305,8 +305,8 @@ class Hospital:
 
     async def _report_ahead(self, patience_s: float = 0.0) -> None:
         """Reads on in the feed for the outcomes of open steps alone. It applies nothing."""
-        standing, more, until_s = self.standing, True, now_s() + patience_s
-        follow = Follow(standing.heard, standing.position, standing.link)
+        state, more, until_s = self.state, True, now_s() + patience_s
+        follow = Follow(state.heard, state.position, state.chain_hash)
         while self._history.open and (more or now_s() < until_s):
             news = await self._home.news(follow)
             for item in news.items:
@@ -314,7 +314,7 @@ class Hospital:
                     await self._distrust_home()
                     break
                 self._history.hear(item.fact)
-                follow = Follow(follow.heard + 1, item.position, item.link)
+                follow = Follow(follow.heard + 1, item.position, item.chain_hash)
             more = news.more
             await asyncio.sleep(_FOLLOW_S)
         await self._history.sync()
@@ -336,7 +336,7 @@ class Hospital:
 
     def _close(self, step: Step, cancel: bool) -> Attempt | None:
         """Moves the cursor past a decided step. Returns its attempt, if this process made it."""
-        self.standing.sequence = step.id.sequence + 1
+        self.state.sequence = step.id.sequence + 1
         if step.id not in self._open:
             return None
         attempt, task = self._open.pop(step.id)
@@ -350,8 +350,8 @@ class Hospital:
         if self._has_joined:
             raise FencedError("Another process has joined as this hospital, so this one stops.")
         self._require_own_key(joined.key)
-        self.standing.key = joined.key
-        self.standing.incarnation, self.standing.sequence = joined.incarnation, 0
+        self.state.key = joined.key
+        self.state.incarnation, self.state.sequence = joined.incarnation, 0
         self._has_joined = joined.nonce == self._nonce
 
     def _require_own_key(self, logged: bytes) -> None:
@@ -371,9 +371,9 @@ class Hospital:
         self._note_pause(admitted.paused)
 
     def _note_pause(self, paused: bool) -> None:
-        if paused != self.standing.paused:
+        if paused != self.state.paused:
             log.info("the operator has %s the run", "paused" if paused else "resumed")
-        self.standing.paused = paused
+        self.state.paused = paused
 
     async def _checkpoint(self, snapshot: int | None = None) -> None:
         await self._history.sync()  # no fact before a checkpoint is ever heard again

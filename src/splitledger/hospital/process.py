@@ -76,15 +76,13 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
             )
             work = [hospital.run(), keep_up(network, waits, hospital.boundary.revoked)]
             if fingerprint:
-                saved = hospital.standing.batches
+                saved = hospital.state.batches
                 fingerprint.require_unread(saved)  # as one that has finished does not join again
                 work.append(fingerprint.keep_noting(saved, job.batches_of(config.name)))
             if metrics_file:
                 from splitledger.hospital.gauges import Gauges  # Prometheus is slow to import
 
-                gauges = Gauges(
-                    metrics_file, config, hospital.standing, diary, network.trust, waits
-                )
+                gauges = Gauges(metrics_file, config, hospital.state, diary, network.trust, waits)
                 work.append(gauges.keep_writing())
             await race(*work)
             log.info("its work is done, and its part of the final snapshot is filed")

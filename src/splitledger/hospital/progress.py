@@ -3,7 +3,7 @@
 Lines go first into a *progress record* beside the history, with the offset at which they belong
 and the steps that are then open. Once that is synced, they are written into the history, which is
 synced only now and then. A hospital that starts writes the record's lines again at their offset:
-that changes nothing if they are there, and mends the history if they are missing or torn. So the
+that changes nothing if they are there, and repairs the history if they are missing or torn. So the
 history is never read, and a batch of lines costs one sync.
 
 The record's file has two slots, written in turn, so a torn write leaves the record before it.
@@ -57,7 +57,7 @@ class HistoryFile:
         self._record: _Record
 
     def resume(self) -> bytes:
-        """Mends the history, and returns the open steps that were last given to `append`."""
+        """Repairs the history, and returns the open steps that were last given to `append`."""
         sync_folder(self._path.parent)
         size_bytes = os.fstat(self._history).st_size
         found = [record for slot in (0, 1) if (record := self._read(slot))]

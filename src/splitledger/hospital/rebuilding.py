@@ -14,9 +14,9 @@ from splitledger.concurrency import stop
 from splitledger.config.job import Job
 from splitledger.hospital.boundary import Boundary, begin_pass
 from splitledger.hospital.home import HomeServer
-from splitledger.hospital.standing import Standing
+from splitledger.hospital.state import HospitalState
 from splitledger.protocol.entries import Save
-from splitledger.protocol.messages import Borrow
+from splitledger.protocol.messages import Recompute
 from splitledger.protocol.models import HospitalModel, NonFiniteError
 from splitledger.protocol.ports import Workers
 
@@ -31,7 +31,7 @@ class Rebuilder(contextlib.AbstractAsyncContextManager["Rebuilder"]):
     _job: Job
     _model: HospitalModel
     _workers: Workers
-    _standing: Standing
+    _state: HospitalState
     _boundary: Boundary
     _home: HomeServer
 
@@ -42,7 +42,7 @@ class Rebuilder(contextlib.AbstractAsyncContextManager["Rebuilder"]):
         """`save` is the next to be applied, and `later` are those to be asked for after it."""
         self._begin(save)
         for each in later:
-            if len(self._begun) >= self._job.in_flight or not self._standing.can_compute(each):
+            if len(self._begun) >= self._job.in_flight or not self._state.can_compute(each):
                 break
             self._begin(each)
         return await self._begun.pop(save)
@@ -53,7 +53,7 @@ class Rebuilder(contextlib.AbstractAsyncContextManager["Rebuilder"]):
 
     def _begin(self, save: Save) -> None:
         if save not in self._begun:
-            state = self._standing.state_after(save.private_version)
+            state = self._state.state_after(save.private_version)
             self._begun[save] = asyncio.create_task(self._compute(save, state))
 
     async def _compute(self, save: Save, state: bytes) -> Recomputed:
@@ -64,7 +64,7 @@ class Rebuilder(contextlib.AbstractAsyncContextManager["Rebuilder"]):
         async def through(server: str) -> Recomputed:
             own, activations = await run(begin_pass, self._model, state, step.batch)
             async with self._boundary.exchange(server, studies) as exchange:
-                await exchange.ask(Borrow(save.version, studies, backward=True))
+                await exchange.ask(Recompute(save.version, studies, backward=True))
                 await exchange.upload(activations)
                 feature_gradient = await run(own.turn, await exchange.features())
                 activation_gradient = await exchange.turn_back(feature_gradient)

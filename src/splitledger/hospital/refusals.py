@@ -18,8 +18,8 @@ _FIXES: dict[Reason, str] = {
 class UntrainableError(FatalError):
     def __init__(self, batch: int) -> None:
         super().__init__(
-            f"Batch {batch} gave a non-finite loss or gradient {NON_FINITE_TRIES} times. Mend its "
-            "studies and start again, or start a run with lower rates."
+            f"Batch {batch} gave a non-finite loss or gradient {NON_FINITE_TRIES} times. Fix its "
+            "studies and start again, or start a run with lower learning rates."
         )
         self.batch = batch
 

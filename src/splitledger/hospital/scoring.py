@@ -12,7 +12,7 @@ from splitledger.config.job import Job
 from splitledger.config.policy import Policy
 from splitledger.hospital.boundary import Parcel
 from splitledger.hospital.home import HomeServer, PrunedError
-from splitledger.hospital.standing import Standing
+from splitledger.hospital.state import HospitalState
 from splitledger.protocol.entries import Score
 from splitledger.protocol.models import HospitalModel, NonFiniteError
 from splitledger.protocol.ports import Diary, Workers
@@ -28,7 +28,7 @@ class Scorer:
     _policy: Policy
     _model: HospitalModel
     _workers: Workers
-    _standing: Standing
+    _state: HospitalState
     _signer: Signer
     _home: HomeServer
     _diary: Diary
@@ -40,24 +40,24 @@ class Scorer:
 
     def note_step(self, version: int) -> None:
         """A step that read this version of the trunk was just applied, and may end an epoch."""
-        epochs, into_next = divmod(self._standing.applied, self._job.batches_of(self._hospital))
+        epochs, into_next = divmod(self._state.applied, self._job.batches_of(self._hospital))
         if not into_next and epochs < self._job.epochs:
-            self._waiting.append((epochs, version, self._standing.states[-1]))
+            self._waiting.append((epochs, version, self._state.states[-1]))
 
     async def run(self) -> None:
         """Returns when the hospital's part of the final snapshot is filed and scored."""
-        standing = self._standing
+        state = self._state
 
         def is_over() -> bool:
-            return standing.final_version is not None and not standing.unfiled
+            return state.final_version is not None and not state.unfiled
 
         while self._waiting or not is_over():
             await self._changed.until(lambda: self._waiting or is_over())
             if self._waiting:
                 await self._score(*self._waiting.popleft(), final=False)
-        assert standing.final_version is not None
-        await self._score(self._job.epochs, standing.final_version, standing.states[-1], final=True)
-        standing.scored = True
+        assert state.final_version is not None
+        await self._score(self._job.epochs, state.final_version, state.states[-1], final=True)
+        state.scored = True
 
     async def _score(self, epochs: int, version: int, state: bytes, final: bool) -> None:
         """A bad held-out study, or a version that was pruned meanwhile, costs only a score."""

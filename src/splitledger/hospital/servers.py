@@ -12,7 +12,7 @@ import random
 from splitledger.concurrency import now_s
 from splitledger.protocol.ports import Network
 
-SHUN_S = 3.0  # by then the other servers have noticed too, and no longer list it as ready
+SUSPECT_S = 3.0  # by then the other servers have noticed too, and no longer list it as ready
 FORGET_S = 30.0  # after which a server that was slow gets another chance
 FAVOURITES = 8
 DRAWN = 3
@@ -73,7 +73,7 @@ class Servers:
         return best
 
     def _trusted(self) -> list[str]:
-        since_s = now_s() - SHUN_S
+        since_s = now_s() - SUSPECT_S
         return [name for name in self._loads if self._failed_s.get(name, -1e18) < since_s]
 
     def _usual_s(self, server: str) -> float:

@@ -27,33 +27,33 @@ class OwnParts:
     _changed: Signal
 
     async def write(self, marked: Marked) -> None:
-        standing = self._store.standing
-        await self._files.write(marked.snapshot, standing.states[-1])
+        state = self._store.state
+        await self._files.write(marked.snapshot, state.states[-1])
         reach("hospital.part-written")
-        standing.parts[marked.snapshot] = self._store.digest(standing.states[-1])
-        standing.unfiled.append(marked.snapshot)
+        state.parts[marked.snapshot] = self._store.digest(state.states[-1])
+        state.unfiled.append(marked.snapshot)
         if marked.final:
-            standing.final_snapshot = marked.snapshot
+            state.final_snapshot = marked.snapshot
 
     async def keep_filing(self) -> None:
-        standing = self._store.standing
+        state = self._store.state
         while True:
-            await self._changed.until(lambda: standing.unfiled)
-            await self._file(standing.unfiled[0])
+            await self._changed.until(lambda: state.unfiled)
+            await self._file(state.unfiled[0])
 
     def note_filed(self, filed: Filed) -> None:
-        standing, part = self._store.standing, filed.part
+        state, part = self._store.state, filed.part
         if part.party == TRUNK:
-            if part.snapshot == standing.final_snapshot:
-                standing.final_version = filed.version
-        elif part.digest == standing.parts[part.snapshot]:
-            standing.unfiled.remove(part.snapshot)
+            if part.snapshot == state.final_snapshot:
+                state.final_version = filed.version
+        elif part.digest == state.parts[part.snapshot]:
+            state.unfiled.remove(part.snapshot)
         else:
             raise FatalError(f"This hospital's weights differ from its snapshot {part.snapshot}.")
 
     async def restore(self, snapshot: int) -> bool:
         """Writes a bad part again from its marker's record. Returns whether it is now whole."""
-        store, expected = self._store, self._store.standing.parts[snapshot]
+        store, expected = self._store, self._store.state.parts[snapshot]
         if store.digest(await self._files.read(snapshot) or b"") == expected:
             return True
         log.warning("its part of snapshot %d is missing or damaged, and is made again", snapshot)
@@ -64,8 +64,8 @@ class OwnParts:
         return True
 
     async def _file(self, snapshot: int) -> None:
-        standing = self._store.standing
-        part = Part(snapshot, self._hospital, standing.incarnation, standing.parts[snapshot])
+        state = self._store.state
+        part = Part(snapshot, self._hospital, state.incarnation, state.parts[snapshot])
         await self._home.propose(
-            self._store.signer.signed(part), lambda: snapshot not in standing.unfiled
+            self._store.signer.signed(part), lambda: snapshot not in state.unfiled
         )

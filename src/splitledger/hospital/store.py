@@ -1,4 +1,4 @@
-"""What a hospital keeps on its disk: a checkpoint of its standing, and the gradients since.
+"""What a hospital keeps on its disk: a checkpoint of its state, and the gradients since.
 
 All of it follows from the hospital's studies, its secret and its feed of facts. The disk only saves
 time. So there is one way to recover, whether the disk is current, old, empty or damaged: take what
@@ -11,13 +11,13 @@ from collections.abc import Callable, Iterator
 import msgspec
 
 from splitledger.config.job import Job
-from splitledger.hospital.standing import MOST_SNAPSHOTS, Standing
+from splitledger.hospital.state import MOST_SNAPSHOTS, HospitalState
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import Save, encode
 from splitledger.protocol.models import HospitalModel
 from splitledger.protocol.ports import DamagedError, Records
 from splitledger.protocol.signatures import Signer
-from splitledger.protocol.steps import StepId, first_link, private_digest
+from splitledger.protocol.steps import StepId, first_chain_hash, private_digest
 
 CHECKPOINT_FACTS = 32
 TABLES = ("checkpoint", "gradients", "markers")
@@ -29,15 +29,15 @@ class Store:
     ) -> None:
         self._secret = secret
         self._records = records
-        self._seed: Callable[[], Standing] = lambda: Standing(
-            Batches(job.steps_of(name)), [model.initial_state()], first_link(run)
+        self._seed: Callable[[], HospitalState] = lambda: HospitalState(
+            Batches(job.steps_of(name)), [model.initial_state()], first_chain_hash(run)
         )
         self.signer = Signer(secret, run)
         if stored := records.read("checkpoint", 0):
-            self.standing = msgspec.msgpack.decode(stored, type=Standing)
+            self.state = msgspec.msgpack.decode(stored, type=HospitalState)
         else:
-            self.standing = self._before(MOST_SNAPSHOTS)
-        self._checkpointed = self.standing.heard
+            self.state = self._before(MOST_SNAPSHOTS)
+        self._checkpointed = self.state.heard
         self._is_rewound = False
         self.last_marker = -1  # the snapshot whose marker it last put on the disk
 
@@ -54,15 +54,15 @@ class Store:
         stored = self._read("gradients", _key(step.incarnation, step.sequence))
         return stored if stored and self.digest(stored) == save.private_digest else None
 
-    def marker(self, snapshot: int) -> Standing | None:
+    def marker(self, snapshot: int) -> HospitalState | None:
         """Where the hospital stood at this snapshot's marker."""
         stored = self._read("markers", snapshot)
-        return msgspec.msgpack.decode(stored, type=Standing) if stored else None
+        return msgspec.msgpack.decode(stored, type=HospitalState) if stored else None
 
     @contextlib.contextmanager
     def rewound(self, snapshot: int) -> Iterator[None]:
         """Stands before this snapshot for a while. Its checkpoint stays as it is meanwhile."""
-        present = msgspec.structs.replace(self.standing)
+        present = msgspec.structs.replace(self.state)
         self._stand_at(self._before(snapshot))
         self._is_rewound, self.last_marker = True, -1
         try:
@@ -71,13 +71,13 @@ class Store:
             self._stand_at(present)
             self._is_rewound = False
 
-    def _stand_at(self, other: Standing) -> None:
-        """In place, as the hospital's other parts hold on to `standing`."""
+    def _stand_at(self, other: HospitalState) -> None:
+        """In place, as the hospital's other parts hold on to `hospital_state`."""
         for field, value in msgspec.structs.asdict(other).items():
-            setattr(self.standing, field, value)
+            setattr(self.state, field, value)
         self._checkpointed = other.heard
 
-    def _before(self, snapshot: int) -> Standing:
+    def _before(self, snapshot: int) -> HospitalState:
         markers = filter(None, map(self.marker, reversed(range(snapshot))))
         return next(markers, None) or self._seed()
 
@@ -89,17 +89,17 @@ class Store:
 
     @property
     def is_checkpoint_due(self) -> bool:
-        is_due = self.standing.heard - self._checkpointed >= CHECKPOINT_FACTS
+        is_due = self.state.heard - self._checkpointed >= CHECKPOINT_FACTS
         return is_due and not self._is_rewound
 
     async def checkpoint(self, snapshot: int | None = None) -> None:
         """The one at a snapshot's marker is kept. Once history is pruned, replay begins there."""
-        standing = self.standing
-        self._checkpointed = standing.heard
-        decided = ("gradients", _key(standing.incarnation, standing.sequence))
+        state = self.state
+        self._checkpointed = state.heard
+        decided = ("gradients", _key(state.incarnation, state.sequence))
         keys = [] if self._is_rewound else [("checkpoint", 0)]
         keys += [] if snapshot is None else [("markers", snapshot)]
-        stored = encode(standing)
+        stored = encode(state)
         rows = [(*key, stored) for key in keys]
         await self._records.write(rows, drop_below=None if self._is_rewound else decided)
         if snapshot is not None:

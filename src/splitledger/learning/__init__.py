@@ -4,7 +4,7 @@ Start with `hospital.py` and `trunk.py`, which are the two sides of a step in Py
 implement `protocol/models.py`: pure functions from bytes to bytes. The rest serves those two:
 
     the network     network/ builds and checks it; stand_in.py is the default one
-    an update       optimisers.py has the rules, and hyperparameters.py their rates
+    an update       optimisers.py has the rules, and hyperparameters.py their learning rates
     the data        studies.py says what is needed; privacy.py adds noise; scores.py gives AUROC
     bytes           tensors.py for weights and gradients, wire.py for what crosses the cut
     the same bits   numerics.py pins the kernels, terms.py proves it, draws.py is all randomness

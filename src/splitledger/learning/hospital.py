@@ -70,7 +70,8 @@ class BottomAndHead:
 
     def apply(self, state: bytes, gradient: bytes, progress: float) -> bytes:
         tensors, steps = decode(state), self._job.steps_of(self._name)
-        # Rates fall with the site's own work, since a slow site trains on after the rest are done.
+        # Learning rates fall with the site's own work, since a slow site trains on after the rest
+        # are done.
         done = optimisers.updates_in(tensors) / steps
         rules = hyperparameters.hospital_rules(self._job, steps, done, progress)
         self.update(tensors, decode(gradient), rules)

@@ -11,30 +11,34 @@ from splitledger.config.training import Optimiser
 from splitledger.learning.optimisers import Rule
 from splitledger.protocol.models import RoundFacts
 
-_BOTTOM_RATES = {"muon": 0.012, "adam": 0.003, "sgd": 0.03}
-_TRUNK_RATES = {"muon": 0.015, "adam": 0.001, "sgd": 0.03}
-_HEAD_RATES = {"muon": 0.001, "adam": 0.001, "sgd": 0.03}
+_BOTTOM_LEARNING_RATES = {"muon": 0.012, "adam": 0.003, "sgd": 0.03}
+_TRUNK_LEARNING_RATES = {"muon": 0.015, "adam": 0.001, "sgd": 0.03}
+_HEAD_LEARNING_RATES = {"muon": 0.001, "adam": 0.001, "sgd": 0.03}
 
-# The rates were tuned on a job of this size.
+# The learning rates were tuned on a job of this size.
 _USUAL_ROUNDS = 3125
 _USUAL_HOSPITAL_STEPS = 2500
 
 
 def trunk_rule(job: Job, facts: RoundFacts) -> Rule:
     training, rounds = job.training, _rounds(job)
-    usual_rate = _TRUNK_RATES[training.optimiser] * math.sqrt(min(1, _USUAL_ROUNDS / rounds))
-    rate = _chosen(training.trunk_rate, usual_rate)
+    usual_learning_rate = _TRUNK_LEARNING_RATES[training.optimiser] * math.sqrt(
+        min(1, _USUAL_ROUNDS / rounds)
+    )
+    learning_rate = _chosen(training.trunk_learning_rate, usual_learning_rate)
     done = facts.progress + facts.steps / job.total_steps
     share = _schedule(job, warmth=done / 0.02, left=(1 - facts.progress) / 0.8)
-    rate *= share
+    learning_rate *= share
     if training.optimiser != "sgd":
-        # These take a step of the same length whatever the gradient's size. So that a round of few
-        # or late steps counts for less, its rate follows its signal-to-noise ratio.
-        rate *= math.sqrt(facts.weight / job.round_steps)
+        # These take a step of the same length whatever the gradient's norm. So that a round of few
+        # or late steps counts for less, its learning rate follows its signal-to-noise ratio.
+        learning_rate *= math.sqrt(facts.weight / job.round_steps)
     # Muon's steps make the weights grow, and normalisation then makes each step matter less.
-    usual_decay = min(0.5, 5 / (usual_rate * rounds)) if training.optimiser == "muon" else 0
+    usual_decay = (
+        min(0.5, 5 / (usual_learning_rate * rounds)) if training.optimiser == "muon" else 0
+    )
     decay = _chosen(training.weight_decay, usual_decay)
-    return Rule(training.optimiser, rate, _momentum(job), share, decay)
+    return Rule(training.optimiser, learning_rate, _momentum(job), share, decay)
 
 
 def hospital_rules(job: Job, updates: int, done: float, progress: float) -> dict[str, Rule]:
@@ -42,18 +46,22 @@ def hospital_rules(job: Job, updates: int, done: float, progress: float) -> dict
     training, left = job.training, (1 - done) / 0.6
     # A small site's bottom has as far to go as a large one's, in fewer steps.
     haste = math.sqrt(min(4, _USUAL_HOSPITAL_STEPS / updates))
-    bottom_rate = _chosen(training.bottom_rate, _BOTTOM_RATES[training.optimiser] * haste)
+    bottom_learning_rate = _chosen(
+        training.bottom_learning_rate, _BOTTOM_LEARNING_RATES[training.optimiser] * haste
+    )
     bottom_share = _schedule(job, warmth=1, left=left)
     # Heads hold back early in the job: if they drift apart, they pull the trunk different ways.
-    head_rate = _chosen(training.head_rate, _HEAD_RATES[training.optimiser])
+    head_learning_rate = _chosen(
+        training.head_learning_rate, _HEAD_LEARNING_RATES[training.optimiser]
+    )
     head_share = _schedule(job, warmth=progress / 0.4, left=left)
     # Muon is for hidden layers; the last one is left to Adam.
     head_optimiser: Optimiser = "sgd" if training.optimiser == "sgd" else "adam"
     return {
         "bottom": Rule(
-            training.optimiser, bottom_rate * bottom_share, _momentum(job), bottom_share
+            training.optimiser, bottom_learning_rate * bottom_share, _momentum(job), bottom_share
         ),
-        "head": Rule(head_optimiser, head_rate * head_share, _momentum(job), head_share),
+        "head": Rule(head_optimiser, head_learning_rate * head_share, _momentum(job), head_share),
     }
 
 
@@ -69,7 +77,7 @@ def _momentum(job: Job) -> float:
 
 
 def _schedule(job: Job, warmth: float, left: float) -> float:
-    """The share of its rate that a part is given: it rises, holds, and falls to nothing."""
+    """The share of its learning rate that a part is given: it rises, holds, and falls to zero."""
     return 1.0 if job.training.schedule == "constant" else min(1.0, warmth, left)
 
 

@@ -28,16 +28,16 @@ from splitledger.learning.tensors import Tensors, decode, encode
 _KEPT = "optimiser."
 _UPDATES = f"{_KEPT}updates"
 _SQUARE_MOMENTUM = 0.999
-_VECTOR_SHARE = 0.15  # of Muon's rate, for the biases and gains that it leaves to Adam
+_VECTOR_SHARE = 0.15  # of Muon's learning rate, for the biases and gains that it leaves to Adam
 _NEWTON_SCHULZ = (3.4445, -4.7750, 2.0315)  # Keller Jordan's quintic
 _NEWTON_SCHULZ_STEPS = 5
 
 
 class Rule(NamedTuple):
     optimiser: Optimiser
-    rate: float
+    learning_rate: float
     momentum: float
-    share: float  # of its full rate, which the schedule allows now; `rate` includes it
+    share: float  # of its peak, which the schedule allows now; `learning_rate` includes it
     weight_decay: float = 0.0  # of matrices, decoupled from the gradient as in AdamW
 
 
@@ -116,7 +116,7 @@ def square_root(tensor: Tensor) -> Tensor:
 def _step(state: Tensors, name: str, gradient: Tensor, rule: Rule, number: int) -> None:
     is_matrix = gradient.dim() > 1
     if is_matrix:
-        state[name].mul_(1 - rule.rate * rule.weight_decay)
+        state[name].mul_(1 - rule.learning_rate * rule.weight_decay)
     if rule.optimiser == "sgd":
         _sgd(state, name, gradient, rule)
     elif rule.optimiser == "adam":
@@ -124,7 +124,13 @@ def _step(state: Tensors, name: str, gradient: Tensor, rule: Rule, number: int) 
     elif is_matrix:
         _muon(state, name, gradient, rule)
     else:
-        _adam(state, name, gradient, rule._replace(rate=rule.rate * _VECTOR_SHARE), number)
+        _adam(
+            state,
+            name,
+            gradient,
+            rule._replace(learning_rate=rule.learning_rate * _VECTOR_SHARE),
+            number,
+        )
 
 
 def step_with(factory: OptimiserFactory, state: Tensors, gradients: Tensors, share: float) -> None:
@@ -163,7 +169,7 @@ class _ExactRoots(TorchFunctionMode):
 
 def _sgd(state: Tensors, name: str, gradient: Tensor, rule: Rule) -> None:
     velocity = kept(state, "velocity", name).mul_(rule.momentum).add_(gradient)
-    state[name].add_(velocity, alpha=-rule.rate)
+    state[name].add_(velocity, alpha=-rule.learning_rate)
 
 
 def _adam(state: Tensors, name: str, gradient: Tensor, rule: Rule, number: int) -> None:
@@ -171,10 +177,12 @@ def _adam(state: Tensors, name: str, gradient: Tensor, rule: Rule, number: int) 
     square = kept(state, "square", name).mul_(_SQUARE_MOMENTUM)
     square.addcmul_(gradient, gradient, value=1 - _SQUARE_MOMENTUM)
     spread = (square_root(square) / (1 - _SQUARE_MOMENTUM**number) ** 0.5).add_(1e-8)
-    state[name].addcdiv_(mean, spread, value=-rule.rate / (1 - rule.momentum**number))
+    state[name].addcdiv_(mean, spread, value=-rule.learning_rate / (1 - rule.momentum**number))
 
 
 def _muon(state: Tensors, name: str, gradient: Tensor, rule: Rule) -> None:
     mean = kept(state, "mean", name).lerp_(gradient, 1 - rule.momentum)
     direction = gradient.lerp(mean, rule.momentum)  # Nesterov's: the mean as it will be next time
-    state[name].add_(orthogonalise(direction.flatten(1)).reshape(mean.shape), alpha=-rule.rate)
+    state[name].add_(
+        orthogonalise(direction.flatten(1)).reshape(mean.shape), alpha=-rule.learning_rate
+    )

@@ -112,7 +112,7 @@ class _Pass:
         require_finite("the activations or the trunk's features are", [forward.output])
         self._held = [(received, forward)]
         self._network = network
-        self.size = 0.0
+        self.gradient_norm = 0.0
         self.features = bytes(to_wire(forward.output))
 
     @_users_code()
@@ -123,5 +123,7 @@ class _Pass:
         activation_gradient = gradients.pop("activations")
         trunk = self._network.trunk
         require_finite("the trunk's statistics are", [gradients[name] for name in trunk.momenta])
-        self.size = require_finite("the trunk's gradient is", [gradients[n] for n in trunk.trained])
+        self.gradient_norm = require_finite(
+            "the trunk's gradient is", [gradients[n] for n in trunk.trained]
+        )
         return self._network.wire.pack(activation_gradient), encode(gradients)

@@ -20,8 +20,8 @@ import aiohttp
 from splitledger.errors import FatalError
 from splitledger.ledger import layout
 from splitledger.ledger.gateway import Changes, Gateway, Header, MemberError, Watch, open_session
-from splitledger.ledger.layout import Founding
-from splitledger.protocol.messages import Office
+from splitledger.ledger.layout import Bootstrap
+from splitledger.protocol.messages import RaftRole
 from splitledger.protocol.ports import DamagedError, LedgerUnavailableError, TrimmedError
 
 HEDGE_S = 0.4
@@ -36,7 +36,7 @@ class _Written(NamedTuple):
 
     member: Gateway
     cluster_id: int
-    founding: Founding
+    bootstrap: Bootstrap
     position: int  # where the log stood after the write
 
 
@@ -49,7 +49,7 @@ class EtcdLedger:
     def __init__(self, addresses: list[str], tls: ssl.SSLContext) -> None:
         self._addresses = list(addresses)  # in the order in which we try them
         self._tls = tls
-        self._foundings: dict[int, Founding] = {}  # by cluster ID
+        self._bootstraps: dict[int, Bootstrap] = {}  # by cluster ID
         self._fences = 0  # how often `fence` has been called
         self._highest = 0  # the furthest position that a write has shown to exist
 
@@ -86,21 +86,21 @@ class EtcdLedger:
 
     async def trim(self, through: int) -> None:
         source = await self._write(Gateway.probe)
-        if through <= source.founding.position:
-            return  # carried entries are one value, and go together at the next founding
+        if through <= source.bootstrap.position:
+            return  # carried entries are one value, and go together at the next bootstrap
         try:
             async with asyncio.timeout(GIVE_UP_S):
-                await source.member.compact(source.founding.revision_of(through))
+                await source.member.compact(source.bootstrap.revision_of(through))
         except (MemberError, TimeoutError) as error:
             if "has been compacted" not in str(error):
                 raise LedgerUnavailableError(f"could not trim: {error}") from error
 
-    async def offices(self) -> dict[str, Office]:
+    async def raft_roles(self) -> dict[str, RaftRole]:
         """Whether each member that answers is the leader, a follower and so on, by its name."""
-        answers = await asyncio.gather(*map(self._office_at, self._addresses))
+        answers = await asyncio.gather(*map(self._raft_role_at, self._addresses))
         return dict(filter(None, answers))
 
-    async def _office_at(self, address: str) -> tuple[str, Office] | None:
+    async def _raft_role_at(self, address: str) -> tuple[str, RaftRole] | None:
         member = Gateway(self._session, address)
         try:
             async with asyncio.timeout(QUIET_S):
@@ -161,15 +161,17 @@ class EtcdLedger:
         """What was written, or else what went wrong."""
         try:
             header = await write(member)
-            if header.cluster_id not in self._foundings:
-                value = await member.read_constant(layout.FOUNDING_KEY, header.cluster_id)
-                self._foundings[header.cluster_id] = layout.read_founding(value)
+            if header.cluster_id not in self._bootstraps:
+                value = await member.read_constant(layout.BOOTSTRAP_KEY, header.cluster_id)
+                self._bootstraps[header.cluster_id] = layout.read_bootstrap(value)
         except (MemberError, DamagedError) as error:
             return str(error)
-        if header.revision < layout.FOUNDING_REVISION:
-            return "the ledger is being founded"
-        founding = self._foundings[header.cluster_id]
-        return _Written(member, header.cluster_id, founding, founding.position_at(header.revision))
+        if header.revision < layout.BOOTSTRAP_REVISION:
+            return "the ledger is being bootstrapped"
+        bootstrap = self._bootstraps[header.cluster_id]
+        return _Written(
+            member, header.cluster_id, bootstrap, bootstrap.position_at(header.revision)
+        )
 
     def _note(self, written: _Written) -> None:
         """The member that has answered is tried first next time."""
@@ -178,17 +180,17 @@ class EtcdLedger:
 
     async def _entries(self, source: _Written, position: int) -> AsyncGenerator[list[bytes], None]:
         """Like `follow`. While it waits it yields empty lists, so that a fence is noticed."""
-        member, cluster_id, founding, _ = source
-        if position < founding.trimmed:
-            raise TrimmedError(through=founding.trimmed)
-        if position < founding.position:
+        member, cluster_id, bootstrap, _ = source
+        if position < bootstrap.trimmed:
+            raise TrimmedError(through=bootstrap.trimmed)
+        if position < bootstrap.position:
             async with asyncio.timeout(GIVE_UP_S):
                 value = await member.read_constant(layout.CARRIED_KEY, cluster_id)
-            yield layout.read_carried(value)[position - founding.trimmed :]
-            position = founding.position
+            yield layout.read_carried(value)[position - bootstrap.trimmed :]
+            position = bootstrap.position
         async with contextlib.AsyncExitStack() as stack:
             async with asyncio.timeout(QUIET_S):
-                opening = member.watch(founding.revision_of(position + 1))
+                opening = member.watch(bootstrap.revision_of(position + 1))
                 watch = await stack.enter_async_context(opening)
             timer = _WatchTimer()
             while True:
@@ -239,11 +241,11 @@ def _consecutive(changes: list[Changes], source: _Written, after: int) -> list[b
         if change.header.cluster_id != source.cluster_id:
             raise MemberError(f"{source.member.address}: it is in another cluster now")
         if change.compact_revision:
-            raise TrimmedError(through=source.founding.position_at(change.compact_revision) - 1)
+            raise TrimmedError(through=source.bootstrap.position_at(change.compact_revision) - 1)
         if change.canceled:
             raise MemberError(f"{source.member.address}: the watch was cancelled")
         for event in change.events:
-            if source.founding.position_at(event.kv.mod_revision) != after + len(entries) + 1:
+            if source.bootstrap.position_at(event.kv.mod_revision) != after + len(entries) + 1:
                 raise MemberError(f"{source.member.address}: the watch skipped an entry")
             entries.append(layout.unseal(event.kv.value))
     return entries

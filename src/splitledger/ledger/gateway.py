@@ -13,7 +13,7 @@ import aiohttp
 import msgspec
 from msgspec import Struct
 
-from splitledger.ledger.layout import FOUNDING_KEY, FOUNDING_REVISION, LOG_KEY, PROBE_KEY
+from splitledger.ledger.layout import BOOTSTRAP_KEY, BOOTSTRAP_REVISION, LOG_KEY, PROBE_KEY
 
 Reply = TypeVar("Reply")
 
@@ -88,7 +88,7 @@ class Gateway:
         self.address = address
 
     async def append(self, value: bytes) -> Header:
-        # `ignore_lease` makes a put fail if the key is absent: until the cluster is founded.
+        # `ignore_lease` makes a put fail if the key is absent: until the cluster is bootstrapped.
         request = {"key": LOG_KEY, "value": value, "ignore_lease": True}
         return (await self._call("kv/put", request, _Done)).header
 
@@ -96,10 +96,10 @@ class Gateway:
         """A write that needs a quorum like any other, and changes nothing."""
         return (await self._call("kv/deleterange", {"key": PROBE_KEY}, _Done)).header
 
-    async def found(self, values: dict[bytes, bytes]) -> None:
-        """Writes `values` at once, unless the cluster is founded already."""
+    async def bootstrap(self, values: dict[bytes, bytes]) -> None:
+        """Writes `values` at once, unless the cluster is bootstrapped already."""
         request = {
-            "compare": [{"key": FOUNDING_KEY, "target": "VERSION", "version": 0}],
+            "compare": [{"key": BOOTSTRAP_KEY, "target": "VERSION", "version": 0}],
             "success": [{"request_put": {"key": k, "value": v}} for k, v in values.items()],
         }
         await self._call("kv/txn", request, _Done)
@@ -108,8 +108,8 @@ class Gateway:
         """Reads a key that never changes within a cluster, and so cannot be stale."""
         reply = await self._call("kv/range", {"key": key, "serializable": True}, _Range)
         if cluster_id not in (None, reply.header.cluster_id) or not reply.kvs:
-            raise MemberError(f"{self.address}: the ledger is being founded")
-        if reply.kvs[0].mod_revision != FOUNDING_REVISION:
+            raise MemberError(f"{self.address}: the ledger is being bootstrapped")
+        if reply.kvs[0].mod_revision != BOOTSTRAP_REVISION:
             raise MemberError(f"{self.address}: a stray write has changed {key!r}")
         return reply.kvs[0].value
 

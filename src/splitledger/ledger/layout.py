@@ -1,9 +1,10 @@
 """How the log lies in etcd.
 
-An etcd cluster lives only as long as it keeps a quorum. Its successor is founded with the log as
-it stood (see member/gate.py). A cluster's first write, revision 2, is a transaction of three keys:
+An etcd cluster lives only as long as it keeps a quorum. Its successor is bootstrapped with the log
+as it stood (see member/supervisor.py). A cluster's first write, revision 2, is a transaction of
+three keys:
 
-    founding   which clusters came before, and the position at which this one takes over
+    bootstrap  which clusters came before, and the position at which this one takes over
     carried    the entries that its predecessor had not yet trimmed
     log        nothing yet
 
@@ -16,24 +17,24 @@ from blake3 import blake3
 
 from splitledger.protocol.ports import DamagedError
 
-FOUNDING_KEY = b"founding"
+BOOTSTRAP_KEY = b"bootstrap"
 CARRIED_KEY = b"carried"
 LOG_KEY = b"log"
 PROBE_KEY = b"absent"  # deleting it needs a quorum, and changes nothing
-FOUNDING_REVISION = 2
+BOOTSTRAP_REVISION = 2
 _CHECKSUM_BYTES = 8
 
 
-class Founding(msgspec.Struct, frozen=True):
+class Bootstrap(msgspec.Struct, frozen=True):
     lineage: tuple[str, ...]  # the tokens of the clusters that held this log, this one last
     trimmed: int  # entries up to here were left behind
     position: int  # entries up to here were carried over
 
     def position_at(self, revision: int) -> int:
-        return self.position + revision - FOUNDING_REVISION
+        return self.position + revision - BOOTSTRAP_REVISION
 
     def revision_of(self, position: int) -> int:
-        return position - self.position + FOUNDING_REVISION
+        return position - self.position + BOOTSTRAP_REVISION
 
 
 def seal(content: bytes) -> bytes:
@@ -48,16 +49,16 @@ def unseal(value: bytes) -> bytes:
     return content
 
 
-def founding_values(founding: Founding, carried: list[bytes]) -> dict[bytes, bytes]:
+def bootstrap_values(bootstrap: Bootstrap, carried: list[bytes]) -> dict[bytes, bytes]:
     return {
-        FOUNDING_KEY: seal(msgspec.msgpack.encode(founding)),
+        BOOTSTRAP_KEY: seal(msgspec.msgpack.encode(bootstrap)),
         CARRIED_KEY: seal(msgspec.msgpack.encode(carried)),
         LOG_KEY: b"",
     }
 
 
-def read_founding(value: bytes) -> Founding:
-    return msgspec.msgpack.decode(unseal(value), type=Founding)
+def read_bootstrap(value: bytes) -> Bootstrap:
+    return msgspec.msgpack.decode(unseal(value), type=Bootstrap)
 
 
 def read_carried(value: bytes) -> list[bytes]:

@@ -21,8 +21,8 @@ from splitledger.protocol.messages import (
     Examined,
     Inspect,
     LookAround,
-    Office,
     Propose,
+    RaftRole,
     Revoked,
     Status,
     Surroundings,
@@ -65,7 +65,7 @@ class Operator:
         return dict(zip(servers, await asyncio.gather(*map(hand, servers)), strict=True))
 
     async def inspect(self, server: str, seen: tuple[int, bytes] | None = None) -> Status | None:
-        """None if it does not answer. Raises if its log lacks `seen`, a position and its link."""
+        """None if it does not answer. Raises if its log lacks `seen`: a position and chain hash."""
         try:
             async with self.network.dial(server) as channel:
                 await channel.send(Inspect(seen))
@@ -87,7 +87,7 @@ class Operator:
             statuses |= zip(unasked, await asyncio.gather(*map(self.inspect, unasked)), strict=True)
         return statuses
 
-    async def offices(self, statuses: dict[str, Status | None]) -> dict[str, Office] | None:
+    async def raft_roles(self, statuses: dict[str, Status | None]) -> dict[str, RaftRole] | None:
         """Which ledger members lead or follow. Only a server can ask them, a ready one first."""
         answered = {name: status.ready for name, status in statuses.items() if status}
         for server in sorted(answered, key=answered.__getitem__, reverse=True):
@@ -136,7 +136,7 @@ class Operator:
     async def until_final(self, condition: Callable[[Status], bool]) -> Status:
         """A status that meets the condition, once no loss of a disk could undo the log so far."""
         _, status = await self._until(condition)
-        await self._until(lambda now: now.witnessed[0] >= status.position and condition(now))
+        await self._until(lambda now: now.replicated[0] >= status.position and condition(now))
         return status
 
     async def _until(self, condition: Callable[[Status], bool]) -> tuple[str, Status]:
@@ -168,7 +168,7 @@ class Operator:
         if status.snapshots[number].complete:
             position = status.position
             _, status = await self._until(
-                lambda now: len(now.snapshots) > number and now.witnessed[0] >= position
+                lambda now: len(now.snapshots) > number and now.replicated[0] >= position
             )
         return status.snapshots[number]
 

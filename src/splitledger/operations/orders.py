@@ -155,12 +155,12 @@ async def until_drained(operator: Operator, server: str, wait_s: float) -> None:
 
 
 async def move(operator: Operator, member: str, to: Member) -> None:
-    """Returns once every server has it on disk, so that no later founding can miss it."""
+    """Returns once every server has it on disk, so that no later bootstrap can miss it."""
     before, statuses = await operator.newest(), await operator.survey()
     servers = before.roster.at("added", "serving", "draining")
     if silent := [name for name in servers if not statuses.get(name)]:
         raise FatalError(
-            f"The ledger will be founded anew, for which it must hear {', '.join(silent)}. "
+            f"The ledger will be bootstrapped anew, for which it must hear {', '.join(silent)}. "
             "Start or retire every trunk server that is down."
         )
     last = before.moves.get(member)

@@ -1,4 +1,4 @@
-"""Tries what a node will need, on its own machine, and says how to mend what is lacking.
+"""Tries what a node will need, on its own machine, and says how to fix what is lacking.
 
 A check returns what it found. It raises `DoubtError` if the node could run but someone should look,
 and `BadInputError` or `FatalError` if it could not. One that rests on a failed check is skipped.
@@ -62,7 +62,7 @@ def preflight(config: NodeConfig) -> Iterator[Result]:
         try:
             if lacking := [each for each in check.rests_on if each in failed]:
                 failed.add(name)
-                yield Result(name, "skipped", f"mend the {lacking[0]} first")
+                yield Result(name, "skipped", f"fix the {lacking[0]} first")
             else:
                 yield Result(name, "ok", check.run())
         except DoubtError as doubt:

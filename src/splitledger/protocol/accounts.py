@@ -39,7 +39,7 @@ class Account(msgspec.Struct):
     incarnation: int = 0  # with `sequence`, its cursor; 0 until it first joins
     sequence: int = 0  # of its oldest undecided step
     prepared: dict[int, Save] = {}  # of its undecided steps, by sequence
-    usual_size: float | None = None  # a running mean of the norms of its trunk gradients
+    usual_norm: float | None = None  # a running mean of the norms of its trunk gradients
     score: Score | None = None
     key: bytes = b""  # with which it signs, from its first `Join` on
 

@@ -71,15 +71,14 @@ class Begin(Tagged, frozen=True):
                 "Copy `edge-authority.pem` from another server's credentials."
             )
         if own.numerics != self.numerics:
-            mend = "Install the same version of PyTorch, on a processor with AVX2."
+            fix = "Install the same version of PyTorch, on a processor with AVX2."
             if own.numerics.split("/")[0] == self.numerics.split("/")[0] and own.code != "stand-in":
-                mend = (
+                fix = (
                     "PyTorch's version is the same. Compare what the network reads or imports from "
                     "outside its own folder, such as weights, and check for AVX2."
                 )
             raise FatalError(
-                f"The run's numerics are {self.numerics}, but this node's are {own.numerics}. "
-                f"{mend}"
+                f"The run's numerics are {self.numerics}, but this node's are {own.numerics}. {fix}"
             )
 
 
@@ -107,7 +106,7 @@ class Save(Tagged, frozen=True):
 
     step: Step
     server: str
-    # The servers that hold the trunk gradient, its summer first.
+    # The servers that hold the trunk gradient, its partial aggregator first.
     shard: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]
     version: Number  # of the trunk, as the step read it
     version_steps: Number  # how many saved steps that version contains
@@ -116,7 +115,7 @@ class Save(Tagged, frozen=True):
     private_digest: bytes  # of the bottom's and head's gradients, keyed
     activation_bytes: int
     gradient_bytes: int
-    size: Annotated[float, msgspec.Meta(ge=0, le=1e30)] = 0.0  # the trunk gradient's norm
+    gradient_norm: Annotated[float, msgspec.Meta(ge=0, le=1e30)] = 0.0  # of the trunk's gradient
     signature: Signature = UNSIGNED  # that of the hospital's `Vote`
 
     @property
@@ -134,7 +133,7 @@ class Seal(Tagged, frozen=True):
     lease_left_ms: int
 
 
-class Bundle(Tagged, frozen=True):
+class GroupCommit(Tagged, frozen=True):
     """Entries that went to the ledger in one write. Each is read as if it had gone alone."""
 
     entries: tuple[Save | Seal, ...]
@@ -151,7 +150,7 @@ class Round(Tagged, frozen=True):
 
     version: int
     steps: int  # how many saved steps the version contains in all
-    closer: str
+    aggregator: str
     sum_digest: bytes
     served_digest: bytes
     state_digest: bytes | None  # set if the whole state was kept too, as a checkpoint
@@ -251,7 +250,20 @@ class Prune(Tagged, frozen=True):
 
 # What only an operator may propose.
 Order = Mark | Retire | Admit | Add | Drain | Move | Pause | Resume | Prune
-Entry = Begin | Join | Save | Seal | Bundle | Refuse | Round | Part | Score | Enlist | Leave | Order
+Entry = (
+    Begin
+    | Join
+    | Save
+    | Seal
+    | GroupCommit
+    | Refuse
+    | Round
+    | Part
+    | Score
+    | Enlist
+    | Leave
+    | Order
+)
 
 
 class Saved(Tagged, frozen=True):

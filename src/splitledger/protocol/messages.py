@@ -65,7 +65,7 @@ class Ask(Tagged, frozen=True):
     signature: Signature = UNSIGNED
 
 
-class Borrow(Tagged, frozen=True):
+class Recompute(Tagged, frozen=True):
     """Like `Ask`, for a pass that changes nothing: to score, or to recompute a saved step."""
 
     version: Number
@@ -90,7 +90,7 @@ class FeatureGradient(Tagged, frozen=True):
 
 
 class ActivationGradient(Tagged, frozen=True):
-    """With what the hospital signs in its vote or, after `Borrow`, holds to the log."""
+    """With what the hospital signs in its vote or, after `Recompute`, holds to the log."""
 
     version: Number
     trunk_digest: Digest
@@ -116,14 +116,14 @@ class Propose(Tagged, frozen=True):
 class Follow(Tagged, frozen=True):
     heard: Number  # how many of its facts the hospital has
     position: Number  # of the last of them in the log
-    link: Digest
+    chain_hash: Digest
 
 
 class Item(msgspec.Struct, frozen=True, array_like=True):
     """A fact, and where the log decided it."""
 
     position: Number
-    link: Digest
+    chain_hash: Digest
     fact: Fact
 
 
@@ -139,7 +139,7 @@ class AskSnapshots(Tagged, frozen=True):
 
 
 class Snapshots(Tagged, frozen=True):
-    """As far as the log is witnessed, and naming no other hospital."""
+    """As far as the log is replicated, and naming no other hospital."""
 
     terms: Begin | None
     snapshots: list[Snapshot]
@@ -158,7 +158,7 @@ class Heartbeat(Tagged, frozen=True):
     """Answered with one of the same, in which a hub passes on what it has heard from all."""
 
     durable: Number  # how much of the log is on the sender's disk
-    link: bytes
+    chain_hash: bytes
     ready: bool
     load: float
     hospitals: list[str] = []  # that have lately followed the log
@@ -167,14 +167,14 @@ class Heartbeat(Tagged, frozen=True):
     members: tuple[str, ...] = ()  # the addresses of ledger members that have moved
 
 
-class Witness(Tagged, frozen=True):
+class Replicate(Tagged, frozen=True):
     """Answered with a `Heartbeat` once the log is on disk this far."""
 
     position: Number
 
 
 class HandIn(Tagged, frozen=True):
-    """Asks the scribe to put this in its next bundle. The only answer is in the log."""
+    """Asks the scribe to put this in its next group commit. The only answer is in the log."""
 
     entry: Save | Seal
 
@@ -217,21 +217,21 @@ class FetchLog(Tagged, frozen=True):
 
 class Log(Tagged, frozen=True):
     entries: list[bytes]
-    link: bytes  # at the last of them
+    chain_hash: bytes  # at the last of them
 
 
 # From a ledger member to a trunk server.
 
 
-class Testify(Tagged, frozen=True):
-    marks: tuple[int, ...]  # positions at which the member wants to know the link
+class AskHighWaterMark(Tagged, frozen=True):
+    marks: tuple[int, ...]  # positions at which the member wants to know the chain hash
 
 
-class Testimony(Tagged, frozen=True):
+class HighWaterMark(Tagged, frozen=True):
     """The server has seen no entry past `position`, and will heed none that was on its way."""
 
     position: int
-    links: dict[int, bytes]  # at `position`, and at each mark before it
+    chain_hashes: dict[int, bytes]  # at `position`, and at each mark before it
     retired_servers: tuple[str, ...]
     addresses: dict[str, str] = {}  # of the servers that were added: they must be heard too
     moves: dict[str, Move] = {}
@@ -282,11 +282,11 @@ class Terms(Tagged, frozen=True):
 # From an operator to a trunk server.
 
 MAX_WAITING_CHARACTERS = 500
-Office = Literal["leader", "follower", "learner", "leaderless"]  # of a ledger member
+RaftRole = Literal["leader", "follower", "learner", "leaderless"]  # of a ledger member
 
 
 class Inspect(Tagged, frozen=True):
-    """Declined as "forked" if the server's log has another link at a position seen earlier."""
+    """Declined as "forked" if the server has another chain hash at a position seen earlier."""
 
     seen: tuple[Number, Digest] | None = None
 
@@ -297,7 +297,7 @@ class Inventory(Tagged, frozen=True):
 
 class Status(Tagged, frozen=True):
     position: int
-    witnessed: tuple[int, bytes]  # a position that is final, and its link
+    replicated: tuple[int, bytes]  # a position that is final, and its chain hash
     ready: bool
     saved: int
     refused: int
@@ -306,8 +306,8 @@ class Status(Tagged, frozen=True):
     saved_by_hospital: dict[str, int]
     snapshots: list[Snapshot]
     retired: list[str]
-    finished: bool  # the final snapshot is complete, and witnessed
-    settled: bool  # finished, and this server holds every copy and snapshot that it should
+    finished: bool  # the final snapshot is complete, and replicated
+    settled: bool  # finished, and this server holds every replica and snapshot that it should
     held_bytes: int
     peak_held_bytes: int
     studies_by_hospital: dict[str, int]
@@ -326,7 +326,7 @@ class Examine(Tagged, frozen=True):
 
 class Vitals(msgspec.Struct, frozen=True):
     position: Number
-    witnessed: Number
+    replicated: Number
     ready: bool
     load: Annotated[float, msgspec.Meta(ge=0, le=1e9)]
     held_bytes: int
@@ -344,7 +344,7 @@ class LookAround(Tagged, frozen=True):
 
 class Surroundings(Tagged, frozen=True):
     hospitals: list[str]  # that have lately followed the log, at any server
-    members: dict[str, Office]  # whose etcd answers
+    members: dict[str, RaftRole]  # whose etcd answers
 
 
 Message = (
@@ -352,7 +352,7 @@ Message = (
     | Failure
     | OtherRelease
     | Ask
-    | Borrow
+    | Recompute
     | Grant
     | Activations
     | Features
@@ -365,7 +365,7 @@ Message = (
     | AskSnapshots
     | Snapshots
     | Heartbeat
-    | Witness
+    | Replicate
     | HandIn
     | Store
     | Fetch
@@ -375,8 +375,8 @@ Message = (
     | Version
     | FetchLog
     | Log
-    | Testify
-    | Testimony
+    | AskHighWaterMark
+    | HighWaterMark
     | Locate
     | Located
     | AskRevoked

@@ -93,7 +93,7 @@ class TrunkPass(Protocol):
     def features(self) -> bytes: ...
 
     @property
-    def size(self) -> float:
+    def gradient_norm(self) -> float:
         """The norm of the trunk gradient. Known once `backward` has run."""
 
     def backward(self, feature_gradient: Buffer) -> tuple[memoryview, bytes]:

@@ -18,7 +18,7 @@ from typing import Literal, NamedTuple, Protocol, TypeVar, TypeVarTuple
 
 import msgspec
 
-from splitledger.protocol.messages import Message, Office
+from splitledger.protocol.messages import Message, RaftRole
 from splitledger.protocol.models import Buffer, NonFiniteError, Scores
 from splitledger.protocol.steps import Blob, Reason
 
@@ -26,7 +26,7 @@ M = TypeVar("M", bound=Message)
 R = TypeVar("R")
 Args = TypeVarTuple("Args")
 
-TICK_S = 0.25  # both ends of a conversation show that they are alive this often
+KEEPALIVE_S = 0.25  # both ends of a conversation show that they are alive this often
 DEAF_S = 0.75  # an end that has heard nothing for this long stops, so a one-way cut shows at both
 SILENCE_S = 2.0  # whoever dialled gives up on a peer that has shown nothing for this long
 SERVER_SILENCE_S = 30.0  # whoever answered is more patient: leases and `Room` do the hurrying
@@ -119,7 +119,7 @@ class Ledger(Protocol):
 
     async def trim(self, through: int) -> None: ...
 
-    async def offices(self) -> dict[str, Office]:
+    async def raft_roles(self) -> dict[str, RaftRole]:
         """Of the members that answer. It is for people to read, and nothing is decided by it."""
 
     def learn(self, addresses: Iterable[str]) -> None:

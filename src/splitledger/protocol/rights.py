@@ -5,8 +5,8 @@ from splitledger.protocol.entries import Join, Order, Part, Refuse, Score
 from splitledger.protocol.messages import (
     AddUp,
     Ask,
+    AskHighWaterMark,
     AskSnapshots,
-    Borrow,
     Examine,
     Fetch,
     FetchLog,
@@ -21,15 +21,15 @@ from splitledger.protocol.messages import (
     Message,
     Probe,
     Propose,
+    Recompute,
+    Replicate,
     Store,
-    Testify,
-    Witness,
 )
 
 _OPENINGS: dict[str, tuple[type[Message], ...]] = {
-    "hospital": (Ask, Borrow, Follow, Propose, AskSnapshots),
-    "trunk": (Heartbeat, Witness, HandIn, Store, Fetch, AddUp, FetchVersion, FetchLog),
-    "ledger": (Testify, Locate, FetchLog),
+    "hospital": (Ask, Recompute, Follow, Propose, AskSnapshots),
+    "trunk": (Heartbeat, Replicate, HandIn, Store, Fetch, AddUp, FetchVersion, FetchLog),
+    "ledger": (AskHighWaterMark, Locate, FetchLog),
     "operator": (Inspect, Inventory, Examine, LookAround, Propose, FetchLog, Fetch),
 }
 

@@ -8,7 +8,7 @@ its link or its hospital, not the server, so it stops counting against the slots
 If the server's own computing is what is slow, it has fewer slots. Otherwise an overloaded machine
 would begin so many passes that none ended within its lease.
 
-A site that ticks and sends nothing can keep its room for a whole lease, and must not keep all.
+A site that sends only keepalives can keep its room for a whole lease, and must not keep all.
 So none holds more than its share of the bytes, or counts against others for more than its share of
 the slots, unless one pass is more than that.
 """

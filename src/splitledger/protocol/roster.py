@@ -4,9 +4,9 @@
     -------> "added" -------> "serving" --------> "draining" --------> "drained"
     operator          itself            operator               itself
 
-A ledger member that founds a cluster must hear every server that may have witnessed an entry, and
-it learns of a new one from the others. So a server counts for nothing until it *enlists*, which it
-does only when the entry that added it is on two disks that counted before. Likewise it *leaves*
+A ledger member that bootstraps a cluster must hear every server that may have replicated an entry,
+and it learns of a new one from the others. So a server counts for nothing until it *enlists*, which
+it does only when the entry that added it is on two disks that counted before. Likewise it *leaves*
 only when all that it holds is on servers that stay. `Retire` removes one at any stage.
 """
 
@@ -63,14 +63,14 @@ class Roster(msgspec.Struct):
         return self.places[server].stage if server in self.places else None
 
     def counts(self, server: str) -> bool:
-        """Whether it may witness, hold copies and run steps."""
+        """Whether it may replicate the log, hold replicas and run steps."""
         return self.stage_of(server) in ("serving", "draining")
 
     def first_for(self, number: int) -> int:
-        """Where in the ring the copies of something with this number begin.
+        """Where in the ring the replicas of something with this number begin.
 
-        A plain remainder would move nearly every copy when a server is added. Here the n-th server
-        takes one number in n, and the rest stay where they were.
+        A plain remainder would move nearly every replica when a server is added. Here the n-th
+        server takes one number in n, and the rest stay where they were.
         """
         turn, first = divmod(number, self.first_count)
         later = range(self.first_count, len(self.places))

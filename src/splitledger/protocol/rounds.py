@@ -7,9 +7,9 @@ from splitledger.protocol.models import RoundFacts
 
 CHECKPOINT_ROUNDS = 16  # any version can be remade from a checkpoint and fewer sums than this
 
-_FIRST_SIZE_BOUND = 100.0
-_LEAST_SIZE_BOUND = 1.0  # once a network fits, its gradients are tiny but for a rare hard batch
-_SIZE_LEEWAY = 8
+_FIRST_NORM_BOUND = 100.0
+_LEAST_NORM_BOUND = 1.0  # once a network fits, its gradients are tiny but for a rare hard batch
+_NORM_LEEWAY = 8
 
 
 def checkpoint_of(version: int) -> int:
@@ -26,19 +26,21 @@ def step_weight(staleness: int, bound: int) -> float:
 
 
 def group_of(server: str, servers: list[str]) -> list[str]:
-    """The servers that share a summer with this one.
+    """The servers that share a partial aggregator with this one.
 
-    There are about as many groups as servers in each, so that what a summer takes in for a step,
-    and the closer for a round, both grow only with the root of the number of servers.
+    There are about as many groups as servers in each, so that what a partial aggregator takes in
+    for a step, and the aggregator for a round, both grow only with the root of the number of
+    servers.
     """
     groups = max(1, min(math.isqrt(len(servers)), len(servers) // 3))
     return servers[servers.index(server) % groups :: groups]
 
 
-def by_summer(steps: list[Saved]) -> list[list[Saved]]:
+def by_partial_aggregator(steps: list[Saved]) -> list[list[Saved]]:
     """The order of a round's additions, on which the last bits of its sum depend.
 
-    Each summer's steps are added in log order, and then the subtotals in that of their first steps.
+    Each partial aggregator's steps are added in log order, and then the subtotals in that of their
+    first steps.
     """
     shares: dict[tuple[str, ...], list[Saved]] = {}
     for step in steps:
@@ -46,23 +48,23 @@ def by_summer(steps: list[Saved]) -> list[list[Saved]]:
     return list(shares.values())
 
 
-def size_bound(usual_sizes: list[float]) -> float:
+def norm_bound(usual_norms: list[float]) -> float:
     """Each site has one say however many steps it saves, so only half of them could move this.
 
-    The sizes must be in order.
+    The norms must be in order.
     """
-    if not usual_sizes:
-        return _FIRST_SIZE_BOUND
-    return max(_LEAST_SIZE_BOUND, _SIZE_LEEWAY * usual_sizes[(len(usual_sizes) - 1) // 2])
+    if not usual_norms:
+        return _FIRST_NORM_BOUND
+    return max(_LEAST_NORM_BOUND, _NORM_LEEWAY * usual_norms[(len(usual_norms) - 1) // 2])
 
 
-def size_weight(size: float, bound: float) -> float:
+def norm_weight(norm: float, bound: float) -> float:
     """No gradient enters the trunk larger than the bound, and an enormous one hardly at all."""
-    return 1.0 if size <= bound else (bound / size) * (bound / size)
+    return 1.0 if norm <= bound else (bound / norm) * (bound / norm)
 
 
-def usual_size(before: float | None, size: float) -> float:
-    return size if before is None else before + (size - before) / 8
+def usual_norm(before: float | None, norm: float) -> float:
+    return norm if before is None else before + (norm - before) / 8
 
 
 def round_facts(version: int, steps: list[Saved], bound: int) -> RoundFacts:

@@ -35,13 +35,13 @@ from splitledger.protocol.entries import (
     Admitted,
     Begin,
     Begun,
-    Bundle,
     Closed,
     Drain,
     Enlist,
     Entry,
     Fact,
     Filed,
+    GroupCommit,
     Join,
     Joined,
     Leave,
@@ -67,22 +67,22 @@ from splitledger.protocol.entries import (
 )
 from splitledger.protocol.roster import Place, Roster
 from splitledger.protocol.rounds import (
+    norm_bound,
+    norm_weight,
     round_facts,
-    size_bound,
-    size_weight,
     step_weight,
-    usual_size,
+    usual_norm,
 )
 from splitledger.protocol.signatures import Signed, is_signed_by, vouches_for
 from splitledger.protocol.snapshots import Snapshot
-from splitledger.protocol.steps import Step, StepId, first_link, next_link
+from splitledger.protocol.steps import Step, StepId, first_chain_hash, next_chain_hash
 
 
 class State(msgspec.Struct):
     """All that follows from the log so far. Its fields are stored in checkpoints, by name."""
 
     position: int  # how many entries have been read
-    link: bytes  # of the hash chain, at `position`
+    chain_hash: bytes  # at `position`
     in_flight: int
     staleness_steps: int
     accounts: dict[str, Account]
@@ -94,7 +94,7 @@ class State(msgspec.Struct):
     refused: int = 0
     newest: Round | None = None  # the last to close, which made the current version
     unapplied: list[Saved] = []  # saved steps that are in no round yet
-    usual_sizes: list[float] = []  # those of the accounts, in order, so that a step sorts nothing
+    usual_norms: list[float] = []  # those of the accounts, in order, so that a step sorts nothing
     snapshots: list[Snapshot] = []
     retired: list[str] = []  # hospitals and servers, the drained among them
     moves: dict[str, Move] = {}  # the latest of each ledger member that has been replaced
@@ -105,7 +105,7 @@ class State(msgspec.Struct):
     def read(self, data: bytes) -> list[Fact]:
         """Takes the log's next entry, and returns what it decided."""
         self.position += 1
-        self.link = next_link(self.link, data)
+        self.chain_hash = next_chain_hash(self.chain_hash, data)
         entry = decode_entry(data)
         if entry is None:
             return []
@@ -122,7 +122,7 @@ class State(msgspec.Struct):
                 return self._prepare(entry)
             case Seal():
                 return self._seal(entry)
-            case Bundle():
+            case GroupCommit():
                 return [fact for each in entry.entries for fact in self._decide(each)]
             case Refuse():
                 return self._refuse(entry) if self.is_from(entry.step.id.hospital, entry) else []
@@ -224,14 +224,14 @@ class State(msgspec.Struct):
         )
 
     def _weigh(self, save: Save, account: Account) -> float:
-        """The step's weight in the trunk, by `rounds.py`. It also moves its site's usual size."""
-        bound = size_bound(self.usual_sizes)
-        if account.usual_size is not None:
-            del self.usual_sizes[bisect.bisect_left(self.usual_sizes, account.usual_size)]
-        account.usual_size = usual_size(account.usual_size, min(save.size, bound))
-        bisect.insort(self.usual_sizes, account.usual_size)
+        """The step's weight in the trunk, by `rounds.py`. It also moves its site's usual norm."""
+        bound = norm_bound(self.usual_norms)
+        if account.usual_norm is not None:
+            del self.usual_norms[bisect.bisect_left(self.usual_norms, account.usual_norm)]
+        account.usual_norm = usual_norm(account.usual_norm, min(save.gradient_norm, bound))
+        bisect.insort(self.usual_norms, account.usual_norm)
         staleness = self.saved - save.version_steps
-        return step_weight(staleness, self.staleness_steps) * size_weight(save.size, bound)
+        return step_weight(staleness, self.staleness_steps) * norm_weight(save.gradient_norm, bound)
 
     def at_cursor(self, step: StepId) -> bool:
         return self.steps_before(step) == 0
@@ -347,7 +347,7 @@ class State(msgspec.Struct):
         }
         roster = Roster({name: Place() for name in job.servers}, len(job.servers))
         limits = job.in_flight, job.staleness_steps
-        return cls(0, first_link(run), *limits, accounts, job.total_steps, job.epochs, roster)
+        return cls(0, first_chain_hash(run), *limits, accounts, job.total_steps, job.epochs, roster)
 
     def grown(self, job: Job) -> Job:
         """The job with the hospitals and servers that have come since it began."""

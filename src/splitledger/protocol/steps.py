@@ -54,7 +54,7 @@ class Step(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=T
 
 
 class Blob(msgspec.Struct, frozen=True, array_like=True):
-    """Names a safetensors file that trunk servers keep copies of."""
+    """Names a safetensors file that trunk servers keep replicas of."""
 
     kind: Literal["gradient", "sum", "state"]
     label: Annotated[str, msgspec.Meta(pattern=r"^[a-z0-9_-]+\Z")]  # a step ID or a version
@@ -86,10 +86,10 @@ def private_digest(secret: bytes, data: Buffer) -> bytes:
     return blake3(data, key=key).digest(16)
 
 
-def first_link(run: str) -> bytes:
+def first_chain_hash(run: str) -> bytes:
     return digest(run.encode())
 
 
-def next_link(link: bytes, entry: bytes) -> bytes:
-    """The hash chain: two logs with the same link at a position agree up to that position."""
-    return digest(link + entry)
+def next_chain_hash(chain_hash: bytes, entry: bytes) -> bytes:
+    """The hash chain: two logs with the same chain hash at a position agree up to that position."""
+    return digest(chain_hash + entry)

@@ -57,8 +57,8 @@ def as_weights(model: TrainedModel, trunk_part: bytes) -> bytes:
     recipe = {"build": choice.build, "options": choice.options, "seed": model.job.seed}
     about = msgspec.json.encode(_about(model) | recipe).decode()
     tensors = {name: each.detach().contiguous().clone() for name, each in tensors_of(whole).items()}
-    mend = "Keep whatever the bottom draws at random in a tensor of one of its modules."
-    with blamed(choice, "its tensors alone do not give the trained model", mend):
+    fix = "Keep whatever the bottom draws at random in a tensor of one of its modules."
+    with blamed(choice, "its tensors alone do not give the trained model", fix):
         build = cast(Callable[..., SplitNetwork], load_function(choice))
         again = restored(build, json.loads(about), tensors)
         _require_alike(again, whole, model.network.made_up_scans(3))

@@ -41,20 +41,20 @@ class TrainedModel:
     def trunk_part(self, path: Path | None) -> bytes:
         """From a file that an operator has sent, or else from the disks."""
         number, snapshot = self.chosen
-        mend = (
+        fix = (
             f"Have an operator run `splitledger export DIR --snapshot {number}`, "
             "and give the file that they send you as `--trunk`."
         )
         if path is None:
             if part := self.trunk.part(self.chosen):
                 return part
-            raise BadInputError(f"A hospital does not hold the trunk. {mend}")
+            raise BadInputError(f"A hospital does not hold the trunk. {fix}")
         if not (part := disks.read_file(path)):
-            raise BadInputError(f"{path} cannot be read. {mend}")
+            raise BadInputError(f"{path} cannot be read. {fix}")
         if digest(part) != snapshot.parts[TRUNK]:
             raise BadInputError(
                 f"{path} does not have the digest that the log has for the trunk of snapshot "
-                f"{number}. {mend}"
+                f"{number}. {fix}"
             )
         return part
 

@@ -2,7 +2,7 @@
 
 `BlobStore` decides what a server holds, and `BlobFiles` only makes the system calls for it. No read
 ever deletes a file. One that cannot be read, or does not match its digest, is *in doubt*: it counts
-as no copy, and stays where it is until it reads well, a good copy replaces it or it is dropped.
+as no replica, and stays where it is until it reads well, a good one replaces it or it is dropped.
 
 A gradient lives for about a second, and all are of one size. So the file of one that is dropped is
 kept as a *spare*, and written over: that takes half the processor time of making a new one.
@@ -88,7 +88,7 @@ class BlobStore:
         except (OSError, MemoryError) as error:
             trouble = f"cannot be read just now: {error!r}"
         if self.holds(blob):
-            log.warning("its copy of %s %s %s", blob.kind, blob.label, trouble)
+            log.warning("its replica of %s %s %s", blob.kind, blob.label, trouble)
             self._is_whole[blob] = False
         return None
 

@@ -11,7 +11,7 @@ A message goes down through these, and comes up through them at the other end:
 And these decide who may be at the other end, and how it is reached:
 
     routes.py   TCP to a host, directly or through a proxy
-    crowd.py    limits on the connections that one caller may hold
+    limits.py   limits on the connections that one caller may hold
     trust.py    whether a peer's certificate still counts, and why ours is rejected
     upkeep.py   the background task that keeps that knowledge fresh
 """

@@ -1,9 +1,9 @@
 """One TLS connection, carrying one conversation at a time.
 
 A frame is a marker byte, two lengths, a MessagePack message, and a payload of raw bytes. Between
-frames each end sends single zero bytes, *ticks*, so that a peer that is busy can be told from one
-that is gone. Payloads go between TLS and the tensor's own memory without a copy, which is
-why this drives a non-blocking socket itself instead of using asyncio's streams.
+frames each end sends single zero bytes, *keepalives*, so that a peer that is busy can be told from
+one that is gone. Payloads go between TLS and the tensor's own memory without a copy, which is why
+this drives a non-blocking socket itself instead of using asyncio's streams.
 """
 
 import asyncio
@@ -19,12 +19,12 @@ from splitledger.identity.certificates import Certificate
 from splitledger.protocol.entries import encode
 from splitledger.protocol.messages import Failure, Message
 from splitledger.protocol.models import Buffer
-from splitledger.protocol.ports import DEAF_S, TICK_S, DeclinedError, LinkError, M
+from splitledger.protocol.ports import DEAF_S, KEEPALIVE_S, DeclinedError, LinkError, M
 from splitledger.transport.tls import TlsSocket
 
 MAX_MESSAGE_BYTES = 1 << 20
 MAX_PAYLOAD_BYTES = 1 << 31
-_TICK, _FRAME = b"\0", b"\1"
+_KEEPALIVE, _FRAME = b"\0", b"\1"
 _LENGTHS = struct.Struct("!II")
 _BURST_BYTES = 1 << 20  # after this much, other conversations get their turn
 _SMALL_BYTES = 1 << 15  # a payload this small is sent in one write with its message
@@ -47,9 +47,10 @@ class TlsChannel:
         self._payload_left = 0
         self._in_frame = False  # the peer's marker has been read, but not all of its frame
         self._mid_send = False  # anything else sent now would land inside a frame
-        self._is_tick_due = False  # a tick could not be sent, as a pump had the connection
+        # A keepalive could not be sent, as a pump had the connection.
+        self._is_keepalive_due = False
         self._moved: asyncio.Future[None] | None = None
-        self._ticker: asyncio.TimerHandle | None = None
+        self._keepalive_timer: asyncio.TimerHandle | None = None
 
     @property
     def peer_release(self) -> str | None:
@@ -64,19 +65,19 @@ class TlsChannel:
 
     @contextlib.contextmanager
     def conversation(self) -> Iterator[None]:
-        """Ticks are sent, and payload bytes counted, for as long as this block lasts."""
+        """Keepalives are sent, and payload bytes counted, for as long as this block lasts."""
         self._heard_s = now_s()
         self.payload_bytes_sent = self.payload_bytes_received = 0
-        self._ticker = self._loop.call_later(TICK_S, self._tick)
+        self._keepalive_timer = self._loop.call_later(KEEPALIVE_S, self._keepalive)
         try:
             yield
         finally:
-            self._ticker.cancel()
+            self._keepalive_timer.cancel()
 
     def is_idle(self) -> bool:
         """Still open, and between frames in both directions."""
         try:
-            self._skip_ticks()
+            self._skip_keepalives()
         except (LinkError, OSError):
             return False
         return not self._in_frame and not self._mid_send
@@ -89,7 +90,7 @@ class TlsChannel:
 
     def silent_s(self) -> float:
         with contextlib.suppress(LinkError, OSError):
-            self._skip_ticks()
+            self._skip_keepalives()
         if self._in_frame and not self._payload_left:
             self._wake()  # TLS may hold the whole frame now, and the socket nothing to wake for
             return 0.0  # it has spoken, and we are the ones to be slow
@@ -123,7 +124,7 @@ class TlsChannel:
         if self._payload_left:
             raise LinkError(f"{self.peer} sent a payload where none belongs")
         with _as_link_error():
-            while not self._skip_ticks():
+            while not self._skip_keepalives():
                 await self._wait(write=False)
             body_bytes, payload_bytes = _LENGTHS.unpack(await self._read(_LENGTHS.size))
             if body_bytes > self.most_message_bytes or payload_bytes > MAX_PAYLOAD_BYTES:
@@ -154,8 +155,8 @@ class TlsChannel:
         done = 0
         while done < len(buffer):
             count = await self._socket.pump("pump_in", buffer[done:])
-            if self._is_tick_due and not self._mid_send:
-                self._send_tick()
+            if self._is_keepalive_due and not self._mid_send:
+                self._send_keepalive()
             if not (count := count or self._socket.read_into(buffer[done:])):
                 await self._wait(write=False)
                 continue
@@ -168,12 +169,12 @@ class TlsChannel:
         while done < len(view) or not self._socket.flush():
             if count := await self._socket.pump("pump_out", view[done:]):
                 done += count
-                if done < len(view) and self._skip_ticks():
+                if done < len(view) and self._skip_keepalives():
                     await self._raise_interruption()
             elif done < len(view) and (count := self._socket.write(view[done:])):
                 done += count
                 await _take_turns(done, count)
-            elif self._skip_ticks():
+            elif self._skip_keepalives():
                 await self._raise_interruption()
             else:
                 await self._wait(write=True)
@@ -182,17 +183,17 @@ class TlsChannel:
         """The peer spoke while we were sending. Only a `Failure` may, and receiving one raises."""
         await self.receive(Failure)
 
-    def _skip_ticks(self) -> bool:
+    def _skip_keepalives(self) -> bool:
         """Reads what has arrived up to the next frame, and returns whether one has begun."""
         byte = memoryview(bytearray(1))
-        for _ in range(1024):  # a flood of ticks must not hold the event loop
+        for _ in range(1024):  # a flood of keepalives must not hold the event loop
             if self._in_frame or not self._socket.read_into(byte):
                 break
-            if byte not in (_TICK, _FRAME):
+            if byte not in (_KEEPALIVE, _FRAME):
                 raise LinkError(f"{self.peer} sent something that is no frame")
             self._heard_s, self._in_frame = now_s(), byte == _FRAME
         else:
-            raise LinkError(f"{self.peer} sends nothing but ticks")
+            raise LinkError(f"{self.peer} sends nothing but keepalives")
         return self._in_frame
 
     async def _wait(self, write: bool) -> None:
@@ -206,7 +207,7 @@ class TlsChannel:
             raise LinkError(f"{self.peer or 'the peer'} has been silent for {self.patience_s} s")
         self._moved = self._loop.create_future()
         descriptor = self._socket.fileno()
-        timer = self._loop.call_later(min(left_s, TICK_S) if write else left_s, self._wake)
+        timer = self._loop.call_later(min(left_s, KEEPALIVE_S) if write else left_s, self._wake)
         (self._loop.add_writer if write else self._loop.add_reader)(descriptor, self._wake)
         try:
             await self._moved
@@ -218,17 +219,17 @@ class TlsChannel:
         if self._moved and not self._moved.done():
             self._moved.set_result(None)
 
-    def _tick(self) -> None:
-        self._ticker = self._loop.call_later(TICK_S, self._tick)
+    def _keepalive(self) -> None:
+        self._keepalive_timer = self._loop.call_later(KEEPALIVE_S, self._keepalive)
         if not self._mid_send and not self._is_deaf():
-            self._send_tick()
+            self._send_keepalive()
 
-    def _send_tick(self) -> None:
+    def _send_keepalive(self) -> None:
         with contextlib.suppress(OSError):
-            self._is_tick_due = not self._socket.write(memoryview(_TICK))
+            self._is_keepalive_due = not self._socket.write(memoryview(_KEEPALIVE))
 
     def _is_deaf(self) -> bool:
-        """Whether nothing reaches us any more. We then stop ticking, so that the peer gives up.
+        """Whether nothing reaches us any more. We then fall silent, so that the peer gives up.
 
         Otherwise a link that works only one way would keep it waiting for ever.
         """

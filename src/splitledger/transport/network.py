@@ -28,7 +28,7 @@ from splitledger.protocol.ports import (
 )
 from splitledger.protocol.release import RELEASE
 from splitledger.transport.channel import TlsChannel
-from splitledger.transport.crowd import Crowd
+from splitledger.transport.limits import ConnectionLimits
 from splitledger.transport.routes import Routes, without_delay
 from splitledger.transport.tls import Tls
 from splitledger.transport.trust import Trust, handshake_failure
@@ -56,7 +56,7 @@ class TlsNetwork:
         self._servers = dict(servers)
         self._listen = listen
         self._routes = Routes(proxy)
-        self._crowd = Crowd()
+        self._limits = ConnectionLimits()
         self._warned_s: dict[str, float] = {}  # when we last said that a caller's release differs
         self.trust = Trust(credentials)
         # The connections that are kept for reuse, each with the time since when it has been idle.
@@ -164,9 +164,9 @@ class TlsNetwork:
         """Whatever a caller brings about ends its connection, and never the server."""
         try:
             with contextlib.closing(channel), contextlib.suppress(LinkError, TimeoutError):
-                async with self._crowd.stranger(address):
+                async with self._limits.stranger(address):
                     await self._identify(channel)
-                with self._crowd.known(channel):
+                with self._limits.known(channel):
                     await self._answer(channel, handler)
         except Exception as error:
             if isinstance(first_cause(error), FatalError | DamagedError):

@@ -13,7 +13,7 @@ from typing import Literal
 from splitledger.transport.openssl import Cipher, address_of
 
 FEWEST_BYTES = 1 << 21  # less is not worth waking a thread for
-TURN_MS = 50  # then the event loop has the connection back, to send a tick or to give up on it
+TURN_MS = 50  # then the event loop has the connection back, to send a keepalive or to give up on it
 
 Direction = Literal["pump_in", "pump_out"]  # the two functions of pump.c
 

@@ -31,7 +31,7 @@ class Routes:
         self._asked: dict[str, tuple[float, asyncio.Future[None]]] = {}
 
     async def connect(self, address: str) -> socket.socket:
-        """Raises `LinkError`, which says what stands in the way and how to mend that."""
+        """Raises `LinkError`, which says what stands in the way and how to fix that."""
         if not re.fullmatch(r"[\w.-]+:\d{1,5}", address, re.ASCII):  # it may have come from a peer
             raise LinkError(f"{address!r} is no address. Give it as HOST:PORT")
         if self._proxy is None:

@@ -87,7 +87,7 @@ class Trust:
 
     @property
     def obstacle(self) -> str | None:
-        """What this node must wait for before any server will talk to it, and the mend."""
+        """What this node must wait for before any server will talk to it, and the fix."""
         return self.certificate_obstacle or _first(self._unreached)
 
     @property
@@ -104,12 +104,10 @@ class Trust:
 
 def handshake_failure(server: str, error: LinkError) -> LinkError:
     if re.search("has expired|not yet valid", str(error)):
-        mend = "Check this machine's clock, and have the operator renew that server's certificate"
+        fix = "Check this machine's clock, and have the operator renew that server's certificate"
     else:
-        mend = (
-            "Check that it is this run's server, and that no firewall or proxy inspects TLS to it"
-        )
-    return LinkError(f"TLS with {server} fails ({error}). {mend}")
+        fix = "Check that it is this run's server, and that no firewall or proxy inspects TLS to it"
+    return LinkError(f"TLS with {server} fails ({error}). {fix}")
 
 
 def _first(failures: dict[str, str]) -> str | None:

@@ -1,10 +1,11 @@
 """This server's copy of the whole log, and the state that follows from it.
 
 An entry is read into the state as soon as it arrives and written to disk soon after, with many
-others. Nothing that cannot be taken back may rest on it until it is *witnessed* (`witnesses.py`).
-Beside the log are two indexes: the rounds, and each hospital's *feed* of the facts that concern it.
-They would touch a page for each hospital in each write, so they go to disk only with a checkpoint
-of the state. A restart reads the log on from there, which makes the rest of them again.
+others. Nothing that cannot be taken back may rest on it until it is *replicated*
+(`replication.py`). Beside the log are two indexes: the rounds, and each hospital's *feed* of the
+facts that concern it. They would touch a page for each hospital in each write, so they go to disk
+only with a checkpoint of the state. A restart reads the log on from there, which makes the rest of
+them again.
 """
 
 import asyncio
@@ -19,7 +20,7 @@ from splitledger.protocol.entries import Admitted, Closed, Fact, concerned, enco
 from splitledger.protocol.messages import Item
 from splitledger.protocol.ports import DamagedError, Records, Row
 from splitledger.protocol.state import State
-from splitledger.protocol.steps import first_link
+from splitledger.protocol.steps import first_chain_hash
 
 T = TypeVar("T")
 
@@ -30,7 +31,7 @@ FLUSH_S = 0.5  # the longest that an entry goes unwritten when nobody is waiting
 class Logged(msgspec.Struct, frozen=True, array_like=True):
     """A row of the table "log", whose key is the position."""
 
-    link: bytes
+    chain_hash: bytes
     entry: bytes
 
 
@@ -41,7 +42,7 @@ class Checkpoint(msgspec.Struct):
 
 class Archive:
     def __init__(self, job: Job, run: str, records: Records) -> None:
-        self.changed = Signal()  # whenever the state, or what is durable or witnessed, moves on
+        self.changed = Signal()  # whenever the state, or what is durable or replicated, moves on
         self._run = run
         self._records = records
         self._recent: dict[tuple[str, int], bytes] = {}  # the records since the checkpoint
@@ -56,7 +57,7 @@ class Archive:
         while stored := records.read("log", self.state.position + 1):
             logged = msgspec.msgpack.decode(stored, type=Logged)
             self.extend([logged.entry])
-            if logged.link != self.state.link:
+            if logged.chain_hash != self.state.chain_hash:
                 raise DamagedError(f"the log's hash chain breaks at {self.state.position}")
         # A process that was killed may have left these in the page cache only, so write them again.
         self.durable = 0
@@ -66,7 +67,7 @@ class Archive:
         for entry in new:
             for fact in state.read(entry):
                 self._index(fact)
-            self._recent["log", state.position] = encode(Logged(state.link, entry))
+            self._recent["log", state.position] = encode(Logged(state.chain_hash, entry))
         self.changed.notify()
 
     def _index(self, fact: Fact) -> None:
@@ -74,7 +75,7 @@ class Archive:
             self._recent["rounds", fact.round.version] = encode(fact)
         elif isinstance(fact, Admitted):
             self.feed_lengths[fact.hospital] = 0
-        item = encode(Item(self.state.position, self.state.link, fact))
+        item = encode(Item(self.state.position, self.state.chain_hash, fact))
         told = concerned(fact)
         for hospital in self.feed_lengths if told is None else told:
             if hospital in self.feed_lengths:
@@ -116,8 +117,12 @@ class Archive:
     def disk_stall_s(self) -> float:
         return 0.0 if self._writing_since_s is None else now_s() - self._writing_since_s
 
-    def link_at(self, position: int) -> bytes:
-        return self._get("log", position, Logged).link if position else first_link(self._run)
+    def chain_hash_at(self, position: int) -> bytes:
+        return (
+            self._get("log", position, Logged).chain_hash
+            if position
+            else first_chain_hash(self._run)
+        )
 
     def entries(self, after: int, most: int) -> Iterator[bytes]:
         positions = range(after + 1, min(after + most, self.durable) + 1)

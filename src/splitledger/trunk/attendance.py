@@ -2,7 +2,7 @@
 
 It is hearsay, held in memory and passed on in heartbeats. No step's outcome rests on it.
 
-A hospital is *here* at a server where it asks for news or borrows the trunk. That server *tells*
+A hospital is *here* at a server where it asks for news or for a `Recompute`. That server *tells*
 the hubs, and the others *hear* of it from them. One that no server has seen for `retire_after_s` is
 retired.
 """
@@ -24,21 +24,21 @@ class Attendance:
         self._seen_s: dict[str, float] = {}  # when each hospital was last seen by any server
         self._told_s: dict[str, float] = {}  # by this one, or by one that said so itself
         self._here_s: dict[str, float] = {}  # by this one
-        self._borrowers: list[str] = []  # a hospital for each pass that it has borrowed
+        self._recomputing: list[str] = []  # a hospital for each pass being recomputed
 
     def came(self, hospital: str) -> None:
         self._here_s[hospital] = now_s()
         self.told_of([hospital])
 
     @contextlib.contextmanager
-    def borrowing(self, hospital: str) -> Iterator[None]:
+    def recomputing(self, hospital: str) -> Iterator[None]:
         """A hospital that is rebuilding its weights may ask for no news for a long time."""
         self.came(hospital)
-        self._borrowers.append(hospital)
+        self._recomputing.append(hospital)
         try:
             yield
         finally:
-            self._borrowers.remove(hospital)
+            self._recomputing.remove(hospital)
 
     def told_of(self, hospitals: list[str]) -> None:
         """At first hand. A hub passes on nothing else, or a rumour could go round for ever."""
@@ -71,7 +71,7 @@ class Attendance:
         while True:
             before_s, left = now_s(), {name: of.batches.left for name, of in accounts.items()}
             await asyncio.sleep(1)
-            for hospital in self._borrowers:
+            for hospital in self._recomputing:
                 self.came(hospital)
             was_paused = now_s() - before_s > 1 + _LATELY_S
             if was_paused or self._state.paused or not is_watching():
@@ -79,7 +79,7 @@ class Attendance:
                 continue
             for hospital in self._state.awaited_hospitals():
                 if accounts[hospital].batches.left < left.get(hospital, math.inf):
-                    self._seen_s[hospital] = now_s()  # the log is a witness too
+                    self._seen_s[hospital] = now_s()  # the log is evidence too
                 if now_s() - max(since_s, self._seen_s.get(hospital, since_s)) > absent_s:
                     await retire(hospital)
 

@@ -25,7 +25,7 @@ from splitledger.protocol.room import Claim, Room, bytes_for_passes
 from splitledger.protocol.steps import Reason, StepId
 from splitledger.protocol.window import Window, places_for
 from splitledger.trunk.archive import Archive
-from splitledger.trunk.follower import Follower
+from splitledger.trunk.log_reader import LogReader
 from splitledger.trunk.peers import Peers
 from splitledger.trunk.versions import Served, Versions
 
@@ -47,7 +47,7 @@ class Grants:
     _room: Room
     _archive: Archive
     _peers: Peers
-    _follower: Follower
+    _log_reader: LogReader
     _versions: Versions
 
     def __post_init__(self) -> None:
@@ -76,7 +76,7 @@ class Grants:
 
     async def require_caught_up(self, has_read_enough: Callable[[], bool]) -> None:
         """The hospital may have heard from a server that has read more of the log than this one."""
-        if not (self._follower.ready and await self._archive.changed.until(has_read_enough, 1.0)):
+        if not (self._log_reader.ready and await self._archive.changed.until(has_read_enough, 1.0)):
             raise DeclinedError("not-ready")
 
     async def until_due(self, hospital: str) -> None:
@@ -142,7 +142,7 @@ class Grants:
 
     def _is_stuck(self) -> bool:
         """Out of touch with the log or its peers, or unable to come by the newest version."""
-        is_in_touch = self._follower.ready and not self._peers.is_cut_off
+        is_in_touch = self._log_reader.ready and not self._peers.is_cut_off
         return not is_in_touch or self._versions.is_stalled
 
     def _is_behind(self) -> bool:

@@ -11,10 +11,10 @@ from splitledger.concurrency import Waits, now_s, race
 from splitledger.protocol.entries import Enlist, Leave
 from splitledger.protocol.ports import SILENCE_S, Blobs
 from splitledger.trunk.archive import Archive
-from splitledger.trunk.copies import Copies
-from splitledger.trunk.follower import Follower
+from splitledger.trunk.log_reader import LogReader
 from splitledger.trunk.peers import Peers
 from splitledger.trunk.proposals import Proposals
+from splitledger.trunk.replicas import Replicas
 
 _LOOK_S = 0.1
 
@@ -23,8 +23,8 @@ _LOOK_S = 0.1
 class Lifecycle:
     _archive: Archive
     _peers: Peers
-    _follower: Follower
-    _copies: Copies
+    _log_reader: LogReader
+    _replicas: Replicas
     _proposals: Proposals
     _blobs: Blobs
     _waits: Waits
@@ -49,17 +49,17 @@ class Lifecycle:
     async def _enlist(self, since: int) -> None:
         await self._until_logged(since)
         while True:
-            await self._follower.propose(Enlist(self._name))
+            await self._log_reader.propose(Enlist(self._name))
 
     async def _leave(self, since: int) -> None:
         await self._until_logged(since)
-        with self._waits.on("the servers that stay to take its copies"):
+        with self._waits.on("the servers that stay to take its replicas"):
             for blob in list(self._blobs.held()):
-                await self._copies.hand_over(blob)
+                await self._replicas.hand_over(blob)
         with self._waits.on("its last steps to end"):
             await self._until_quiet()
         while True:
-            await self._follower.propose(Leave(self._name, since))
+            await self._log_reader.propose(Leave(self._name, since))
 
     async def _until_logged(self, position: int) -> None:
         with self._waits.on("the other trunk servers to have the log on disk"):

@@ -22,11 +22,11 @@ from splitledger.protocol.messages import (
     ActivationGradient,
     Activations,
     Ask,
-    Borrow,
     Done,
     FeatureGradient,
     Features,
     Grant,
+    Recompute,
     Vote,
 )
 from splitledger.protocol.models import Buffer, ModelError, TrunkModel, TrunkPass
@@ -41,9 +41,9 @@ from splitledger.protocol.ports import (
 )
 from splitledger.protocol.steps import Blob, Step, digest
 from splitledger.trunk.archive import Archive
-from splitledger.trunk.copies import Copies
 from splitledger.trunk.grants import Grants
 from splitledger.trunk.proposals import Proposals
+from splitledger.trunk.replicas import Replicas
 from splitledger.trunk.shares import Shares
 from splitledger.trunk.versions import Served, Versions
 
@@ -67,7 +67,7 @@ class Passes:
     _archive: Archive
     _grants: Grants
     _versions: Versions
-    _copies: Copies
+    _replicas: Replicas
     _proposals: Proposals
     _shares: Shares
     _workers: Workers
@@ -112,9 +112,9 @@ class Passes:
         blob = Blob.gradient(step.id, digest(gradient))
         _, shard = await both(
             channel.send(ActivationGradient(served.version, blob.digest), activation_gradient),
-            self._copies.keep_gradient(blob, gradient),
+            self._replicas.keep_gradient(blob, gradient),
         )
-        return _Kept(served.version, served.steps, blob, trunk_pass.size, shard)
+        return _Kept(served.version, served.steps, blob, trunk_pass.gradient_norm, shard)
 
     def _save_of(self, channel: Channel, studies: int, kept: _Kept, vote: Vote) -> Save:
         features_bytes = studies * self._model.cut.feature_bytes
@@ -129,19 +129,19 @@ class Passes:
             private_digest=vote.private_digest,
             activation_bytes=channel.payload_bytes_received - features_bytes,
             gradient_bytes=channel.payload_bytes_sent - features_bytes,
-            size=kept.norm,
+            gradient_norm=kept.norm,
             signature=vote.signature,
         )
 
-    async def lend(self, channel: Channel, borrow: Borrow) -> None:
+    async def recompute(self, channel: Channel, request: Recompute) -> None:
         if channel.peer in self._archive.state.retired:
             raise DeclinedError("fenced")
-        await self._grants.require_caught_up(lambda: self._archive.state.version >= borrow.version)
+        await self._grants.require_caught_up(lambda: self._archive.state.version >= request.version)
         async with self._shares.remaking[channel.peer]:
-            served = await self._versions.served_at(borrow.version)
-        async with self._grants.room_for(channel, self._model.held_bytes(borrow.studies)):
-            run = self._pass_again if borrow.backward else self._infer
-            await run(channel, served, borrow.studies)
+            served = await self._versions.served_at(request.version)
+        async with self._grants.room_for(channel, self._model.held_bytes(request.studies)):
+            run = self._pass_again if request.backward else self._infer
+            await run(channel, served, request.studies)
 
     async def _pass_again(self, channel: Channel, served: Served, studies: int) -> None:
         activations = await self._receive_activations(channel, studies)

@@ -7,7 +7,7 @@ what they have heard from the rest. It calls any other server itself only when t
 has no fresh news of it, or has found it slow or out of reach. So hubs are not elected, and the loss
 of both costs only some more heartbeats.
 
-A server that has lately been slow is *shunned*: it still counts, but is asked last.
+A server that has lately been slow is *suspected*: it still counts, but is asked last.
 """
 
 import asyncio
@@ -18,7 +18,7 @@ from dataclasses import dataclass
 
 from splitledger.concurrency import now_s
 from splitledger.errors import FatalError
-from splitledger.protocol.messages import Health, Heartbeat, Witness
+from splitledger.protocol.messages import Health, Heartbeat, Replicate
 from splitledger.protocol.ports import Channel, LinkError, Network
 from splitledger.trunk.archive import Archive
 from splitledger.trunk.attendance import Attendance
@@ -26,9 +26,9 @@ from splitledger.trunk.attendance import Attendance
 HEARTBEAT_S = 0.5
 DOUBT_S = 1.1  # news by way of a hub is two heartbeats old at most
 LIVE_S = 1.5  # a peer that has not been heard of for this long is not asked for anything
-ABSENT_S = 60.0  # after this long, its copies are made again elsewhere
+ABSENT_S = 60.0  # after this long, its replicas are made again elsewhere
 SLOW_S = 1.0  # a peer that takes this long over a write goes to the back of the line
-_SHUN_S = 10.0
+_SUSPECT_S = 10.0
 _REVIEW_S = HEARTBEAT_S / 4
 
 
@@ -60,7 +60,7 @@ class Peers:
         self._peers: dict[str, _Peer] = {}  # also those that do not count
         self._live = {self.name}
         self._answered_s = -math.inf  # by any peer
-        self._shunned_until_s: dict[str, float] = {}  # its own disk may be slow too
+        self._suspected_until_s: dict[str, float] = {}  # its own disk may be slow too
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as calls:
@@ -81,7 +81,7 @@ class Peers:
         return [server for server in ordered if server == self.name or roster.counts(server)]
 
     def keepers(self, start: int | str) -> list[str]:
-        """The ring without those that are draining: where new copies go."""
+        """The ring without those that are draining: where new replicas go."""
         return [server for server in self.ring(start) if not self.is_draining(server)]
 
     def is_draining(self, server: str) -> bool:
@@ -107,19 +107,19 @@ class Peers:
     def is_absent(self, server: str) -> bool:
         return server in self._peers and now_s() - self._peers[server].heard_s > ABSENT_S
 
-    def is_shunned(self, server: str) -> bool:
-        return server in self._shunned_until_s
+    def is_suspected(self, server: str) -> bool:
+        return server in self._suspected_until_s
 
     def live(self, servers: Iterable[str]) -> list[str]:
         """Those of `servers` that answer, in the same order but with the slow ones last."""
-        return sorted(filter(self.is_live, dict.fromkeys(servers)), key=self.is_shunned)
+        return sorted(filter(self.is_live, dict.fromkeys(servers)), key=self.is_suspected)
 
     def others(self, first: Iterable[str] = ()) -> list[str]:
         """The other servers that answer, beginning with those in `first`."""
         return [name for name in self.live([*first, *self.ring(self.name)]) if name != self.name]
 
-    def shun(self, server: str) -> None:
-        self._shunned_until_s[server] = now_s() + _SHUN_S
+    def suspect(self, server: str) -> None:
+        self._suspected_until_s[server] = now_s() + _SUSPECT_S
 
     def loads(self) -> dict[str, float]:
         """Of the other servers that are ready for steps."""
@@ -131,10 +131,10 @@ class Peers:
         peer = self._peers.get(server)
         return peer.health.durable if peer and peer.health else 0
 
-    def archived_on(self, copies: int) -> int:
-        """How much of the log is known to be on `copies` disks, or on all if there are fewer."""
+    def archived_on(self, replicas: int) -> int:
+        """How much of the log is known to be on `replicas` disks, or on all if there are fewer."""
         durable = [self._archive.durable, *self._durable_on_others(self.ring(0))]
-        return min(sorted(durable)[-copies:])
+        return min(sorted(durable)[-replicas:])
 
     def kept_by_others(self) -> int:
         """How much of the log two other servers that stay have on disk; one, if it is the last."""
@@ -160,12 +160,12 @@ class Peers:
         self, hospitals: list[str], servers: dict[str, tuple[float, Health]]
     ) -> Heartbeat:
         own = self.own_health()
-        link = self._archive.link_at(own.durable)
+        chain_hash = self._archive.chain_hash_at(own.durable)
         place = self._roster.places.get(self.name)
         address = place.address if place else None
         members = tuple(move.client for move in self._archive.state.moves.values())
         return Heartbeat(
-            own.durable, link, own.ready, own.load, hospitals, servers, address, members
+            own.durable, chain_hash, own.ready, own.load, hospitals, servers, address, members
         )
 
     def _hearsay(self) -> dict[str, tuple[float, Health]]:
@@ -177,7 +177,7 @@ class Peers:
         }
 
     def _hubs(self) -> list[str]:
-        """Not the first of the ring, which begins as the closer, nor the last, the scribe."""
+        """Not the first of the ring, which begins as the aggregator, nor the last, the scribe."""
         return self.live_ring[-3:-1]
 
     def _regulars(self) -> list[str]:
@@ -196,7 +196,7 @@ class Peers:
         at_s, regulars = now_s(), self._regulars()
         for server, peer in self._peers.items():
             is_doubted = not self.is_live(server) or at_s - peer.heard_s > DOUBT_S
-            is_wanted = server == regulars[turn % len(regulars)] or self.is_shunned(server)
+            is_wanted = server == regulars[turn % len(regulars)] or self.is_suspected(server)
             if (is_doubted or is_wanted) and at_s - peer.called_s >= HEARTBEAT_S - _REVIEW_S:
                 yield server
 
@@ -210,7 +210,9 @@ class Peers:
         self._live = set(healths)
         self.live_ring = [server for server in self.ring(0) if server in healths]
         ready = [server for server in self.live_ring if healths[server].ready]
-        self._shunned_until_s = {s: end for s, end in self._shunned_until_s.items() if at_s < end}
+        self._suspected_until_s = {
+            s: end for s, end in self._suspected_until_s.items() if at_s < end
+        }
         if ready != self.ready:
             self.ready = ready
             self._archive.changed.notify()
@@ -220,7 +222,7 @@ class Peers:
         await self.exchange(server, self.heartbeat(self._attendance.lately_here(), {}))
         self._peers[server].called_s = called_s
 
-    async def exchange(self, server: str, message: Heartbeat | Witness) -> None:
+    async def exchange(self, server: str, message: Heartbeat | Replicate) -> None:
         """Sends it, and notes the heartbeat that comes back, or that none does."""
         peer = self._peers[server]
         try:
@@ -242,9 +244,11 @@ class Peers:
             peer.health = Health(said.durable, said.ready, said.load)
 
     def _note_answer(self, server: str, said: Heartbeat) -> None:
-        """Only here does `confirmed` move: what a hub passes on makes nobody a witness."""
+        """Only here does `confirmed` move: what a hub passes on makes nothing replicated."""
         archive, at_s = self._archive, now_s()
-        if said.durable <= archive.state.position and said.link != archive.link_at(said.durable):
+        if said.durable <= archive.state.position and said.chain_hash != archive.chain_hash_at(
+            said.durable
+        ):
             raise FatalError(
                 f"{server} and {self.name} have read different logs at position {said.durable}. "
                 "More disks were lost than the ledger can survive: start a new run from a snapshot."

@@ -56,7 +56,7 @@ async def run_server(config: NodeConfig) -> None:
 
     async def serve(waits: Waits) -> None:
         async with contextlib.AsyncExitStack() as stack:
-            # Not its name: any server of the run can use another's log and copies.
+            # Not its name: any server of the run can use another's log and replicas.
             owner = f"a trunk server of run {config.run}"
             records = await stack.enter_async_context(own_records(state, owner, waits))
             network = TlsNetwork(credentials, config.servers, config.listen)

@@ -15,18 +15,18 @@ from splitledger.protocol.entries import Refuse, Save, Seal
 from splitledger.protocol.lease import Lease
 from splitledger.protocol.messages import Ask
 from splitledger.protocol.points import reach
-from splitledger.protocol.ports import TICK_S, DeclinedError
+from splitledger.protocol.ports import KEEPALIVE_S, DeclinedError
 from splitledger.protocol.steps import Reason, Step, StepId
 from splitledger.trunk.archive import Archive
-from splitledger.trunk.follower import Follower
 from splitledger.trunk.grants import Grants
+from splitledger.trunk.log_reader import LogReader
 from splitledger.trunk.scribe import Scribe
 
 
 @dataclass
 class Proposals:
     _archive: Archive
-    _follower: Follower
+    _log_reader: LogReader
     _scribe: Scribe
     _grants: Grants
     _tasks: asyncio.TaskGroup  # which outlasts any conversation
@@ -56,8 +56,8 @@ class Proposals:
     async def until_decided(self, step: StepId) -> None:
         """Gives up if this server loses the ledger, so that the hospital turns to another."""
         archive = self._archive
-        while not await archive.changed.until(lambda: archive.state.is_over(step), TICK_S):
-            if not self._follower.ready:
+        while not await archive.changed.until(lambda: archive.state.is_over(step), KEEPALIVE_S):
+            if not self._log_reader.ready:
                 raise DeclinedError("not-ready")
 
     async def _prepare(self, lease: Lease, save: Save) -> None:
@@ -74,7 +74,7 @@ class Proposals:
                 await self._scribe.propose(verdict, lambda: state.is_over(step))
             else:
                 refuse = replace(verdict, signature=self._open[step].signature)
-                await self._follower.propose(refuse, reached="trunk.proposed")
+                await self._log_reader.propose(refuse, reached="trunk.proposed")
         reach("trunk.decided")
         del self._open[step]
         self._grants.decided(step, was_voted_for=isinstance(verdict, Seal))

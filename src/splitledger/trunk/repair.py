@@ -1,10 +1,10 @@
 """Keeps this server's disk holding what it should, and no more.
 
-Nobody hands out copies. The log says which blobs matter, the ring says which three servers should
+Nobody hands out replicas. The log says which blobs matter, the ring says which three servers should
 hold each, and every server fetches what it finds itself short of. That one rule refills an empty
 disk, replaces a damaged file, and makes up for a server that is gone.
 
-A blob that the log can no longer need is deleted, but only once that much of the log is witnessed.
+A blob that the log can no longer need is deleted, but only once that much of the log is replicated.
 """
 
 import asyncio
@@ -17,9 +17,9 @@ from splitledger.protocol.ports import Blobs, Parts
 from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.steps import Blob, digest
 from splitledger.trunk.archive import Archive
-from splitledger.trunk.copies import COPIES, Copies
 from splitledger.trunk.peers import Peers
-from splitledger.trunk.witnesses import Witnesses
+from splitledger.trunk.replicas import REPLICAS, Replicas
+from splitledger.trunk.replication import Replication
 
 REPAIR_S = 0.5
 SCRUB_S = 3600.0
@@ -29,8 +29,8 @@ SCRUB_S = 3600.0
 class Repair:
     _archive: Archive
     _peers: Peers
-    _witnesses: Witnesses
-    _copies: Copies
+    _replication: Replication
+    _replicas: Replicas
     _blobs: Blobs
     _parts: Parts
     _waits: Waits
@@ -65,7 +65,7 @@ class Repair:
     async def _refill_rounds(self) -> None:
         while True:
             await asyncio.sleep(REPAIR_S)
-            with self._waits.on("copies of earlier rounds from other trunk servers"):
+            with self._waits.on("replicas of earlier rounds from other trunk servers"):
                 while not await self._do_duties():
                     await asyncio.sleep(REPAIR_S)
 
@@ -78,7 +78,7 @@ class Repair:
         return all(map(self._blobs.holds, lacking))
 
     def _lacking(self) -> list[Blob]:
-        """A copy in doubt is made good even if it is no duty, as nothing else would remove it."""
+        """A replica in doubt is made good even if it is no duty, as nothing else removes it."""
         doubted = filter(self._blobs.doubts, self._blobs.held())
         wanted = self._duties | {blob: None for blob in doubted if blob in self._logged}
         return [blob for blob in wanted if not self._blobs.holds(blob)]
@@ -104,7 +104,7 @@ class Repair:
     def _share_out(self, blob: Blob) -> None:
         self._logged.add(blob)
         ring = self._peers.ring(int(blob.label))
-        if self._peers.name in [server for server in ring if server in self._present][:COPIES]:
+        if self._peers.name in [server for server in ring if server in self._present][:REPLICAS]:
             self._duties[blob] = None
 
     async def _refill_steps(self) -> None:
@@ -116,7 +116,7 @@ class Repair:
                 servers = dict.fromkeys([*save.shard, *self._peers.ring(save.step.batch)])
                 holders = [server for server in servers if self._peers.is_live(server)]
                 holders = [server for server in holders if not self._peers.is_draining(server)]
-                if self._peers.name in holders[:COPIES] and save in self._unsummed():
+                if self._peers.name in holders[:REPLICAS] and save in self._unsummed():
                     await self._refill(save.blob, save.shard)
 
     def _unsummed(self) -> dict[Save, None]:
@@ -127,13 +127,13 @@ class Repair:
     async def _refill(self, blob: Blob, shard: tuple[str, ...] = ()) -> None:
         if self._blobs.holds(blob):
             return
-        data = await self._copies.fetch(blob, shard) or await self._own_part(blob)
-        if data and not self._blobs.holds(blob):  # as it does if its own copy has now read well
+        data = await self._replicas.fetch(blob, shard) or await self._own_part(blob)
+        if data and not self._blobs.holds(blob):  # as it does if its own replica has now read well
             with contextlib.suppress(OSError):  # the next pass tries again
                 await self._blobs.write(blob, data)
 
     async def _own_part(self, blob: Blob) -> bytes | None:
-        """Every server has a snapshot's trunk as a part too, which may outlast all its copies."""
+        """Every server has a snapshot's trunk as a part too, which may outlast all its replicas."""
         for number, snapshot in enumerate(self._state.snapshots):
             if snapshot.trunk_blob == blob:
                 part = await self._parts.read(number) or b""
@@ -147,14 +147,14 @@ class Repair:
             unapplied = {saved.save.blob for saved in self._state.unapplied}
             held = (blob for blob in self._blobs.held() if blob not in self._logged)
             if garbage := [blob for blob in held if blob not in unapplied and self._is_over(blob)]:
-                await self._until_witnessed(self._state.position)
+                await self._until_replicated(self._state.position)
                 await self._blobs.drop(garbage)
 
-    async def _until_witnessed(self, position: int) -> None:
+    async def _until_replicated(self, position: int) -> None:
         """Heartbeats soon show that it is. Asking would cost two servers a write each."""
-        witnesses, changed = self._witnesses, self._archive.changed
-        if not await changed.until(lambda: witnesses.witnessed >= position, 2 * REPAIR_S):
-            await witnesses.until_witnessed(position)
+        replication, changed = self._replication, self._archive.changed
+        if not await changed.until(lambda: replication.replicated >= position, 2 * REPAIR_S):
+            await replication.until_replicated(position)
 
     def _is_over(self, blob: Blob) -> bool:
         """Of a blob that the log does not name: whether it never will."""

@@ -1,11 +1,12 @@
 """Takes each `Save` and `Seal` to the ledger, in one write with many others.
 
 Every write to the ledger wakes every server. So a server hands its Saves to the *scribe*, the last
-in the ring that is ready, which writes all that it has been given as one `Bundle`, every so often.
+in the ring that is ready, which writes all that it has been given as one `GroupCommit`, every so
+often.
 
 The scribe decides nothing, and is not elected: it is only a part of a proposal's way to the ledger.
 Servers may disagree on who it is. One whose Save does not appear soon turns to the next in line,
-and then writes its own bundles.
+and then writes its own group commits.
 """
 
 import asyncio
@@ -14,27 +15,27 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from splitledger.concurrency import Signal, now_s
-from splitledger.protocol.entries import Bundle, Save, Seal
+from splitledger.protocol.entries import GroupCommit, Save, Seal
 from splitledger.protocol.messages import HandIn
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import DeclinedError, LinkError, Network
 from splitledger.trunk.archive import Archive
-from splitledger.trunk.follower import Follower
+from splitledger.trunk.log_reader import LogReader
 from splitledger.trunk.peers import Peers
 
 EVERY_S_A_SERVER = 0.001  # the more servers a write wakes, the longer the scribe collects for it
 LONGEST_EVERY_S = 0.05
 PATIENCE_S = 0.4
-MOST_SAVES = 256  # in a bundle
+MOST_SAVES = 256  # in a group commit
 _AVOID_S = 3.0  # by then a scribe that has failed is no longer listed as ready
-_IN_LINE = 2  # how many servers are tried as scribe before a server writes its own bundles
+_IN_LINE = 2  # how many servers are tried as scribe before a server writes its own group commits
 
 
 @dataclass
 class Scribe:
     _archive: Archive
     _peers: Peers
-    _follower: Follower
+    _log_reader: LogReader
     _network: Network
 
     def __post_init__(self) -> None:
@@ -84,4 +85,4 @@ class Scribe:
         taken = tuple(self._handed)[:MOST_SAVES]
         for entry in taken:
             del self._handed[entry]
-        await self._follower.append(Bundle(taken))
+        await self._log_reader.append(GroupCommit(taken))

@@ -1,7 +1,8 @@
 """How much of a server's attention, and of the log, one hospital may take.
 
 An honest site never comes near these rates. One that exceeds them is not refused but kept waiting,
-which costs nobody else anything. Its memory is rationed by `Room`, and its connections by `Crowd`.
+which costs nobody else anything. Its memory is rationed by `Room`, and its connections by
+`ConnectionLimits`.
 """
 
 import asyncio
@@ -36,5 +37,6 @@ class Shares:
         self.conversations = Allowance(per_s=200, burst=400)
         # Of every kind but `Save`, of which the job itself allows only so many.
         self.entries = Allowance(per_s=4, burst=64 + 2 * in_flight)
-        # An old version takes memory and the closer's threads to make, before any room is granted.
+        # An old version takes memory and the aggregator's threads to make, before any room is
+        # granted.
         self.remaking: dict[str, asyncio.Lock] = collections.defaultdict(asyncio.Lock)

@@ -10,8 +10,8 @@ from splitledger.protocol.ports import Parts
 from splitledger.protocol.snapshots import Snapshot
 from splitledger.protocol.steps import Blob, digest
 from splitledger.trunk.archive import Archive
-from splitledger.trunk.copies import Copies
-from splitledger.trunk.follower import Follower
+from splitledger.trunk.log_reader import LogReader
+from splitledger.trunk.replicas import Replicas
 from splitledger.trunk.turns import Turns
 from splitledger.trunk.versions import Versions
 
@@ -19,9 +19,9 @@ from splitledger.trunk.versions import Versions
 @dataclass
 class Snapshots:
     _archive: Archive
-    _follower: Follower
+    _log_reader: LogReader
     _turns: Turns
-    _copies: Copies
+    _replicas: Replicas
     _versions: Versions
     _parts: Parts
 
@@ -43,18 +43,20 @@ class Snapshots:
         if snapshot.trunk_blob or not await self._turns.until_mine(lambda: snapshot.trunk_blob):
             return
         trunk = await self._versions.state_at(snapshot.version)
-        await self._copies.keep_for_good(Blob("state", str(snapshot.version), digest(trunk)), trunk)
+        await self._replicas.keep_for_good(
+            Blob("state", str(snapshot.version), digest(trunk)), trunk
+        )
         reach("trunk.part-recorded")
         while not snapshot.trunk_blob:
-            await self._follower.propose(Part(number, TRUNK, 0, digest(trunk)))
+            await self._log_reader.propose(Part(number, TRUNK, 0, digest(trunk)))
 
     async def _hold(self, number: int, snapshot: Snapshot) -> None:
         blob = snapshot.trunk_blob
         assert blob is not None and snapshot.version is not None
         if digest(await self._parts.read(number) or b"") == blob.digest:
             return
-        trunk = await self._copies.fetch(blob) or await race(
-            self._versions.state_at(snapshot.version), self._copies.until_fetched(blob)
+        trunk = await self._replicas.fetch(blob) or await race(
+            self._versions.state_at(snapshot.version), self._replicas.until_fetched(blob)
         )
         if digest(trunk) != blob.digest:
             raise FatalError(

@@ -7,17 +7,17 @@ from splitledger.protocol.messages import MAX_WAITING_CHARACTERS, Inspect, Statu
 from splitledger.protocol.ports import DeclinedError
 from splitledger.protocol.room import Room
 from splitledger.trunk.archive import Archive
-from splitledger.trunk.follower import Follower
+from splitledger.trunk.log_reader import LogReader
 from splitledger.trunk.repair import Repair
+from splitledger.trunk.replication import Replication
 from splitledger.trunk.snapshots import Snapshots
-from splitledger.trunk.witnesses import Witnesses
 
 
 @dataclass
 class Inspection:
     _archive: Archive
-    _witnesses: Witnesses
-    _follower: Follower
+    _replication: Replication
+    _log_reader: LogReader
     _room: Room
     _repair: Repair
     _snapshots: Snapshots
@@ -26,8 +26,8 @@ class Inspection:
     def vitals(self) -> Vitals:
         return Vitals(
             position=self._archive.state.position,
-            witnessed=self._witnesses.witnessed,
-            ready=self._follower.ready,
+            replicated=self._replication.replicated,
+            ready=self._log_reader.ready,
             load=self._room.load,
             held_bytes=self._room.held_bytes,
             peak_held_bytes=self._room.peak_bytes,
@@ -35,16 +35,16 @@ class Inspection:
         )
 
     async def status(self, request: Inspect) -> Status:
-        state, link_at = self._archive.state, self._archive.link_at
-        was_ready = self._follower.ready  # and so able to tell that a log ends too soon
-        if request.seen and await self._follower.contradicts(*request.seen):
+        state, chain_hash_at = self._archive.state, self._archive.chain_hash_at
+        was_ready = self._log_reader.ready  # and so able to tell that a log ends too soon
+        if request.seen and await self._log_reader.contradicts(*request.seen):
             raise DeclinedError("forked")
-        finished = state.finished and await self._witnesses.until_witnessed(state.position, 1.0)
+        finished = state.finished and await self._replication.until_replicated(state.position, 1.0)
         holds_all = self._repair.settled and self._snapshots.held == len(state.snapshots)
         return Status(
             position=state.position,
-            witnessed=(self._witnesses.witnessed, link_at(self._witnesses.witnessed)),
-            ready=was_ready and self._follower.ready,
+            replicated=(self._replication.replicated, chain_hash_at(self._replication.replicated)),
+            ready=was_ready and self._log_reader.ready,
             saved=state.saved,
             refused=state.refused,
             steps_left=state.steps_left,

@@ -1,12 +1,12 @@
 """The sum of a round's gradients, made where they already lie.
 
-The first server of a step's shard is its *summer*, and a whole group of servers gives its
-gradients to the same one. The closer asks each summer for the *subtotal* of its steps, and adds
-those up. So no gradient moves again once it is durable, and the closer takes in one blob for each
-group, however many steps the round has.
+The first server of a step's shard is its *partial aggregator*, and a whole group of servers gives
+its gradients to the same one. The aggregator asks each partial aggregator for the *subtotal* of its
+steps, and adds those up. So no gradient moves again once it is durable, and the aggregator takes in
+one blob for each group, however many steps the round has.
 
 The log says which steps make a subtotal and in what order they are added (`protocol/rounds.py`).
-If a summer fails, the closer fetches the other copies and comes to the same bits.
+If a partial aggregator fails, the aggregator fetches the other replicas and comes to the same bits.
 """
 
 import asyncio
@@ -19,9 +19,9 @@ from splitledger.protocol.entries import Saved
 from splitledger.protocol.messages import AddUp, Content
 from splitledger.protocol.models import TrunkModel
 from splitledger.protocol.ports import Blobs, Channel, DeclinedError, LinkError, Network, Workers
-from splitledger.protocol.rounds import by_summer
-from splitledger.trunk.copies import Copies, patience_s
+from splitledger.protocol.rounds import by_partial_aggregator
 from splitledger.trunk.peers import Peers
+from splitledger.trunk.replicas import Replicas, patience_s
 
 _SUBTOTALS_AT_ONCE = 12
 # Every batch waits twice for a busy event loop, so a small trunk's steps are read all at once.
@@ -34,14 +34,14 @@ class Sums:
     _model: TrunkModel
     _gradient_bytes: int
     _peers: Peers
-    _copies: Copies
+    _replicas: Replicas
     _blobs: Blobs
     _network: Network
     _workers: Workers
     _waits: Waits
 
     async def total(self, steps: list[Saved]) -> bytes:
-        total, shares = None, by_summer(steps)
+        total, shares = None, by_partial_aggregator(steps)
         for start in range(0, len(shares), _SUBTOTALS_AT_ONCE):
             subtotals = await every(map(self._subtotal, shares[start : start + _SUBTOTALS_AT_ONCE]))
             terms = [(1.0, subtotal) for subtotal in subtotals]
@@ -53,9 +53,9 @@ class Sums:
         await channel.send(Content(), await self._add_up(request.steps, self._read))
 
     async def _subtotal(self, steps: list[Saved]) -> bytes:
-        """A slow summer is not given up on, but raced: fetching its steps is slower still."""
-        summer, has_failed = steps[0].save.shard[0], asyncio.Event()
-        if summer == self._peers.name or not self._peers.is_live(summer):
+        """A slow partial aggregator is raced, not given up on: fetching its steps is slower."""
+        partial_aggregator, has_failed = steps[0].save.shard[0], asyncio.Event()
+        if partial_aggregator == self._peers.name or not self._peers.is_live(partial_aggregator):
             return await self._add_up(steps, self._fetch)
 
         async def fetch_instead() -> bytes:
@@ -66,7 +66,7 @@ class Sums:
 
         async def ask() -> bytes:
             with contextlib.suppress(LinkError):
-                async with self._network.dial(summer) as channel:
+                async with self._network.dial(partial_aggregator) as channel:
                     await channel.send(AddUp(steps))
                     await channel.receive(Content)
                     return bytes(await channel.receive_payload())
@@ -95,6 +95,6 @@ class Sums:
     async def _fetch(self, saved: Saved) -> bytes:
         shard = saved.save.shard
         with self._waits.on(f"a server that holds a step's gradient ({', '.join(shard)})"):
-            while not (gradient := await self._copies.fetch(saved.save.blob, shard[::-1])):
+            while not (gradient := await self._replicas.fetch(saved.save.blob, shard[::-1])):
                 await asyncio.sleep(0.1)
         return gradient

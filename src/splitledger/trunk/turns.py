@@ -12,9 +12,9 @@ from dataclasses import dataclass
 
 from splitledger.concurrency import now_s
 from splitledger.trunk.archive import Archive
-from splitledger.trunk.copies import patience_s
-from splitledger.trunk.follower import Follower
+from splitledger.trunk.log_reader import LogReader
 from splitledger.trunk.peers import SLOW_S, Peers
+from splitledger.trunk.replicas import patience_s
 
 TURN_S = 1.5
 
@@ -23,7 +23,7 @@ TURN_S = 1.5
 class Turns:
     _archive: Archive
     _peers: Peers
-    _follower: Follower
+    _log_reader: LogReader
     _weights_bytes: int
 
     def __post_init__(self) -> None:
@@ -34,16 +34,18 @@ class Turns:
         """How many servers are ahead of this one in the line."""
         newest = self._archive.state.newest
         ready = {self._peers.name, *self._peers.loads()}
-        line = [name for name in self._peers.ring(newest.closer if newest else 0) if name in ready]
+        line = [
+            name for name in self._peers.ring(newest.aggregator if newest else 0) if name in ready
+        ]
         return line.index(self._peers.name)
 
     async def until_mine(self, done_by_another: Callable[[], object]) -> bool:
         """Returns True when the work falls to this server, or False once another has done it."""
         since_s, turn_s = now_s(), max(self._shortest_s, 2 * self._took_s)
-        while not (self._follower.ready and now_s() - since_s >= turn_s * self.place()):
+        while not (self._log_reader.ready and now_s() - since_s >= turn_s * self.place()):
             if await self._archive.changed.until(done_by_another, 0.1):
                 self._took_s = now_s() - since_s
                 return False
-            if not self._follower.ready:
+            if not self._log_reader.ready:
                 since_s = now_s()
         return not done_by_another()

@@ -20,8 +20,8 @@ from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Networ
 from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.steps import digest
 from splitledger.trunk.archive import Archive
-from splitledger.trunk.copies import Copies, patience_s
 from splitledger.trunk.peers import Peers
+from splitledger.trunk.replicas import Replicas, patience_s
 
 log = logging.getLogger(__name__)
 
@@ -50,7 +50,7 @@ class Versions:
     _model: TrunkModel
     _archive: Archive
     _peers: Peers
-    _copies: Copies
+    _replicas: Replicas
     _network: Network
     _workers: Workers
     _waits: Waits
@@ -102,9 +102,9 @@ class Versions:
         await channel.send(Version(found.version), found.weights)
 
     def _tree(self) -> list[str]:
-        """Level by level, from the closer of the last round."""
+        """Level by level, from the aggregator of the last round."""
         last = self._state.newest
-        return list(filter(self._peers.is_live, self._peers.ring(last.closer if last else 0)))
+        return list(filter(self._peers.is_live, self._peers.ring(last.aggregator if last else 0)))
 
     def _root(self) -> str:
         return self._tree()[0]
@@ -119,7 +119,7 @@ class Versions:
             self._seeking_since_s = now_s()
 
     async def _obtain(self, but_from: str | None) -> Served:
-        """What has been offered, else from the parent, else from the closer, else computed here."""
+        """As offered, else from the parent, else from the aggregator, else computed here."""
         for choose in (self._parent, self._root):
             if served := await self._accept():
                 return served
@@ -153,7 +153,7 @@ class Versions:
                 self.offer(answer.version, bytes(await channel.receive_payload()))
 
     async def _time_out(self, server: str) -> NoReturn:
-        """A parent gets little time, as the closer can be asked next. The closer gets much."""
+        """A parent gets little time, as the aggregator can be asked next. That gets much."""
         await self._until_behind()
         if server == self._root():
             await asyncio.sleep(5 * self._patience_s)
@@ -196,7 +196,7 @@ class Versions:
         elif checkpoint:
             blob = self._archive.closed(checkpoint).round.state_blob
             assert blob is not None
-            start, state = checkpoint, await self._copies.until_fetched(blob)
+            start, state = checkpoint, await self._replicas.until_fetched(blob)
         else:
             start, state = 0, self._initial
         self.remember(start, state)
@@ -222,11 +222,11 @@ class Versions:
 
     async def _remake(self, version: int, before: bytes) -> bytes:
         closed = self._archive.closed(version)
-        total = await self._copies.until_fetched(closed.round.sum_blob)
+        total = await self._replicas.until_fetched(closed.round.sum_blob)
         state, served = await self.advance(before, total, closed.facts)
         if digest(served) != closed.round.served_digest:
             raise FatalError(
                 f"This server computes version {version} of the trunk differently from "
-                f"{closed.round.closer}. Check its memory and processor, and its PyTorch."
+                f"{closed.round.aggregator}. Check its memory and processor, and its PyTorch."
             )
         return state

@@ -21,7 +21,7 @@ from splitledger.protocol.messages import Follow, Item
 from splitledger.protocol.ports import LinkError
 from splitledger.protocol.snapshots import Snapshot
 from splitledger.protocol.state import State
-from splitledger.protocol.steps import first_link
+from splitledger.protocol.steps import first_chain_hash
 from splitledger.transport.network import TlsNetwork
 
 _TELLERS = 2  # a feed is not signed, so it is heard from this many servers
@@ -48,14 +48,14 @@ async def fetch_feed(
 
 async def _feed_from(network: TlsNetwork, boundary: Boundary, run: str, server: str) -> list[Item]:
     feed: list[Item] = []
-    position, link = 0, first_link(run)
+    position, chain_hash = 0, first_chain_hash(run)
     while True:
-        news = await boundary.follow(server, Follow(len(feed), position, link))
+        news = await boundary.follow(server, Follow(len(feed), position, chain_hash))
         network.learn(news.addresses)
         feed += news.items
         if not (news.more and feed):
             return feed
-        position, link = feed[-1].position, feed[-1].link
+        position, chain_hash = feed[-1].position, feed[-1].chain_hash
 
 
 def as_log(job: Job, run: str, name: str, feed: list[Item], is_done: bool) -> Log:

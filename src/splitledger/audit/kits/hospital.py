@@ -30,7 +30,7 @@ from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.home import HomeServer, PrunedError
 from splitledger.hospital.rebuilding import Rebuilder
 from splitledger.hospital.servers import Servers
-from splitledger.hospital.standing import Standing
+from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.user_code import code_digest
@@ -65,8 +65,8 @@ class HospitalKit(contextlib.ExitStack):
         # The disk is read first: in a live run, the feed then has all that the disk knows of.
         name, folder, findings = self._name, self._folder, Findings()
         history = disks.read_file(folder.history(name)) or b""
-        standing = disks.read_standing(folder.state(name))
-        is_done = isinstance(standing, Standing) and standing.scored
+        hospital_state = disks.read_hospital_state(folder.state(name))
+        is_done = isinstance(hospital_state, HospitalState) and hospital_state.scored
         log = as_log(self._job, self._config.run, name, await self._feed(findings.notes), is_done)
         findings.problems += decided_once_and_in_order(log)
         findings.problems += miscounted(log, name)
@@ -77,19 +77,19 @@ class HospitalKit(contextlib.ExitStack):
             check_history(log, name, folder.history(name), history, findings)
             if len(findings.problems) > before:
                 findings.notes.append("if its history went with a machine, give `--history-lost`")
-        check_checkpoint(folder, log, name, standing, findings)
+        check_checkpoint(folder, log, name, hospital_state, findings)
         check_parts(folder, log, name, findings)
         return log, findings
 
     async def replay(self, on_step: Callable[[int, int], None]) -> Replayed:
         """From the seed or, if that history is pruned, from the first marker that it can."""
         name, state, notes = self._name, self._folder.state(self._name), list[str]()
-        live = disks.read_standing(state)
+        live = disks.read_hospital_state(state)
         feed = await self._feed(notes)
         for item in feed:
             if isinstance(item.fact, Begun | Admitted):
                 item.fact.terms.require(own_terms(self._job))
-        seed = Standing(Batches(self._job.steps_of(name)), [self._model.initial_state()], b"")
+        seed = HospitalState(Batches(self._job.steps_of(name)), [self._model.initial_state()], b"")
         for start in itertools.chain([seed], disks.read_markers(state)):
             with contextlib.suppress(PrunedError):
                 result, weights = await self._train(start, feed[start.heard :], on_step)
@@ -98,7 +98,7 @@ class HospitalKit(contextlib.ExitStack):
             raise FatalError("History is pruned beyond every snapshot on this hospital's disk.")
         if skipped := min(weights):
             notes.append(f"history is pruned: its weights after {skipped} steps are taken on trust")
-        if isinstance(live, Standing):
+        if isinstance(live, HospitalState):
             held, replayed = self._digest(live.states[-1]), weights.get(live.applied, b"")
             result.parties[name] = {"live": held.hex(), "replayed": replayed.hex()}
             if held != replayed:
@@ -111,14 +111,14 @@ class HospitalKit(contextlib.ExitStack):
         return result
 
     async def _train(
-        self, standing: Standing, feed: list[Item], on_step: Callable[[int, int], None]
+        self, hospital_state: HospitalState, feed: list[Item], on_step: Callable[[int, int], None]
     ) -> tuple[Replayed, dict[int, bytes]]:
-        """Follows the feed from `standing`. Also returns the weights' digest after each step."""
+        """Follows the feed from there. Also returns the weights' digest after each step."""
         saves = [item.fact.save for item in feed if isinstance(item.fact, Saved)]
         result, in_flight = Replayed(steps=0), self._job.in_flight
-        weights = {standing.applied: self._digest(standing.states[-1])}
+        weights = {hospital_state.applied: self._digest(hospital_state.states[-1])}
         async with Rebuilder(
-            self._job, self._model, self._workers, standing, self._boundary, self._home
+            self._job, self._model, self._workers, hospital_state, self._boundary, self._home
         ) as rebuilder:
             for item in feed:
                 match item.fact:
@@ -133,15 +133,15 @@ class HospitalKit(contextlib.ExitStack):
                             break  # and so would all that follows
                         if trunk_digest != save.trunk_digest:
                             result.differences.append(f"{what}: the trunk's gradient differs")
-                        apply, before = self._model.apply, standing.states[-1]
+                        apply, before = self._model.apply, hospital_state.states[-1]
                         after = await self._workers.run(apply, before, gradient, progress)
-                        standing.add_step(save.step.batch, after, in_flight)
-                        weights[standing.applied] = self._digest(after)
+                        hospital_state.add_step(save.step.batch, after, in_flight)
+                        weights[hospital_state.applied] = self._digest(after)
                         on_step(result.steps, len(saves))
                     case Marked(snapshot=number):
-                        standing.parts[number] = weights[standing.applied]
+                        hospital_state.parts[number] = weights[hospital_state.applied]
                     case Filed(part=part) if part.party == self._name:
-                        if part.digest != standing.parts[part.snapshot]:
+                        if part.digest != hospital_state.parts[part.snapshot]:
                             what = f"its part of snapshot {part.snapshot}"
                             result.differences.append(f"{what} differs")
         return result, weights

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from splitledger.audit.kits.servers import TrunkServers
 from splitledger.audit.log import Log
 from splitledger.audit.replay.folder import Replayed
-from splitledger.audit.verify.blobs import check_copies
+from splitledger.audit.verify.blobs import check_replicas
 from splitledger.audit.verify.findings import Findings
 from splitledger.audit.verify.promises import broken_promises, changes
 from splitledger.concurrency import both
@@ -29,8 +29,8 @@ async def verify(servers: TrunkServers) -> tuple[Log, Findings]:
     if silent := [name for name in names if name not in servers.statuses]:
         findings.notes.append(f"{', '.join(silent)} did not answer: nothing there is checked")
     is_settled = not silent and all(servers.statuses[name].settled for name in names)
-    copies = collections.Counter({blob: len(at) for blob, at in servers.holders.items()})
-    check_copies(log, copies, len(names) - len(silent), is_settled, findings)
+    replicas = collections.Counter({blob: len(at) for blob, at in servers.holders.items()})
+    check_replicas(log, replicas, len(names) - len(silent), is_settled, findings)
     return log, findings
 
 

@@ -15,7 +15,7 @@ from splitledger.identity.credentials import Credentials
 from splitledger.protocol import messages
 from splitledger.protocol.messages import Content, Fetch, FetchLog, Inspect, Inventory, Status
 from splitledger.protocol.ports import LinkError, M
-from splitledger.protocol.steps import Blob, digest, first_link, next_link
+from splitledger.protocol.steps import Blob, digest, first_chain_hash, next_chain_hash
 from splitledger.transport.network import TlsNetwork
 from splitledger.trunk.archive import Logged
 
@@ -42,7 +42,7 @@ class TrunkServers:
         while unasked := [name for name in self._network.servers if name not in asked]:
             asked.update(unasked)
             await asyncio.gather(*map(self._inspect, unasked))
-        final = {name: status.witnessed for name, status in self.statuses.items()}
+        final = {name: status.replicated for name, status in self.statuses.items()}
         length = max((position for position, _ in final.values()), default=0)
         rows: list[Logged] = []
         for server in sorted(final, key=final.__getitem__, reverse=True):
@@ -51,8 +51,8 @@ class TrunkServers:
         if not length or len(rows) < length:
             needed = self._network.trust.obstacle or "a trunk server that has the log"
             raise FatalError(f"This check needs {needed}.")
-        for server, (position, link) in final.items():
-            if position and rows[position - 1].link != link:
+        for server, (position, chain_hash) in final.items():
+            if position and rows[position - 1].chain_hash != chain_hash:
                 self.forks.append(f"{server} has another log, by position {position}")
         await asyncio.gather(*map(self._take_stock, final))
         return decide(self._job, self._run, rows[:length])
@@ -77,8 +77,8 @@ class TrunkServers:
             if not page.entries:
                 return
             for entry in page.entries:
-                link = rows[-1].link if rows else first_link(self._run)
-                rows.append(Logged(next_link(link, entry), entry))
+                chain_hash = rows[-1].chain_hash if rows else first_chain_hash(self._run)
+                rows.append(Logged(next_chain_hash(chain_hash, entry), entry))
 
     async def _take_stock(self, server: str) -> None:
         with contextlib.suppress(LinkError):

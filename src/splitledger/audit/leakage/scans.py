@@ -124,7 +124,7 @@ def _imitate(bottom: nn.Module, overheard: Tensor, public: _Public) -> Network:
         own_mean, own_covariance = _moments(imitation(public.draw(16)[1]))
         return _relative(own_mean, mean) + 0.3 * _relative(own_covariance, covariance)
 
-    _descend(bottom.parameters(), miss, steps=150, rate=0.003)
+    _descend(bottom.parameters(), miss, steps=150, learning_rate=0.003)
     return imitation
 
 
@@ -166,18 +166,18 @@ def _train_decoder(bottom: Network, public: _Public) -> Network:
             activations = bottom(noisy)
         return functional.mse_loss(decoder(activations), scans)
 
-    _descend(layers.parameters(), miss, steps=300, rate=0.005)
+    _descend(layers.parameters(), miss, steps=300, learning_rate=0.005)
     return decoder
 
 
 def _descend(
-    weights: Iterable[nn.Parameter], miss: Callable[[], Tensor], steps: int, rate: float
+    weights: Iterable[nn.Parameter], miss: Callable[[], Tensor], steps: int, learning_rate: float
 ) -> None:
     if not (free := [weight for weight in weights if weight.requires_grad]):
         return
     adam = torch.optim.Adam(free)
     for step in range(steps):
-        adam.param_groups[0]["lr"] = rate * min(1, 2 * (1 - step / steps))
+        adam.param_groups[0]["lr"] = learning_rate * min(1, 2 * (1 - step / steps))
         adam.zero_grad()
         torch.autograd.backward(miss())
         adam.step()

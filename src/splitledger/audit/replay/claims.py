@@ -12,7 +12,7 @@ from splitledger.audit import disks
 from splitledger.audit.log import Log
 from splitledger.audit.replay.tasks import gradients_of, served_at, state_of, sum_through
 from splitledger.config.folder import RunFolder
-from splitledger.hospital.standing import Standing
+from splitledger.hospital.state import HospitalState
 from splitledger.protocol.entries import TRUNK, Closed, Filed, Saved
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.steps import digest, private_digest
@@ -52,7 +52,7 @@ def on_hospital(
     log: Log,
     name: str,
     secret: bytes,
-    standing: Standing | DamagedError | None,
+    hospital_state: HospitalState | DamagedError | None,
     parts: list[int],
 ) -> Iterator[Claim]:
     """Its parts of snapshots, and then the weights in its checkpoint, the newest last."""
@@ -64,13 +64,13 @@ def on_hospital(
         yield Claim(_part_of(log, snapshot, name), found, f"{name}: {path}")
     what = f"{name}: the checkpoint in {records_path(state)}"
     last = state_of(name, log.state.accounts[name].batches.saved)
-    if isinstance(standing, Standing):
-        for back, weights in enumerate(standing.states, start=1 - len(standing.states)):
-            value = state_of(name, standing.applied + back)
+    if isinstance(hospital_state, HospitalState):
+        for back, weights in enumerate(hospital_state.states, start=1 - len(hospital_state.states)):
+            value = state_of(name, hospital_state.applied + back)
             yield Claim(value, private_digest(secret, weights), what)
-        if log.is_settled and state_of(name, standing.applied) != last:
-            yield Claim(last, private_digest(secret, standing.states[-1]), what)
-    elif standing or log.is_settled:
+        if log.is_settled and state_of(name, hospital_state.applied) != last:
+            yield Claim(last, private_digest(secret, hospital_state.states[-1]), what)
+    elif hospital_state or log.is_settled:
         yield Claim(last, None, what)
 
 

@@ -32,8 +32,10 @@ class Replayed:
 def replay(folder: RunFolder, workers: int, on_step: Callable[[int, int], None]) -> Replayed:
     """The numerics must have been pinned. `on_step` is told the steps done, and their total."""
     # The hospitals are read first: in a live run, the log then has all that they know of.
-    standings = {name: disks.read_standing(folder.state(name)) for name in hospitals_in(folder)}
-    parts = {name: disks.parts_held(folder.state(name)) for name in standings}
+    hospital_states = {
+        name: disks.read_hospital_state(folder.state(name)) for name in hospitals_in(folder)
+    }
+    parts = {name: disks.parts_held(folder.state(name)) for name in hospital_states}
     log = read_facts(folder)
     if log.state.terms:
         log.state.terms.require(own_terms(log.job))
@@ -42,7 +44,7 @@ def replay(folder: RunFolder, workers: int, on_step: Callable[[int, int], None])
     _require_sums(log, gone)
     held: dict[str, list[Claim]] = {}
     for name in log.remaining(log.job.hospitals):
-        on_disk = standings.get(name), parts.get(name, [])
+        on_disk = hospital_states.get(name), parts.get(name, [])
         held[name] = list(claims.on_hospital(folder, log, name, secrets[name], *on_disk))
     for name in log.remaining(log.job.servers):
         held[name] = list(claims.on_server(folder, log, name))

@@ -19,7 +19,7 @@ from splitledger.audit.models import train_step
 from splitledger.config.folder import RunFolder
 from splitledger.protocol.entries import TRUNK, Closed, Saved, Tagged, encode
 from splitledger.protocol.models import HospitalModel, NonFiniteError, RoundFacts, TrunkModel
-from splitledger.protocol.rounds import by_summer
+from splitledger.protocol.rounds import by_partial_aggregator
 from splitledger.protocol.steps import Blob, digest, private_digest
 
 _ADDED_AT_ONCE = 16
@@ -131,7 +131,7 @@ def _step(saved: Saved, applied: int) -> Iterator[Task]:
 
 def _round_sum(steps: list[Saved], total: str) -> Iterator[Add]:
     """In the order in which the servers added, as the last bits depend on it."""
-    subtotals = {f"subtotal/{share[0].index}": share for share in by_summer(steps)}
+    subtotals = {f"subtotal/{share[0].index}": share for share in by_partial_aggregator(steps)}
     for name, share in subtotals.items():
         yield from _additions({gradients_of(each.index)[1]: each.weight for each in share}, name)
     yield from _additions(dict.fromkeys(subtotals, 1.0), total)

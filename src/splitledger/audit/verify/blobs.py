@@ -12,7 +12,7 @@ from splitledger.protocol.entries import Closed
 from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.steps import Blob, digest
 from splitledger.storage.blobs import blob_at
-from splitledger.trunk.copies import COPIES
+from splitledger.trunk.replicas import REPLICAS
 
 _LOST = "is on no trunk server's disk"
 
@@ -21,23 +21,27 @@ def check_blobs(folder: RunFolder, log: Log, findings: Findings) -> None:
     """Every blob is whole, and all that is needed to remake the trunk is on enough disks."""
     servers = log.remaining(log.job.servers)
     paths = [path for name in servers for path in folder.state(name).glob("blobs/*.safetensors")]
-    copies: collections.Counter[Blob] = collections.Counter()
+    replicas: collections.Counter[Blob] = collections.Counter()
     with ThreadPoolExecutor() as threads:
         for path, found in zip(paths, threads.map(_digest_of, paths), strict=True):
             if (blob := blob_at(path)) and blob.digest == found:
-                copies[blob] += 1
+                replicas[blob] += 1
             elif found is not None and path.exists():  # a live server may have dropped it meanwhile
                 findings.problems.append(f"{path} does not have the digest in its name")
 
-    check_copies(log, copies, len(servers), log.is_settled, findings)
-    if unheld := [saved for saved in log.state.unapplied if not copies[saved.save.blob]]:
+    check_replicas(log, replicas, len(servers), log.is_settled, findings)
+    if unheld := [saved for saved in log.state.unapplied if not replicas[saved.save.blob]]:
         applied = read_facts(folder).state.applied  # a live run may have summed them meanwhile
         steps = (saved.save.step.id.text(log.run) for saved in unheld if saved.index >= applied)
         findings.problems += [f"the trunk gradient of step {step} {_LOST}" for step in steps]
 
 
-def check_copies(
-    log: Log, copies: collections.Counter[Blob], servers: int, is_settled: bool, findings: Findings
+def check_replicas(
+    log: Log,
+    replicas: collections.Counter[Blob],
+    servers: int,
+    is_settled: bool,
+    findings: Findings,
 ) -> None:
     """Each sum and checkpoint that is not pruned must be on three of the `servers`, or all."""
     first = checkpoint_of(log.state.pruned)
@@ -45,9 +49,11 @@ def check_copies(
     needed = {each.sum_blob: "the sum of round" for each in rounds if each.version > first}
     states = (each.state_blob for each in rounds)
     needed |= dict.fromkeys(filter(None, states), "the checkpoint of round")
-    wanted = min(COPIES, servers)
-    scarce = [f"{what} {blob.label}" for blob, what in needed.items() if 0 < copies[blob] < wanted]
-    lost = [f"{what} {blob.label}" for blob, what in needed.items() if not copies[blob]]
+    wanted = min(REPLICAS, servers)
+    scarce = [
+        f"{what} {blob.label}" for blob, what in needed.items() if 0 < replicas[blob] < wanted
+    ]
+    lost = [f"{what} {blob.label}" for blob, what in needed.items() if not replicas[blob]]
     findings.problems += [f"{what} {_LOST}" for what in lost]
     if scarce:
         others = f", and so are {len(scarce) - 1} more blobs" if scarce[1:] else ""

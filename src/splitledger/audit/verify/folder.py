@@ -17,7 +17,7 @@ def verify(folder: RunFolder) -> tuple[Log, Findings]:
     findings, hospitals = Findings(), hospitals_in(folder)
     # The hospitals are read first: in a live run, the log then has all that they know of.
     histories = {name: disks.read_file(folder.history(name)) or b"" for name in hospitals}
-    standings = {name: disks.read_standing(folder.state(name)) for name in hospitals}
+    hospital_states = {name: disks.read_hospital_state(folder.state(name)) for name in hospitals}
     log = read_facts(folder)
 
     if not log.rows:
@@ -29,7 +29,7 @@ def verify(folder: RunFolder) -> tuple[Log, Findings]:
     for name in log.job.hospitals:
         check_history(log, name, folder.history(name), histories.get(name, b""), findings)
     for name in log.remaining(log.job.hospitals):
-        check_checkpoint(folder, log, name, standings.get(name), findings)
+        check_checkpoint(folder, log, name, hospital_states.get(name), findings)
     check_snapshots(log, findings)
     for node in log.remaining([*log.job.servers, *log.job.hospitals]):
         check_parts(folder, log, node, findings)

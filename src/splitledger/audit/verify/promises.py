@@ -10,9 +10,9 @@ from collections.abc import Iterator
 
 from splitledger.audit.log import Log
 from splitledger.protocol.entries import (
-    Bundle,
     Closed,
     Enlist,
+    GroupCommit,
     Joined,
     Marked,
     Paused,
@@ -26,7 +26,7 @@ from splitledger.protocol.entries import (
 )
 from splitledger.protocol.models import Cut
 from splitledger.protocol.steps import StepId
-from splitledger.trunk.copies import FEWEST_COPIES
+from splitledger.trunk.replicas import FEWEST_REPLICAS
 
 
 def broken_promises(log: Log, cut: Cut) -> Iterator[str]:
@@ -67,7 +67,7 @@ def _committed_within_the_lease(log: Log) -> Iterator[str]:
     sealed: set[tuple[StepId, int]] = set()  # in time, and at which position
     for position, row in enumerate(log.rows, start=1):
         entry = decode_entry(row.entry)
-        for each in entry.entries if isinstance(entry, Bundle) else [entry]:
+        for each in entry.entries if isinstance(entry, GroupCommit) else [entry]:
             if isinstance(each, Save):
                 prepared_at.setdefault(each.step.id, position)
             elif isinstance(each, Seal) and each.lease_left_ms > 0:  # noqa: SIM102
@@ -158,7 +158,7 @@ def _sent_whole(log: Log, cut: Cut) -> Iterator[str]:
 def _recorded_on_enough_disks(log: Log) -> Iterator[str]:
     servers = set(log.job.grown(()).servers)
     # It never rises, as a step may have been recorded before a new server was known of.
-    fewest = min(FEWEST_COPIES, len(servers))
+    fewest = min(FEWEST_REPLICAS, len(servers))
     for item in log.items:
         match item.fact:
             case Rearranged(entry=Enlist(server=server)):

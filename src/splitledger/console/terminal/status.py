@@ -8,13 +8,13 @@ from splitledger.cluster.new_nodes import grown
 from splitledger.config.folder import RunFolder
 from splitledger.console.certificates import certificate_warnings
 from splitledger.process import waiting_path
-from splitledger.protocol.messages import Office, Status
+from splitledger.protocol.messages import RaftRole, Status
 from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.snapshots import Snapshot
 
 
 def describe(
-    folder: RunFolder, statuses: dict[str, Status | None], offices: dict[str, Office] | None
+    folder: RunFolder, statuses: dict[str, Status | None], raft_roles: dict[str, RaftRole] | None
 ) -> Iterator[str]:
     newest = max(filter(None, statuses.values()), key=lambda status: status.position)
     job = grown(folder.job(), newest)
@@ -39,9 +39,9 @@ def describe(
             held = f"{status.held_bytes >> 20} of {job.trunk_memory_mib} MiB"
             yield f"{name}: {stage}{state}, at position {status.position:,}, holds {held}"
     for name in job.members:
-        office = "unknown" if offices is None else offices.get(name, "does not answer")
+        raft_role = "unknown" if raft_roles is None else raft_roles.get(name, "does not answer")
         move = newest.moves.get(name)
-        yield f"{name}: {office}{f', replaced, now at {move.client}' if move else ''}"
+        yield f"{name}: {raft_role}{f', replaced, now at {move.client}' if move else ''}"
     for number, snapshot in enumerate(newest.snapshots):
         yield describe_snapshot(number, snapshot)
     yield from describe_waits(folder, job.nodes)

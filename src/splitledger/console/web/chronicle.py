@@ -176,8 +176,8 @@ class Chronicle(msgspec.Struct):
                 activity.quiet_since = look.time
             if activity.seen_at is None or around is None or name in around.hospitals:
                 activity.seen_at = look.time
-        offices = around.members if around else {}
-        if leaders := [member for member, office in offices.items() if office == "leader"]:
+        raft_roles = around.members if around else {}
+        if leaders := [member for member, raft_role in raft_roles.items() if raft_role == "leader"]:
             self._note_leader(min(leaders), look.time)
 
     def _note_leader(self, member: str, time: float) -> None:

@@ -20,8 +20,8 @@ def exposition(overview: Overview) -> bytes:
     _hospitals(overview, metrics)
     _servers(overview, metrics)
     for member in overview.members:
-        if member.office != "unknown":
-            votes, leads, name = not member.trouble, member.office == "leader", member.name
+        if member.raft_role != "unknown":
+            votes, leads, name = not member.trouble, member.raft_role == "leader", member.name
             metrics.gauge("ledger_member_voting", "1 if it votes", votes, member=name)
             metrics.gauge("ledger_member_leading", "1 if it leads", leads, member=name)
     return metrics.exposition()

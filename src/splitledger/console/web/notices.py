@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from splitledger.console.web.overview import UNHEALTHY, Notice, Overview
 
-_MENDS = {
+_FIXES = {
     "absent": "The others train on. Ask the site if its process runs, and what it waits for.",
     "stalled": "The others train on. Ask the site what its `waiting` file says.",
     "refused": "Have the site run `preflight`. `lease-expired` means too slow a link or server.",
@@ -17,13 +17,13 @@ def notices(overview: Overview, obstacle: str | None) -> Iterator[Notice]:
     has_begun = overview.phase != "starting"
     answers = [server.vitals for server in overview.servers if server.vitals]
     if not answers:
-        mend = f"The console needs {obstacle}." if obstacle else "Are they running?"
-        yield Notice(has_begun, "No trunk server answers", mend)
+        fix = f"The console needs {obstacle}." if obstacle else "Are they running?"
+        yield Notice(has_begun, "No trunk server answers", fix)
         return
     if not any(vitals.ready for vitals in answers):
         waits = sorted({vitals.waiting for vitals in answers if vitals.waiting})[:3]
-        mend = f"Nothing can be saved. They wait for {'; '.join(waits) or 'the ledger'}."
-        yield Notice(has_begun, "No trunk server is ready", mend)
+        fix = f"Nothing can be saved. They wait for {'; '.join(waits) or 'the ledger'}."
+        yield Notice(has_begun, "No trunk server is ready", fix)
         yield from _ledger(overview)
         return
     yield from _hospitals(overview)
@@ -40,17 +40,17 @@ def notices(overview: Overview, obstacle: str | None) -> Iterator[Notice]:
 def _hospitals(overview: Overview) -> Iterator[Notice]:
     for health, words in UNHEALTHY.items():
         if names := [each.name for each in overview.hospitals if each.health == health]:
-            yield Notice(True, f"{_are(names)} {words}", _MENDS[health])
+            yield Notice(True, f"{_are(names)} {words}", _FIXES[health])
     if names := [each.name for each in overview.hospitals if each.health == "awaited"]:
-        mend = "If a site has started, have it run `preflight`."
-        yield Notice(False, f"{_are(names)} yet to join", mend)
+        fix = "If a site has started, have it run `preflight`."
+        yield Notice(False, f"{_are(names)} yet to join", fix)
 
 
 def _servers(overview: Overview, has_begun: bool) -> Iterator[Notice]:
     for trouble in ("not answering", "not ready"):
         if names := [each.name for each in overview.servers if each.trouble == trouble]:
-            mend = "The others carry on. If a machine is gone for good, `splitledger retire` it."
-            yield Notice(False, f"{_are(names)} {trouble}", mend if has_begun else "")
+            fix = "The others carry on. If a machine is gone for good, `splitledger retire` it."
+            yield Notice(False, f"{_are(names)} {trouble}", fix if has_begun else "")
     for server in overview.servers:
         if (vitals := server.vitals) and vitals.ready and vitals.waiting:
             yield Notice(False, f"{server.name} is held up", f"It waits for {vitals.waiting}.")
@@ -59,10 +59,10 @@ def _servers(overview: Overview, has_begun: bool) -> Iterator[Notice]:
 def _ledger(overview: Overview) -> Iterator[Notice]:
     """Never urgent in itself: if the ledger stops, no server is ready, and that is."""
     if names := [member.name for member in overview.members if member.trouble]:
-        mend = "The other two carry on. If it is gone for good, `splitledger replace` it."
+        fix = "The other two carry on. If it is gone for good, `splitledger replace` it."
         if len(names) > 1:
-            mend = "It needs two. If this outlasts an election, see that they are running."
-        yield Notice(False, f"{_are(names)} not voting", mend)
+            fix = "It needs two. If this outlasts an election, see that they are running."
+        yield Notice(False, f"{_are(names)} not voting", fix)
 
 
 def _some(names: list[str]) -> str:

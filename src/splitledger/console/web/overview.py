@@ -10,7 +10,7 @@ import msgspec
 
 from splitledger.config.job import Job
 from splitledger.console.web.chronicle import Chronicle, Decided, Event, Look, Sample
-from splitledger.protocol.messages import Office, Vitals
+from splitledger.protocol.messages import RaftRole, Vitals
 from splitledger.protocol.steps import Reason
 
 GRACE_S = 5.0  # for failing over, and for the console's own delay
@@ -63,12 +63,12 @@ class Server(msgspec.Struct):
 
 class Member(msgspec.Struct):
     name: str
-    office: Office | Literal["silent", "unknown"]
+    raft_role: RaftRole | Literal["silent", "unknown"]
 
     @property
     def trouble(self) -> str | None:
         troubles = {"silent": "not answering", "leaderless": "without a leader"}
-        return "catching up" if self.office == "learner" else troubles.get(self.office)
+        return "catching up" if self.raft_role == "learner" else troubles.get(self.raft_role)
 
 
 class Snapshot(msgspec.Struct):
@@ -81,7 +81,7 @@ class Snapshot(msgspec.Struct):
 class Notice(msgspec.Struct):
     is_urgent: bool  # otherwise the run goes on by itself
     words: str
-    mend: str
+    fix: str
 
 
 class Overview(msgspec.Struct):
@@ -154,7 +154,7 @@ def _overview(job: Job, run: str, chronicle: Chronicle, look: Look) -> Overview:
 
 
 def _troubles(overview: Overview) -> dict[str, Event]:
-    """What ails each node now. Not being up is no trouble before the run begins, or after it."""
+    """Each node's trouble now. Not being up is no trouble before the run begins, or after it."""
     if overview.phase in ("starting", "finished"):
         return {}
     now, saved, found = overview.time, overview.saved, {}

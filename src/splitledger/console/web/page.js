@@ -88,8 +88,8 @@ function span(seconds) {
 // The overview.
 
 function showVerdict(tone, headline, notices = []) {
-  const lines = notices.map(({ is_urgent, words, mend }) =>
-    make("p", "", toned(is_urgent ? "bad" : "wary", words), ...withCode(mend)));
+  const lines = notices.map(({ is_urgent, words, fix }) =>
+    make("p", "", toned(is_urgent ? "bad" : "wary", words), ...withCode(fix)));
   $("verdict").className = tone;
   fill("verdict", [make("h2", "", headline), ...lines]);
   document.title = `${headline} · splitledger`;
@@ -128,7 +128,7 @@ function drawFigures() {
     figure("Refused steps", count(refused), `${((100 * refused) / (saved + refused || 1)).toFixed(1)}%`),
     working.length && outOf("Hospitals saving", working, (each) => each.health === "saving", hasBad ? "bad" : ""),
     !isOver() && outOf("Trunk servers ready", servers.filter(isServing), (each) => each.vitals?.ready, "wary"),
-    !isOver() && outOf("Ledger members voting", members, (each) => ["leader", "follower"].includes(each.office), "wary"),
+    !isOver() && outOf("Ledger members voting", members, (each) => ["leader", "follower"].includes(each.raft_role), "wary"),
     scores.length && figure("Mean shared AUROC", score.toFixed(3), `from ${scores.length}, each over its own findings, however few their studies`),
   ].filter(Boolean));
 }
@@ -179,12 +179,12 @@ function serverTile(server) {
 function drawCore() {
   const budget = `of ${mib(overview.budget_bytes)} MiB`;
   $("budget").textContent = isOver() ? `peak memory held, ${budget}` : `memory held ${budget}, and load`;
-  const isAiling = (server) => isServing(server) && !server.vitals?.ready && !isOver();
-  fill("servers", overview.servers.toSorted((a, b) => isAiling(b) - isAiling(a)).map(serverTile));
+  const isUnhealthy = (server) => isServing(server) && !server.vitals?.ready && !isOver();
+  fill("servers", overview.servers.toSorted((a, b) => isUnhealthy(b) - isUnhealthy(a)).map(serverTile));
   $("position").textContent = `${count(overview.position)} entries, trunk version ${count(overview.version)}`;
-  fill("members", overview.members.map(({ name, office }) => {
-    const tone = { leader: "good", follower: "good", unknown: "idle" }[office] ?? "wary";
-    const word = { silent: "no answer", unknown: isOver() ? "stopped" : office }[office] ?? office;
+  fill("members", overview.members.map(({ name, raft_role }) => {
+    const tone = { leader: "good", follower: "good", unknown: "idle" }[raft_role] ?? "wary";
+    const word = { silent: "no answer", unknown: isOver() ? "stopped" : raft_role }[raft_role] ?? raft_role;
     return make("div", `tile ${tone}`, row(make("b", "", name)), row(toned(tone, word)));
   }));
   fill("snapshots", overview.snapshots.toReversed().map(({ number, steps, final, awaited }) => {
@@ -319,8 +319,8 @@ async function ask(name) {
 }
 
 function showStale(headline, words) {
-  const mend = overview ? `What follows is as of ${dated(overview.time)}.` : "";
-  showVerdict("bad", headline, [{ is_urgent: true, words, mend }]);
+  const fix = overview ? `What follows is as of ${dated(overview.time)}.` : "";
+  showVerdict("bad", headline, [{ is_urgent: true, words, fix }]);
   document.querySelector("main").classList.add("stale");
 }
 

@@ -1,7 +1,7 @@
 """Watches a run as an operator can: it reads the log through any server, and asks each how it is.
 
 Each server is asked on its own, so that none holds up a look. The log is taken only as far as it
-is witnessed, so nothing that is shown is ever taken back. Of several processes in one folder, the
+is replicated, so nothing that is shown is ever taken back. Of several processes in one folder, the
 one with the lock watches, and the others show what it stores until it is their turn.
 """
 
@@ -34,7 +34,7 @@ from splitledger.protocol.entries import Closed
 from splitledger.protocol.messages import Examine, FetchLog, LookAround, Surroundings, Vitals
 from splitledger.protocol.ports import LinkError, M
 from splitledger.protocol.state import State
-from splitledger.protocol.steps import next_link
+from splitledger.protocol.steps import next_chain_hash
 from splitledger.transport.upkeep import keep_up
 
 log = logging.getLogger(__name__)
@@ -163,15 +163,18 @@ class Watch:
         return None
 
     async def _read_log(self) -> None:
-        """From the server that has the most of it witnessed or, if that fails, from the next."""
+        """From the server that has the most of it replicated or, if that fails, from the next."""
         state, date = self._chronicle.state, self._date(time.time())
-        final = {name: vitals.witnessed for name, vitals in self._vitals.items()}
+        final = {name: vitals.replicated for name, vitals in self._vitals.items()}
         for server in sorted(final, key=final.__getitem__, reverse=True)[:_TRIES]:
             while state.position < final[server]:
                 page = await self._ask(server, FetchLog(state.position), messages.Log)
                 if page is None or not page.entries:
                     break
-                if functools.reduce(next_link, page.entries, state.link) != page.link:
+                if (
+                    functools.reduce(next_chain_hash, page.entries, state.chain_hash)
+                    != page.chain_hash
+                ):
                     self._forked.add(server)
                     break
                 self._forked.discard(server)
@@ -229,8 +232,8 @@ class Watch:
     async def _mind_certificates(self) -> None:
         while True:
             warnings = await asyncio.to_thread(list, certificate_warnings(self._folder))
-            mend = "`splitledger certificate list` shows them all."
-            self._certificates = [Notice(False, words, mend) for words in warnings[:3]]
+            fix = "`splitledger certificate list` shows them all."
+            self._certificates = [Notice(False, words, fix) for words in warnings[:3]]
             await asyncio.sleep(_CERTIFICATES_EVERY_S)
 
     async def _ask(self, server: str, question: messages.Message, answer: type[M]) -> M | None:

@@ -35,10 +35,10 @@ _WEIGHT_COPIES = 4  # a pass's version and its gradient, as tensors and as bytes
 
 
 def build_network(choice: NetworkChoice, setting: Setting) -> SplitNetwork:
-    mend = "Mend the function, or `network.options`."
+    fix = "Fix the function, or `network.options`."
     for name in choice.files:
         file_digest(choice, name)  # first, so that another file is not taken for faulty code
-    with watched(choice), blamed(choice, "the function fails", mend):
+    with watched(choice), blamed(choice, "the function fails", fix):
         function = load_function(choice)
         with KeyedDraws("initial weights", *setting.key):
             network = function(setting, **choice.options)
@@ -127,10 +127,10 @@ class BuiltNetwork:
 
         shape = _spelt(inputs.shape[1:])
         problem = f"the {part.name} cannot take {source}, which is {shape} for each study"
-        mend = f"Make {source} and the {part.name}'s layers agree: see docs/networks.md."
+        fix = f"Make {source} and the {part.name}'s layers agree: see docs/networks.md."
         part.is_random, given = False, inputs.clone()
         with (
-            blamed(self.choice, problem, mend),
+            blamed(self.choice, problem, fix),
             torch.autograd.graph.saved_tensors_hooks(keep, lambda tensor: tensor),
             KeyedDraws() as chance,
         ):
@@ -171,13 +171,13 @@ def _built(choice: bytes, seed: int, findings: int) -> BuiltNetwork:
     return BuiltNetwork(msgspec.msgpack.decode(choice, type=NetworkChoice), seed, findings)
 
 
-def fault(choice: NetworkChoice, problem_and_mend: str) -> BadInputError:
-    return BadInputError(f"`network.build` ({choice.build}): {problem_and_mend}")
+def fault(choice: NetworkChoice, problem_and_fix: str) -> BadInputError:
+    return BadInputError(f"`network.build` ({choice.build}): {problem_and_fix}")
 
 
 @contextlib.contextmanager
-def blamed(choice: NetworkChoice, problem: str, mend: str) -> Iterator[None]:
-    """Whatever the user's code raises is the user's to mend."""
+def blamed(choice: NetworkChoice, problem: str, fix: str) -> Iterator[None]:
+    """Whatever the user's code raises is the user's to fix."""
     try:
         yield
     except BadInputError:
@@ -185,10 +185,10 @@ def blamed(choice: NetworkChoice, problem: str, mend: str) -> Iterator[None]:
     except Exception as error:
         cause = f"{type(error).__name__}: {str(error).rstrip('.')}"
         if "view size is not compatible" in cause:
-            mend = "Maps lie channels last here, so write `flatten(1)` or `reshape` for `view`."
+            fix = "Maps lie channels last here, so write `flatten(1)` or `reshape` for `view`."
         if isinstance(error, FileNotFoundError):
-            mend = "Put it beside the code, and find it from `Path(__file__).parent`."
-        raise fault(choice, f"{problem} ({cause}). {mend}") from error
+            fix = "Put it beside the code, and find it from `Path(__file__).parent`."
+        raise fault(choice, f"{problem} ({cause}). {fix}") from error
 
 
 def as_received(output: Tensor) -> Tensor:

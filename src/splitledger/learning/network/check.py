@@ -38,7 +38,7 @@ _PIXELS_FOLLOWED = 64
 
 
 def check_network(job: Job, findings: int | None = None, node: str = "") -> None:
-    """Raises `BadInputError`, which names the mend. `findings` is made up if not known.
+    """Raises `BadInputError`, which names the fix. `findings` is made up if not known.
 
     If `node` is a hospital, its own last batch is tried, and otherwise the shortest of any.
     """
@@ -106,7 +106,7 @@ def _check_pure(network: BuiltNetwork, part: Part, inputs: Tensor) -> Tensor:
         return generators, encode(part.initial), buffers
 
     before = surroundings()
-    with blamed(network.choice, f"the {part.name} fails in a step", "Mend its `forward`."):
+    with blamed(network.choice, f"the {part.name} fails in a step", "Fix its `forward`."):
         first, _, second = results(1), results(0.5), results(1)
     if encode(first) != encode(second) or surroundings() != before:
         problem = f"the {part.name} is not deterministic, so a run could not be replayed."
@@ -128,11 +128,11 @@ def _check_optimiser(network: BuiltNetwork, part: Part) -> None:
             state = encode(tensors)
         return decode(state)
 
-    mend = (
+    fix = (
         "Give a function that makes one, which needs no closure and keeps only tensors, such as "
         "`lambda weights: torch.optim.AdamW(weights, lr=0.001)`."
     )
-    _check_repeats(network, f"the {part.name}'s optimiser", mend, two_steps)
+    _check_repeats(network, f"the {part.name}'s optimiser", fix, two_steps)
 
 
 def _check_loss(network: BuiltNetwork, logits: Tensor) -> None:
@@ -142,10 +142,10 @@ def _check_loss(network: BuiltNetwork, logits: Tensor) -> None:
         value = network.loss(logits, labels)
         return {"loss": value, "gradient": torch.autograd.grad(value, logits)[0]}
 
-    mend = (
+    fix = (
         f"It must make one number of logits and labels, here both {len(logits)}×{network.findings}."
     )
-    _check_repeats(network, "the loss", mend, loss)
+    _check_repeats(network, "the loss", fix, loss)
 
 
 def _check_missing_labels(network: BuiltNetwork, logits: Tensor) -> None:
@@ -168,10 +168,8 @@ def loss_takes(network: BuiltNetwork, labels: Floats) -> bool:
         return False
 
 
-def _check_repeats(
-    network: BuiltNetwork, what: str, mend: str, work: Callable[[], Tensors]
-) -> None:
-    with blamed(network.choice, f"{what} fails", mend):
+def _check_repeats(network: BuiltNetwork, what: str, fix: str, work: Callable[[], Tensors]) -> None:
+    with blamed(network.choice, f"{what} fails", fix):
         first, second = encode(work()), encode(work())
     if first != second:
         raise fault(network.choice, f"{what} is not deterministic. Let it draw no random numbers.")

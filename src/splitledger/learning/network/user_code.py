@@ -25,15 +25,15 @@ def code_digest(choice: NetworkChoice) -> str:
 
 def file_digest(choice: NetworkChoice, name: str) -> str:
     """Raises `BadInputError` unless it is the one in `network.files`, if that has one."""
-    path, mend = folder_of(choice) / name, "Put the one that the job began with there."
+    path, fix = folder_of(choice) / name, "Put the one that the job began with there."
     try:
         found = blake3(path.read_bytes()).hexdigest(16)
     except OSError as error:
-        raise BadInputError(f"{path}, which the network reads: {error.strerror}. {mend}") from None
+        raise BadInputError(f"{path}, which the network reads: {error.strerror}. {fix}") from None
     if (listed := choice.files.get(name)) and listed != found:
         raise BadInputError(
             f"{path}, which the network reads, is not the job's: its digest is {found}, and "
-            f"`network.files` has {listed}. {mend}"
+            f"`network.files` has {listed}. {fix}"
         )
     return found
 

@@ -1,8 +1,9 @@
 """What a member's disk holds of the log, read without starting etcd on it.
 
 Each etcd process gets a fresh folder. The earlier ones are kept until it has caught up, and are
-only ever read: they are the evidence from which the ledger is founded again. One is deleted only
-if a later copy is seen to supersede it. Any other is moved to `set-aside/`, for people to look at.
+only ever read: they are the evidence from which the ledger is bootstrapped again. One is deleted
+only if a later copy is seen to supersede it. Any other is moved to `set-aside/`, for people to look
+at.
 """
 
 import contextlib
@@ -14,7 +15,7 @@ from pathlib import Path
 import msgspec
 
 from splitledger.ledger import layout
-from splitledger.ledger.layout import CARRIED_KEY, FOUNDING_KEY, LOG_KEY, PROBE_KEY
+from splitledger.ledger.layout import BOOTSTRAP_KEY, CARRIED_KEY, LOG_KEY, PROBE_KEY
 from splitledger.ledger.member.formats import (
     Fields,
     RaftEntry,
@@ -62,13 +63,13 @@ class Disk:
             make_folder(level).chmod(0o700)  # etcd would make them too, but not sync their names
         return folder
 
-    def clear_for(self, current: Path, founded: Copy) -> None:
-        """The etcd in `current` votes and has caught up, in a cluster that began with `founded`."""
+    def clear_for(self, current: Path, bootstrapped: Copy) -> None:
+        """The etcd in `current` votes and has caught up, in a cluster begun with `bootstrapped`."""
         if earlier := [folder for folder in self._folders() if folder != current]:
             _sync_tree(current)
         for folder in earlier:
             copy = self._copy_in(folder)
-            if copy and copy.lineage != founded.lineage and not _is_within(copy, founded):
+            if copy and copy.lineage != bootstrapped.lineage and not _is_within(copy, bootstrapped):
                 self._set_aside(folder, copy)
             self._delete(folder)
 
@@ -121,7 +122,7 @@ def _sync_tree(folder: Path) -> None:
 
 
 def read_copy(folder: Path) -> Copy | None:
-    """All that etcd wrote to `folder`, committed or not. None if it never got the founding."""
+    """All that etcd wrote to `folder`, committed or not. None if it never got the bootstrap."""
     store = _newest_store(folder / "member" / "snap")
     tail = read_wal_tail(folder / "member" / "wal", store.applied)
     term = 0
@@ -132,13 +133,13 @@ def read_copy(folder: Path) -> Copy | None:
         term = entry.term
         if entry.number > store.applied:
             store.apply(entry)
-    if FOUNDING_KEY in store.constants:
+    if BOOTSTRAP_KEY in store.constants:
         return store.as_copy(term)
     files = files_in(folder / "member" / "snap", "*db") + files_in(
         folder / "member" / "wal", "*.wal"
     )
-    if any(FOUNDING_KEY in path.read_bytes() for path in files):
-        raise DamagedError("it had a founding, which cannot be read")
+    if any(BOOTSTRAP_KEY in path.read_bytes() for path in files):
+        raise DamagedError("it had a bootstrap, which cannot be read")
     return None
 
 
@@ -147,8 +148,8 @@ class _Store:
 
     def __init__(self) -> None:
         self.applied = 0  # a Raft index
-        self.constants: dict[bytes, bytes] = {}  # what the founding wrote
-        self._revision = layout.FOUNDING_REVISION
+        self.constants: dict[bytes, bytes] = {}  # what the bootstrap wrote
+        self._revision = layout.BOOTSTRAP_REVISION
         self._entries: list[bytes] = []
 
     def load(self, path: Path) -> None:
@@ -160,7 +161,7 @@ class _Store:
             revision = stored.number(_STORED_REVISION)
             if revision != int.from_bytes(place[:8]):
                 raise DamagedError("a value is filed under the wrong revision")
-            if revision == layout.FOUNDING_REVISION:
+            if revision == layout.BOOTSTRAP_REVISION:
                 self.constants[key] = value
             elif key != LOG_KEY or (self._entries and revision != self._revision + 1):
                 raise DamagedError("the database skips an entry")
@@ -182,23 +183,23 @@ class _Store:
             any(map(request.blobs, _NEVER_OURS))
             or (request.blobs(_PUT) and put.blob(_PUT_KEY) != LOG_KEY)
             or (request.blobs(_DELETE) and deleted != (PROBE_KEY, b""))
-            or (request.blobs(_TRANSACTION) and FOUNDING_KEY not in values)
+            or (request.blobs(_TRANSACTION) and BOOTSTRAP_KEY not in values)
         ):
             raise DamagedError(f"Raft index {entry.number} is a stray write")
-        if FOUNDING_KEY not in self.constants:
+        if BOOTSTRAP_KEY not in self.constants:
             self.constants = values
         elif request.blobs(_PUT):
             self._revision += 1
             self._entries.append(layout.unseal(put.blob(_PUT_VALUE)))
 
     def as_copy(self, term: int) -> Copy:
-        founding = layout.read_founding(self.constants[FOUNDING_KEY])
+        bootstrap = layout.read_bootstrap(self.constants[BOOTSTRAP_KEY])
         entries = self._entries
-        trimmed = founding.position_at(self._revision) - len(entries)
-        if trimmed == founding.position:
+        trimmed = bootstrap.position_at(self._revision) - len(entries)
+        if trimmed == bootstrap.position:
             entries = layout.read_carried(self.constants.get(CARRIED_KEY, b"")) + entries
-            trimmed = founding.trimmed
-        return Copy(founding.lineage, term, trimmed, entries)
+            trimmed = bootstrap.trimmed
+        return Copy(bootstrap.lineage, term, trimmed, entries)
 
 
 def _newest_store(folder: Path) -> _Store:

@@ -20,8 +20,8 @@ log = logging.getLogger(__name__)
 
 # What etcd says, whatever its log level, of each hedged write and each peer in another cluster.
 _ROUTINE = re.compile(r"\[core\] (\[Server #\d+\] )?grpc:|cluster ID mismatch")
-_MEND = "Install Debian's etcd-server, or put etcd 3.5.30 first on PATH."
-# The gate reads etcd's files itself, so it runs only those whose files it has been tested on.
+_FIX = "Install Debian's etcd-server, or put etcd 3.5.30 first on PATH."
+# The supervisor reads etcd's files itself, so it runs only those whose files it has been tested on.
 _TRIED = ("3.4.23", "3.5.16", "3.5.30")
 
 _TUNING = {
@@ -33,7 +33,7 @@ _TUNING = {
     "max-snapshots": 2,
     "max-wals": 2,
     "quota-backend-bytes": -1,  # trimming bounds the database. An alarm would stop refusals too.
-    "max-request-bytes": 1 << 30,  # a founding carries all that is not trimmed
+    "max-request-bytes": 1 << 30,  # a bootstrap carries all that is not trimmed
     "logger": "zap",
     "log-level": "error",
 }
@@ -49,18 +49,18 @@ class Cluster(NamedTuple):
 def find_etcd() -> Path:
     found = shutil.which("etcd")
     if found is None:
-        raise BadInputError(f"There is no `etcd` on PATH. {_MEND}")
+        raise BadInputError(f"There is no `etcd` on PATH. {_FIX}")
     try:
         said = subprocess.run([found, "--version"], capture_output=True, text=True).stdout
     except OSError as error:
-        raise BadInputError(f"{found} cannot be run: {error}. {_MEND}") from None
+        raise BadInputError(f"{found} cannot be run: {error}. {_FIX}") from None
     match = re.search(r"etcd Version: (\S+)", said)
     if match is None:
-        raise BadInputError(f"{found} does not say which version it is. {_MEND}")
+        raise BadInputError(f"{found} does not say which version it is. {_FIX}")
     if match[1] not in _TRIED:
         raise BadInputError(
             f"{found} is etcd {match[1]}, and the ledger has been tried only on "
-            f"{', '.join(_TRIED)}. {_MEND}"
+            f"{', '.join(_TRIED)}. {_FIX}"
         )
     return Path(found)
 

@@ -1,4 +1,4 @@
-"""A ledger member: it waits at the gate, runs one etcd for as long as that is of use, and again.
+"""A ledger member: it waits for a way in, runs one etcd for as long as that is of use, and again.
 
 An etcd is given up when it exits, or when it has failed to commit for a while and could be replaced
 by one that would: another member is waiting, is running to no effect, or commits without it. Giving
@@ -22,11 +22,11 @@ from splitledger.identity.credentials import Credentials
 from splitledger.ledger import layout
 from splitledger.ledger.gateway import Gateway, MemberError, open_session
 from splitledger.ledger.member import etcd
-from splitledger.ledger.member.desk import Desk, Invitation
 from splitledger.ledger.member.disk import Disk
-from splitledger.ledger.member.gate import RETRY_S, Admission, Gate
+from splitledger.ledger.member.recovery_endpoint import Invitation, RecoveryEndpoint
 from splitledger.ledger.member.rules import Copy
 from splitledger.ledger.member.strays import Strays
+from splitledger.ledger.member.supervisor import RETRY_S, Admission, Supervisor
 from splitledger.ledger.member.whereabouts import Whereabouts
 from splitledger.process import ThreadWorkers, say_waiting, waiting_path
 from splitledger.protocol.ports import DamagedError
@@ -70,8 +70,8 @@ class _Member:
         self._own = Gateway(to_own, listen_client.replace("0.0.0.0:", "127.0.0.1:"))
         self._disk = Disk(Path(config.state))
         self._at_disk = ThreadWorkers(1, "disk")  # so no clearing overlaps the next etcd's start
-        self._gate = Gate(self._whereabouts, to_others, network, self._say_waiting)
-        self._strays = Strays(self._own, self._gate, self._whereabouts, network)
+        self._supervisor = Supervisor(self._whereabouts, to_others, network, self._say_waiting)
+        self._strays = Strays(self._own, self._supervisor, self._whereabouts, network)
         self._waiting_on: str | None = None
         self._patience_s = PATIENCE_S
         self._failed_to_start = False  # its last etcd failed by itself, before it could vote
@@ -87,7 +87,7 @@ class _Member:
         credentials = Credentials(Path(self._config.credentials))
         tls = self._network.trust.revocations.guard(credentials.server_context())
         while True:
-            way_in = await self._wait_at_gate(tls)
+            way_in = await self._wait_at_supervisor(tls)
             self._failed_to_start = False
             try:
                 why = await self._serve(way_in)
@@ -100,27 +100,29 @@ class _Member:
             # On a very slow disk or link, impatience would start it over and over for ever.
             self._patience_s = min(self._patience_s * 1.5, _MAX_PATIENCE_S)
 
-    async def _wait_at_gate(self, tls: ssl.SSLContext) -> Invitation | Admission:
+    async def _wait_at_supervisor(self, tls: ssl.SSLContext) -> Invitation | Admission:
         """A disk that cannot be read just now is not lost, so we found nothing without it."""
         while True:
             try:
                 copies = await self._at_disk.run(self._disk.read_copies)
                 wary_s = 2 * self._patience_s if self._failed_to_start else 0
-                desk = Desk(self._config.name, copies, self._whereabouts.progress.reached, wary_s)
-                async with desk.open(self._listen_peer, tls):
-                    return await self._gate.way_in(desk)
+                endpoint = RecoveryEndpoint(
+                    self._config.name, copies, self._whereabouts.progress.reached, wary_s
+                )
+                async with endpoint.open(self._listen_peer, tls):
+                    return await self._supervisor.way_in(endpoint)
             except OSError as error:
                 self._say_waiting(f"an error to pass ({error})")
             await asyncio.sleep(RETRY_S)
-            if admission := await self._gate.try_to_join(within_s=PATIENCE_S):
+            if admission := await self._supervisor.try_to_join(within_s=PATIENCE_S):
                 return admission
 
     async def _serve(self, way_in: Invitation | Admission) -> str:
         """Runs one etcd, and returns why it was given up."""
         if isinstance(way_in, Invitation):
-            cluster = etcd.Cluster(sorted(way_in.spells), way_in.founding.lineage[-1])
-            position, founders = way_in.founding.position, ", ".join(cluster.members)
-            log.info("founding the ledger at position %d with %s", position, founders)
+            cluster = etcd.Cluster(sorted(way_in.nonces), way_in.bootstrap.lineage[-1])
+            position, members = way_in.bootstrap.position, ", ".join(cluster.members)
+            log.info("bootstrapping the ledger at position %d with %s", position, members)
             self._say_waiting("the new cluster to elect its leader")
         else:
             cluster = etcd.Cluster(way_in.members, token=None)
@@ -144,24 +146,24 @@ class _Member:
     async def _settle(self, way_in: Invitation | Admission, folder: Path) -> None:
         """Makes the new etcd a voter that holds the log, and only then clears the old ones."""
         if isinstance(way_in, Invitation):
-            values = layout.founding_values(way_in.founding, way_in.carried)
-            await self._insist(lambda: self._own.found(values))
+            values = layout.bootstrap_values(way_in.bootstrap, way_in.carried)
+            await self._insist(lambda: self._own.bootstrap(values))
         else:
-            await race(*(self._be_promoted(other, way_in) for other in self._gate.others))
+            await race(*(self._be_promoted(other, way_in) for other in self._supervisor.others))
         # etcd may answer a write just before it is in the local log, but not the write after it.
         await self._insist(self._own.probe)
         await self._insist(self._own.probe)
         with contextlib.suppress(OSError, DamagedError):  # they stay until the next etcd settles
-            founded = await self._insist(self._as_founded)
-            await self._at_disk.run(self._disk.clear_for, folder, founded)
+            bootstrapped = await self._insist(self._as_bootstrapped)
+            await self._at_disk.run(self._disk.clear_for, folder, bootstrapped)
         log.info("voting")
         self._patience_s = PATIENCE_S
         self._say_waiting(None)
 
-    async def _as_founded(self) -> Copy:
-        founding = layout.read_founding(await self._own.read_constant(layout.FOUNDING_KEY))
+    async def _as_bootstrapped(self) -> Copy:
+        bootstrap = layout.read_bootstrap(await self._own.read_constant(layout.BOOTSTRAP_KEY))
         carried = layout.read_carried(await self._own.read_constant(layout.CARRIED_KEY))
-        return Copy(founding.lineage, 0, founding.trimmed, carried)
+        return Copy(bootstrap.lineage, 0, bootstrap.trimmed, carried)
 
     async def _be_promoted(self, through: Gateway, admission: Admission) -> None:
         async def promote() -> None:
@@ -191,16 +193,18 @@ class _Member:
                 turns_behind = turns_apart = 0
                 await asyncio.sleep(_PROBE_EVERY_S)
                 continue
-            own, theirs, spells = await asyncio.gather(
-                self._briefly(self._own.status), self._others_cluster(), self._gate.desks.spells()
+            own, theirs, nonces = await asyncio.gather(
+                self._briefly(self._own.status),
+                self._others_cluster(),
+                self._supervisor.endpoints.nonces(),
             )
             turns_behind = turns_behind + 1 if theirs else 0
             if theirs and own and theirs != own.header.cluster_id:
-                return "the others have founded a new cluster"
+                return "the others have bootstrapped a new cluster"
             if turns_behind >= _CATCH_UP_TURNS:
                 return "it cannot keep up with the others"
-            if spells and not theirs:
-                return f"it cannot commit, and {min(spells)} is waiting"
+            if nonces and not theirs:
+                return f"it cannot commit, and {min(nonces)} is waiting"
             # It may be a learner, or in another cluster. Two that are there could found a new one.
             turns_apart = turns_apart + 1 if not theirs and await self._another_runs() else 0
             if turns_apart >= _CATCH_UP_TURNS:
@@ -220,22 +224,26 @@ class _Member:
         return "a certificate has been revoked, whose holder may be connected to it"
 
     async def _has_wrong_members(self) -> bool:
-        """Then we give our etcd up, and the ledger is founded anew.
+        """Then we give our etcd up, and the ledger is bootstrapped anew.
 
         A stranger may only be asleep, so striking it off could leave one member to commit alone.
         """
         if not (peers := await self._briefly(self._own.peers)):
             return False
-        return bool(self._gate.strangers(peers)) or sum(not peer.learner for peer in peers) < 2
+        return (
+            bool(self._supervisor.strangers(peers)) or sum(not peer.learner for peer in peers) < 2
+        )
 
     async def _another_runs(self) -> bool:
         return any(
-            await asyncio.gather(*(self._briefly(each.status) for each in self._gate.others))
+            await asyncio.gather(*(self._briefly(each.status) for each in self._supervisor.others))
         )
 
     async def _others_cluster(self) -> int | None:
         """The cluster in which another member commits, if any does."""
-        headers = await asyncio.gather(*(self._briefly(other.probe) for other in self._gate.others))
+        headers = await asyncio.gather(
+            *(self._briefly(other.probe) for other in self._supervisor.others)
+        )
         return next((header.cluster_id for header in headers if header), None)
 
     async def _insist(self, call: Callable[[], Awaitable[T]]) -> T:

@@ -2,7 +2,7 @@
 
 If every state folder is emptied or put back at once, the nodes agree with each other, and would
 quietly train the lost steps again. So a member notes, beside its credentials, a position that two
-trunk servers have said is on their disks, and founds no ledger that ends before it.
+trunk servers have said is on their disks, and bootstraps no ledger that ends before it.
 """
 
 import asyncio
@@ -20,7 +20,7 @@ class Progress:
     def __init__(self, config: NodeConfig) -> None:
         self._path = Path(config.credentials) / f"reached-{config.run}"
         self._durable: dict[str, int] = {}  # by server
-        self._witnesses = min(2, len(config.servers))
+        self._replication = min(2, len(config.servers))
         try:
             self.reached = int(self._path.read_bytes())
         except FileNotFoundError:
@@ -33,8 +33,8 @@ class Progress:
     async def note(self, server: str, durable: int) -> None:
         """One server's word is not enough: its key may be stolen, or its disk lost."""
         self._durable[server] = durable
-        furthest = sorted(self._durable.values())[-self._witnesses :]
-        if len(furthest) < self._witnesses or furthest[0] <= self.reached:
+        furthest = sorted(self._durable.values())[-self._replication :]
+        if len(furthest) < self._replication or furthest[0] <= self.reached:
             return
         self.reached = furthest[0]
         try:

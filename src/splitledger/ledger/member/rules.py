@@ -1,19 +1,19 @@
-"""When the ledger may be founded again, and from which copy of the log.
+"""When the ledger may be bootstrapped again, and from which copy of the log.
 
 This is asked only when at least two members have no etcd running, so that no earlier cluster can
 ever commit again. Any of their disks may be empty or old, and none can tell. The new cluster must
 hold every entry that anyone has acted on, and there are two ways to show that a copy does:
 
-- *Every trunk server has testified.* An entry is acted on only once two servers have it on disk,
-  and at most one has lost it. A copy that holds all that they have seen is enough, and if no
-  member has one, it is fetched from the server that has read the most.
+- *Every trunk server has reported its high-water mark.* An entry is acted on only once two servers
+  have it on disk, and at most one has lost it. A copy that holds all that they have seen is enough,
+  and if no member has one, it is fetched from the server that has read the most.
 - *Every member is here.* A committed entry is on two ledger disks, and at most one has lost it.
   The most recent copy, by Raft's own measure, holds it. Half of the servers must still agree, only
   so that the loss of more disks than the model allows is noticed.
 
 A silent server that an operator is asking to retire is not waited for, if neither proof can be had
 with it. Its disk is then the one that is lost, and the new cluster begins with its `Retire`: so the
-order takes effect together with the founding that relied on it, or not at all.
+order takes effect together with the bootstrap that relied on it, or not at all.
 
 A member that replaces another may stand for it only once it has a copy of the log: it got that in a
 cluster that the other was no part of.
@@ -28,14 +28,14 @@ from msgspec.structs import replace
 
 from splitledger.config.job import LEDGER_MEMBERS
 from splitledger.protocol.entries import Retire, encode
-from splitledger.protocol.messages import Testimony
-from splitledger.protocol.steps import next_link
+from splitledger.protocol.messages import HighWaterMark
+from splitledger.protocol.steps import next_chain_hash
 
 
 class Copy(msgspec.Struct, frozen=True):
     """The log as one etcd left it on disk. Its last entries may never have been committed."""
 
-    lineage: tuple[str, ...]  # see `Founding`
+    lineage: tuple[str, ...]  # see `Bootstrap`
     term: int  # Raft's, of its last entry
     trimmed: int
     entries: list[bytes]
@@ -51,7 +51,7 @@ class Copy(msgspec.Struct, frozen=True):
         return len(self.lineage), self.term, self.position
 
     def descends_from(self, other: "Copy") -> bool:
-        """It is of the same cluster, or of one that was founded from it."""
+        """It is of the same cluster, or of one that was bootstrapped from it."""
         return self.lineage[: len(other.lineage)] == other.lineage
 
     def supersedes(self, other: "Copy") -> bool:
@@ -62,17 +62,18 @@ class Copy(msgspec.Struct, frozen=True):
         same = start >= 0 and self.entries[start : start + len(other.entries)] == other.entries
         return same and self.descends_from(other)
 
-    def holds(self, testimonies: Sequence[Testimony]) -> bool:
+    def holds(self, high_water_marks: Sequence[HighWaterMark]) -> bool:
         """Whether it has the very entries that each server has seen, and not merely as many."""
         # Only what three servers have archived is ever trimmed, so that needs no checking.
-        beyond = [seen for seen in testimonies if seen.position > self.trimmed]
+        beyond = [seen for seen in high_water_marks if seen.position > self.trimmed]
         if not beyond:
             return True
-        start = beyond[0].links.get(self.trimmed, b"")
-        chain = itertools.accumulate(self.entries, next_link, initial=start)
-        links = dict(enumerate(chain, self.trimmed))
+        start = beyond[0].chain_hashes.get(self.trimmed, b"")
+        chain = itertools.accumulate(self.entries, next_chain_hash, initial=start)
+        chain_hashes = dict(enumerate(chain, self.trimmed))
         return all(
-            links.get(seen.position) == seen.links.get(seen.position, b"") for seen in beyond
+            chain_hashes.get(seen.position) == seen.chain_hashes.get(seen.position, b"")
+            for seen in beyond
         )
 
 
@@ -81,7 +82,7 @@ UNREADABLE = replace(BLANK, is_readable=False)  # damaged, or spoilt by a stray 
 _COPIES_BEFORE_TRIMMING = 3
 
 
-class Found(NamedTuple):
+class BootstrapFrom(NamedTuple):
     copy: Copy
 
 
@@ -101,28 +102,28 @@ class Stop(NamedTuple):
     why: str
 
 
-Verdict = Found | Fetch | Wait | Stop
+Verdict = BootstrapFrom | Fetch | Wait | Stop
 
 
 def decide(
     disks: Mapping[str, Sequence[Copy]],
-    testimonies: Mapping[str, Testimony],
+    high_water_marks: Mapping[str, HighWaterMark],
     servers: list[str],
     fetched: Sequence[Copy] = (),
     reached: int = 0,
 ) -> Verdict:
-    """`disks` are those of the members that had no etcd running while the servers testified.
+    """`disks` are those of the members that had no etcd running while the servers reported.
 
     `fetched` is what an earlier `Fetch` brought. The log is known to have `reached` that position.
     """
     if len(disks) < 2:
         return Wait("another ledger member")
-    moved = {member for seen in testimonies.values() for member in seen.moves}
+    moved = {member for seen in high_water_marks.values() for member in seen.moves}
     # Successors that have never had the log, and so may not yet stand for the members they replace.
     untried = [m for m in moved & disks.keys() if not any(copy.is_readable for copy in disks[m])]
     if untried and len(disks) < LEDGER_MEMBERS:
         return Wait(f"the third ledger member: the one that {min(untried)} replaces may be voting")
-    heard, silent, awaited = _roll_call(testimonies, servers)
+    heard, silent, awaited = _roll_call(high_water_marks, servers)
     copies = [BLANK, *(copy for disk in disks.values() for copy in disk if copy.is_readable)]
     all_here = len(disks) == LEDGER_MEMBERS
 
@@ -130,14 +131,14 @@ def decide(
         newest = _most_recent(copies)
         is_undisputed = all(newest.descends_from(copy) for copy in copies)
         if is_undisputed and newest.holds([*heard.values()]) and newest.position >= reached:
-            return Found(newest)  # the second proof: every member is here
+            return BootstrapFrom(newest)  # the second proof: every member is here
     if awaited or not heard:
         either = "" if all_here else "the third ledger member, or "
         return Wait(f"{either}{', '.join(awaited) or 'a server'} to say how far the log had come")
     match _by_every_server(copies, heard, fetched, reached):  # the first proof
-        case Found(copy):
+        case BootstrapFrom(copy):
             orders = [encode(Retire(server)) for server in silent]
-            return Found(replace(copy, entries=copy.entries + orders))
+            return BootstrapFrom(replace(copy, entries=copy.entries + orders))
         case Stop(why) if silent or not all_here:
             return Wait(f"{', '.join(silent) or 'the third ledger member'}. {why}")
         case verdict:
@@ -145,24 +146,24 @@ def decide(
 
 
 def has_gap(
-    trimmed: int, testimonies: Mapping[str, Testimony], servers: list[str], reached: int
+    trimmed: int, high_water_marks: Mapping[str, HighWaterMark], servers: list[str], reached: int
 ) -> bool:
     """Whether a running cluster has dropped entries that no server has, and a new one would do."""
-    heard, _, awaited = _roll_call(testimonies, servers)
+    heard, _, awaited = _roll_call(high_water_marks, servers)
     positions = [seen.position for seen in heard.values()]
     return not awaited and reached <= max(positions, default=trimmed) < trimmed
 
 
 def _by_every_server(
-    copies: list[Copy], heard: dict[str, Testimony], fetched: Sequence[Copy], reached: int
-) -> Found | Fetch | Stop:
+    copies: list[Copy], heard: dict[str, HighWaterMark], fetched: Sequence[Copy], reached: int
+) -> BootstrapFrom | Fetch | Stop:
     furthest = max(heard, key=lambda server: heard[server].position)
     position = heard[furthest].position
     for source in (copies, fetched):
         # A copy that begins beyond every server would leave a gap that nobody can fill.
         usable = (copy for copy in source if copy.trimmed <= position and copy.position >= reached)
         if complete := [copy for copy in usable if copy.holds([*heard.values()])]:
-            return Found(_most_recent(complete))
+            return BootstrapFrom(_most_recent(complete))
     if position < reached:
         return Stop(f"The log had reached position {reached}, but no disk holds it so far.")
     if any(copy.position == position and copy.holds([heard[furthest]]) for copy in fetched):
@@ -173,13 +174,13 @@ def _by_every_server(
 
 
 def _roll_call(
-    testimonies: Mapping[str, Testimony], servers: list[str]
-) -> tuple[dict[str, Testimony], list[str], list[str]]:
+    high_water_marks: Mapping[str, HighWaterMark], servers: list[str]
+) -> tuple[dict[str, HighWaterMark], list[str], list[str]]:
     """Of the servers in the run: those heard, those silent, and the silent not being retired."""
-    added = (server for seen in testimonies.values() for server in seen.addresses)
-    retired = _retired(testimonies)
+    added = (server for seen in high_water_marks.values() for server in seen.addresses)
+    retired = _retired(high_water_marks)
     in_run = (server for server in dict.fromkeys([*servers, *added]) if server not in retired)
-    heard = {server: seen for server, seen in testimonies.items() if server not in retired}
+    heard = {server: seen for server, seen in high_water_marks.items() if server not in retired}
     silent = [server for server in in_run if server not in heard]
     retiring = {server for seen in heard.values() for server in seen.retiring}
     return heard, silent, [server for server in silent if server not in retiring]
@@ -195,8 +196,8 @@ def _most_recent(copies: Iterable[Copy]) -> Copy:
     return max(copies, key=lambda copy: copy.rank)
 
 
-def _retired(testimonies: Mapping[str, Testimony]) -> set[str]:
-    """A retired server's word counts for nothing: an earlier founding did not wait for it."""
-    doubted = {name for seen in testimonies.values() for name in seen.retired_servers}
-    trusted = (seen for server, seen in testimonies.items() if server not in doubted)
+def _retired(high_water_marks: Mapping[str, HighWaterMark]) -> set[str]:
+    """A retired server's word counts for nothing: an earlier bootstrap did not wait for it."""
+    doubted = {name for seen in high_water_marks.values() for name in seen.retired_servers}
+    trusted = (seen for server, seen in high_water_marks.items() if server not in doubted)
     return {name for seen in trusted for name in seen.retired_servers}

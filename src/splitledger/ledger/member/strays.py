@@ -2,7 +2,7 @@
 
 Any server's key can do anything to etcd, and one such write can leave the log unreadable for good.
 Nothing is repaired in place. Each member sees it in its own etcd and gives that up, and the ledger
-is founded anew, from the trunk servers' logs if need be. A stray change of membership shows in
+is bootstrapped anew, from the trunk servers' logs if need be. A stray change of membership shows in
 process.py, as a member that has been replaced does.
 """
 
@@ -15,7 +15,7 @@ from splitledger.concurrency import now_s, race
 from splitledger.ledger import layout
 from splitledger.ledger.gateway import Gateway, KeyValue, MemberError
 from splitledger.ledger.member import rules
-from splitledger.ledger.member.gate import Gate
+from splitledger.ledger.member.supervisor import Supervisor
 from splitledger.ledger.member.whereabouts import Whereabouts
 from splitledger.protocol.ports import DamagedError, Network
 
@@ -28,7 +28,7 @@ _WANTS_A_USER = re.compile("CommonName of client|user name is empty|permission d
 @dataclass
 class Strays:
     _own: Gateway
-    _gate: Gate
+    _supervisor: Supervisor
     _whereabouts: Whereabouts
     _network: Network
 
@@ -37,7 +37,7 @@ class Strays:
         return await race(self._until_stray_value(), self._until_locked(), self._until_gap())
 
     async def _until_stray_value(self) -> str:
-        revision = layout.FOUNDING_REVISION + 1
+        revision = layout.BOOTSTRAP_REVISION + 1
         while True:
             with contextlib.suppress(MemberError):
                 async with self._own.watch(revision, every_key=True) as watch:
@@ -59,7 +59,7 @@ class Strays:
                 async with asyncio.timeout(_ANSWER_S):
                     if any("alarm" in error for error in (await self._own.status()).errors):
                         return "a stray write has raised an alarm in it"
-                    await self._own.read_constant(layout.FOUNDING_KEY)
+                    await self._own.read_constant(layout.BOOTSTRAP_KEY)
             except (MemberError, TimeoutError) as error:
                 if _WANTS_A_USER.search(str(error)):
                     return "a stray write has turned its authentication on"
@@ -72,22 +72,22 @@ class Strays:
             with contextlib.suppress(MemberError, DamagedError, TimeoutError):
                 if trimmed := await asyncio.wait_for(self._trimmed(), _ANSWER_S):
                     said, reached = (
-                        await self._gate.testimonies(),
+                        await self._supervisor.high_water_marks(),
                         self._whereabouts.progress.reached,
                     )
                     if rules.has_gap(trimmed, said, self._network.servers, reached):
                         return f"it is trimmed to position {trimmed}, which no server has read"
 
     async def _trimmed(self) -> int:
-        founding = layout.read_founding(await self._own.read_constant(layout.FOUNDING_KEY))
-        # A watch from the founding on yields that at once, or else where the history now begins.
-        async with self._own.watch(layout.FOUNDING_REVISION) as watch:
+        bootstrap = layout.read_bootstrap(await self._own.read_constant(layout.BOOTSTRAP_KEY))
+        # A watch from the bootstrap on yields that at once, or else where the history now begins.
+        async with self._own.watch(layout.BOOTSTRAP_REVISION) as watch:
             while True:
                 for changes in await watch.read():
-                    if changes.compact_revision > layout.FOUNDING_REVISION + 1:
-                        return founding.position_at(changes.compact_revision) - 1
+                    if changes.compact_revision > layout.BOOTSTRAP_REVISION + 1:
+                        return bootstrap.position_at(changes.compact_revision) - 1
                     if changes.events or changes.canceled:
-                        return founding.trimmed
+                        return bootstrap.trimmed
 
 
 def _is_entry(written: KeyValue) -> bool:

@@ -1,7 +1,7 @@
 """Where the trunk servers and the other members are now. The log may know better than the file.
 
-A member does not read the log, so it asks the trunk servers: now and then, whenever they testify,
-and on its way into a cluster. That last is what keeps out a member that has been replaced.
+A member does not read the log, so it asks the trunk servers: now and then, with each high-water
+mark, and on its way into a cluster. That last is what keeps out a member that has been replaced.
 """
 
 import asyncio
@@ -15,7 +15,7 @@ from splitledger.config.node import Member, NodeConfig
 from splitledger.errors import FatalError
 from splitledger.ledger.member.progress import Progress
 from splitledger.protocol.entries import Move
-from splitledger.protocol.messages import Locate, Located, Testimony
+from splitledger.protocol.messages import HighWaterMark, Locate, Located
 from splitledger.protocol.ports import LinkError, Network
 
 _ASK_EVERY_S = 5.0
@@ -30,7 +30,7 @@ class Whereabouts:
         self.located_s = now_s()  # when a server that was ready last answered
         self._network = network
 
-    def heed(self, said: Located | Testimony) -> None:
+    def heed(self, said: Located | HighWaterMark) -> None:
         """Takes in what a trunk server has said of added servers and of moved members."""
         self._network.learn(said.addresses)
         for name, move in said.moves.items():

@@ -1,7 +1,7 @@
-/* Preloaded into a node, this gives it an ailing machine without root and without its knowledge.
+/* Preloaded into a node, this gives it a faulty machine without root and without its knowledge.
  *
- * AILMENTS names a file of four 64-bit numbers, which a test changes while the node runs.
- * Only files under the folder AILING_DISK are affected.
+ * INJECTED_FAULTS names a file of four 64-bit numbers, which a test changes while the node runs.
+ * Only files under the folder FAULTY_DISK are affected.
  */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -24,8 +24,8 @@ static const char *disk;
     real(__VA_ARGS__); })
 
 __attribute__((constructor)) static void start(void) {
-    int file = open(getenv("AILMENTS"), O_RDONLY);
-    disk = getenv("AILING_DISK");
+    int file = open(getenv("INJECTED_FAULTS"), O_RDONLY);
+    disk = getenv("FAULTY_DISK");
     now = mmap(NULL, sizeof *now, PROT_READ, MAP_SHARED, file, 0);
     close(file);
 }

@@ -43,21 +43,21 @@ async def test_plain_etcd_loses_an_acknowledged_commit(tmp_path: Path, lose_disk
             cluster_id = (await answered(member.probe)).cluster_id
         rig.back_up(B)
         rig.kill(C)
-        await answered(lambda: a.found({layout.FOUNDING_KEY: b"saved"}))
-        assert await a.read_constant(layout.FOUNDING_KEY, cluster_id) == b"saved"
+        await answered(lambda: a.bootstrap({layout.BOOTSTRAP_KEY: b"saved"}))
+        assert await a.read_constant(layout.BOOTSTRAP_KEY, cluster_id) == b"saved"
         rig.kill(A, B)
         lose_disk(rig, B)
         start(B)
         await until(rig.state(B).joinpath("member", "wal").exists)
         start(C)
-        await answered(lambda: c.found({layout.FOUNDING_KEY: b"refused"}))
-        assert await c.read_constant(layout.FOUNDING_KEY, cluster_id) == b"refused"
+        await answered(lambda: c.bootstrap({layout.BOOTSTRAP_KEY: b"refused"}))
+        assert await c.read_constant(layout.BOOTSTRAP_KEY, cluster_id) == b"refused"
 
 
 @pytest.mark.parametrize("lose_disk", LOSSES)
 @pytest.mark.parametrize("returns", ["the member", "the server"])
 @waited
-async def test_the_gate_waits_for_a_disk_that_holds_the_commit(
+async def test_the_supervisor_waits_for_a_disk_that_holds_the_commit(
     tmp_path: Path, lose_disk, returns: str
 ) -> None:
     saved = b"saved" * 256  # long enough that `damage` cannot miss it
@@ -159,7 +159,7 @@ async def test_losing_every_ledger_disk_costs_no_entry(tmp_path: Path, lose_disk
             lose_disk(rig, name)
         rig.start(*MEMBERS)
         await until(lambda: all(rig.waiting(m).startswith("trunk-2 to say") for m in MEMBERS))
-        assert not any("founding" in rig.output(name) for name in MEMBERS)
+        assert not any("bootstrapping" in rig.output(name) for name in MEMBERS)
         rig.servers[2].start()
         await rig.assert_log(*saved)
 
@@ -186,7 +186,7 @@ async def test_losing_the_servers_disks_too_stops_the_ledger(tmp_path: Path, los
         await until(
             lambda: any("FatalError: The log had reached" in rig.output(m) for m in MEMBERS)
         )
-        assert not any("founding" in rig.output(name) for name in MEMBERS)
+        assert not any("bootstrapping" in rig.output(name) for name in MEMBERS)
 
 
 @waited
@@ -229,7 +229,7 @@ async def survive_random_faults(rig: Rig, draw: random.Random, rounds: int) -> N
             lose_disk(rig, name)
         await asyncio.sleep(for_s)
         rig.start(name)
-        if kind == 1:  # and again, while it is still at the gate
+        if kind == 1:  # and again, while it is still waiting
             await asyncio.sleep(again_s)
             rig.kill(name)
             rig.start(name)
@@ -289,7 +289,7 @@ async def test_the_ledger_is_back_well_within_15_s_of_a_blackout(tmp_path: Path)
 
 @pytest.mark.drill
 @waited
-async def test_a_founding_from_a_member_that_caught_up_by_snapshot(tmp_path: Path) -> None:
+async def test_a_bootstrap_from_a_member_that_caught_up_by_snapshot(tmp_path: Path) -> None:
     async with running_rig(tmp_path) as rig:
         rig.kill(A)
         committed: list[bytes] = []

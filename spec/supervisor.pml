@@ -1,38 +1,39 @@
-/* The ledger's gate (src/splitledger/ledger/member/gate.py and rules.py), in front of a small Raft.
+/* The ledger's supervisor (src/splitledger/ledger/member/supervisor.py and rules.py), in front of a
+ * small Raft.
  *
  * Three members agree on one entry, which two trunk servers read. Any member may crash at any
  * time, any number of times. Member 0 may lose its disk once, to an empty or an earlier one, and
  * server 0 may lose its archive. A pause or a partition is a member that takes no step.
  *
- * An operator may be asking to retire server 1 at any time. A founding that relies on that retires
+ * An operator may be asking to retire server 1 at any time. A bootstrap that relies on that retires
  * it, and its disk is then the one that is lost.
  *
  * A vote or an acknowledgement takes effect at the candidate or leader as it is given, and the
  * receiver may act on it at any later time. That covers a paused leader that counts a message
  * whose sender has since forgotten it.
  *
- * Checked: no two servers ever read different entries, and an entry that was witnessed is never
+ * Checked: no two servers ever read different entries, and an entry that was replicated is never
  * replaced or left out of a new cluster.
  *
- * BUG_* plant a bug, and must fail. The three that set OLD_DISKS are other gates, which let a
+ * BUG_* plant a bug, and must fail. The three that set OLD_DISKS are other supervisors, which let a
  * member vote on the disk that it finds. They must pass with SOUND_DISKS, as Raft does.
  */
 
-#if defined(BUG_NO_GATE) || defined(BUG_FORGOTTEN_ACKNOWLEDGEMENT) || defined(BUG_FORGOTTEN_VOTE)
+#if defined(BUG_NO_SUPERVISOR) || defined(BUG_FORGOTTEN_ACKNOWLEDGEMENT) || defined(BUG_FORGOTTEN_VOTE)
 #define OLD_DISKS
 #endif
 
 #ifndef LATER_TERMS
 #define LATER_TERMS 1 /* elections in each cluster but the first, which has two */
 #endif
-#if defined(OLD_DISKS) || defined(BUG_FOUNDS_ALONE)
+#if defined(OLD_DISKS) || defined(BUG_BOOTSTRAPS_ALONE)
 #define ENOUGH_TO_ASK 1
 #else
 #define ENOUGH_TO_ASK 2
 #endif
 #define CLUSTERS 3
 #define NOTHING 0 /* the entries that compete are 1 and 2 */
-#define SILENT 3  /* a server that has not testified */
+#define SILENT 3  /* a server that has not reported */
 
 typedef Disk { byte cluster; byte term; byte entry; byte entry_term }
 
@@ -41,9 +42,9 @@ bool running[3], leads[3];
 byte clusters = 1, parent[CLUSTERS + 1], generation[CLUSTERS + 1]; /* cluster 0 is a blank disk */
 bool proposed, backed_up, ledger_disk_lost, trunk_disk_lost, retired;
 
-byte on_its_way[2], seen[2], witnessed;
+byte on_its_way[2], seen[2], replicated;
 
-bool waiting[3]; /* has had no etcd running since the servers began to testify */
+bool waiting[3]; /* has had no etcd running since the servers began to report */
 byte said[2] = SILENT;
 
 #define MAY_FOLLOW(f, l) (leads[l] && running[f] && disk[f].cluster == disk[l].cluster \
@@ -55,7 +56,7 @@ inline copy(to, from) {
   to.entry = from.entry; to.entry_term = from.entry_term
 }
 
-inline forget_testimony() {
+inline forget_high_water_marks() {
   waiting[0] = 0; waiting[1] = 0; waiting[2] = 0; said[0] = SILENT; said[1] = SILENT
 }
 
@@ -89,7 +90,7 @@ inline raft(l, f) {
   /* The third member joins, under a new identity. */
   :: d_step {
        MAY_FOLLOW(f, l) && !running[3 - l - f] ->
-       commit(l, f); copy(disk[3 - l - f], disk[l]); running[3 - l - f] = 1; forget_testimony()
+       commit(l, f); copy(disk[3 - l - f], disk[l]); running[3 - l - f] = 1; forget_high_water_marks()
      }
 #endif
   fi
@@ -103,8 +104,8 @@ inline server(s) {
        on_its_way[s] && !(s == 1 && retired) ->
        seen[s] = on_its_way[s]; on_its_way[s] = NOTHING;
        assert(seen[1 - s] == NOTHING || seen[1 - s] == seen[s]);
-       assert(witnessed == NOTHING || witnessed == seen[s]);
-       witnessed = (seen[1 - s] || retired -> seen[s] : witnessed)
+       assert(replicated == NOTHING || replicated == seen[s]);
+       replicated = (seen[1 - s] || retired -> seen[s] : replicated)
      }
   :: d_step {
        (waiting[0] || waiting[1] || waiting[2]) && said[s] == SILENT && !(s == 1 && retired) ->
@@ -119,7 +120,7 @@ inline server(s) {
   fi
 }
 
-/* The gate. */
+/* The supervisor. */
 
 #ifdef BUG_POSITION_IS_ENOUGH
 #define HOLDS(m, s) (said[s] == SILENT || said[s] == NOTHING || disk[m].entry)
@@ -156,7 +157,7 @@ inline server(s) {
 #define FURTHEST (READ_BY(0) -> READ_BY(0) : READ_BY(1))
 #endif
 
-#ifdef BUG_FOUNDS_ALONE
+#ifdef BUG_BOOTSTRAPS_ALONE
 #define MAY_START(m) true /* the others are stopped only once the copy has been chosen */
 #else
 #define MAY_START(m) waiting[m]
@@ -167,8 +168,8 @@ inline start_in_new_cluster(m) {
   running[m] = 1; leads[m] = 0
 }
 
-/* Members a and b found a cluster from m's disk, or, if that lacks what a server has read, from the
- * server's. A third founder is the same as one that joins. */
+/* Members a and b bootstrap a cluster from m's disk, or, if that lacks what a server has read, from
+ * the server's. A third that takes part is the same as one that joins. */
 inline found(m, a, b) {
   d_step {
     clusters < CLUSTERS && MAY_START(a) && MAY_START(b) &&
@@ -182,10 +183,10 @@ inline found(m, a, b) {
     :: else
     fi;
 #endif
-    assert(witnessed == NOTHING || witnessed == carried);
+    assert(replicated == NOTHING || replicated == carried);
     clusters++; parent[clusters] = disk[m].cluster; generation[clusters] = generation[disk[m].cluster] + 1;
     start_in_new_cluster(a); start_in_new_cluster(b);
-    carried = NOTHING; forget_testimony()
+    carried = NOTHING; forget_high_water_marks()
   }
 }
 
@@ -197,10 +198,10 @@ inline member(m) {
        disk[m].term = 0 /* its votes will never be looked at again */
 #endif
      }
-#if defined(BUG_NO_GATE)
-  :: d_step { !running[m] -> running[m] = 1; forget_testimony() }
+#if defined(BUG_NO_SUPERVISOR)
+  :: d_step { !running[m] -> running[m] = 1; forget_high_water_marks() }
 #elif defined(OLD_DISKS)
-  :: d_step { COMPLETE(m) && EVERY_SERVER -> running[m] = 1; forget_testimony() }
+  :: d_step { COMPLETE(m) && EVERY_SERVER -> running[m] = 1; forget_high_water_marks() }
 #else
   :: found(m, 0, 1) :: found(m, 0, 2) :: found(m, 1, 2)
 #endif
@@ -217,7 +218,7 @@ inline lose_disk() {
        disk[0].cluster = 1;
 #endif
        backup.cluster = 0; backup.term = 0; backup.entry = 0; backup.entry_term = 0;
-       backed_up = 0; ledger_disk_lost = 1; forget_testimony()
+       backed_up = 0; ledger_disk_lost = 1; forget_high_water_marks()
      }
   fi
 }
@@ -233,9 +234,9 @@ end:
   :: raft(0, 1) :: raft(0, 2) :: raft(1, 0) :: raft(1, 2) :: raft(2, 0) :: raft(2, 1)
   :: member(0) :: member(1) :: member(2)
   :: server(0) :: server(1)
-  :: d_step { /* the members that are at the gate begin to gather testimony */
+  :: d_step { /* the members that are waiting begin to gather high-water marks */
        !running[0] + !running[1] + !running[2] >= ENOUGH_TO_ASK ->
-       forget_testimony();
+       forget_high_water_marks();
        waiting[0] = !running[0]; waiting[1] = !running[1]; waiting[2] = !running[2]
      }
 #ifndef SOUND_DISKS

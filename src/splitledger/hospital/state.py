@@ -10,13 +10,13 @@ from splitledger.protocol.steps import StepId
 MOST_SNAPSHOTS = 10_000  # each takes room on the hospital's disk
 
 
-class Standing(msgspec.Struct):
+class HospitalState(msgspec.Struct):
     """A checkpoint is one of these, so the names of its fields are a format on disk."""
 
     batches: Batches
     # Weights and optimiser, the newest last. A step in flight may have read any of them.
     states: list[bytes]
-    link: bytes  # the log's hash chain, at `position`
+    chain_hash: bytes  # the log's, at `position`
     position: int = 0  # in the log, of the last fact heard
     heard: int = 0  # how many facts of its feed
     incarnation: int = 0

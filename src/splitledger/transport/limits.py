@@ -20,7 +20,7 @@ SITE_CONNECTIONS = 192  # for 64 steps in flight, and as many that a restart has
 SITE_MESSAGE_BYTES = 4096  # a hospital's longest names 64 steps
 
 
-class Crowd:
+class ConnectionLimits:
     def __init__(self) -> None:
         self._strangers: dict[asyncio.Timeout, str] = {}  # their addresses, the oldest first
         self._connections: collections.Counter[str] = collections.Counter()

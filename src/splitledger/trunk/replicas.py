@@ -1,7 +1,7 @@
 """Keeps each blob on three servers, and finds it again.
 
 A blob is durable once three disks have it. When only two servers can be reached two will do, since
-that still survives the loss of a disk, and `repair.py` makes the third copy later. One copy is
+that still survives the loss of a disk, and `repair.py` makes the third replica later. One is
 enough only if the run has no other server.
 """
 
@@ -20,8 +20,8 @@ from splitledger.protocol.rounds import group_of
 from splitledger.protocol.steps import Blob, digest
 from splitledger.trunk.peers import SLOW_S, Peers
 
-COPIES = 3
-FEWEST_COPIES = 2
+REPLICAS = 3
+FEWEST_REPLICAS = 2
 _SLOW_BYTES = 8 << 20  # a server that cannot move and store this much in `SLOW_S` is slow
 
 
@@ -31,25 +31,25 @@ def patience_s(size_bytes: int) -> float:
 
 
 @dataclass
-class Copies:
+class Replicas:
     _peers: Peers
     _blobs: Blobs
     _network: Network
     _waits: Waits
 
     async def keep_gradient(self, blob: Blob, data: bytes) -> tuple[str, ...]:
-        """Returns its shard: if all is well the group's summer, this server and the next."""
+        """Returns its shard: as a rule the partial aggregator, this server and the next."""
         peers = self._peers
         group = group_of(peers.name, peers.ring(0))
         onwards = sorted(peers.keepers(peers.name), key=lambda server: server not in group)
-        # From the group's middle, because closers begin at one end, and hubs are at the other.
+        # From the group's middle, because aggregators begin at one end, and hubs are at the other.
         in_line = group[len(group) // 2 :] + group
-        summer = peers.live(server for server in in_line if server in onwards)[:1]
-        return await self._keep(blob, data, list(dict.fromkeys(summer + onwards)))
+        partial_aggregator = peers.live(server for server in in_line if server in onwards)[:1]
+        return await self._keep(blob, data, list(dict.fromkeys(partial_aggregator + onwards)))
 
     async def keep_for_good(self, blob: Blob, data: bytes) -> None:
         """Stores a version's sum or state where `repair.py` will look for it."""
-        with self._waits.on("another trunk server to take a copy"):
+        with self._waits.on("another trunk server to take a replica"):
             while True:
                 with contextlib.suppress(DeclinedError):
                     await self._keep(blob, data, self._peers.keepers(int(blob.label)))
@@ -62,7 +62,7 @@ class Copies:
         while self._blobs.holds(blob) or self._blobs.doubts(blob):
             if data := await self._blobs.read(blob) or await self.fetch(blob):
                 keepers = peers.keepers(peers.name if blob.kind == "gradient" else int(blob.label))
-                wanted = min(COPIES, sum(not peers.is_absent(server) for server in keepers))
+                wanted = min(REPLICAS, sum(not peers.is_absent(server) for server in keepers))
                 with contextlib.suppress(DeclinedError):
                     if len(await self._keep(blob, data, keepers)) >= wanted:
                         return
@@ -101,14 +101,14 @@ class Copies:
         Three writes run at once. For each that fails or is overdue, the next server is tried.
         An overdue write still counts if it ends, but is waited for only if it is needed.
         """
-        peers, untried, fewest = self._peers, list(ring), min(FEWEST_COPIES, len(ring))
+        peers, untried, fewest = self._peers, list(ring), min(FEWEST_REPLICAS, len(ring))
         holders: list[str] = []
         writes: dict[asyncio.Task[bool], str] = {}
         overdue: set[str] = set()
         try:
-            while len(holders) < COPIES:
+            while len(holders) < REPLICAS:
                 on_time = [server for server in writes.values() if server not in overdue]
-                if len(holders) + len(on_time) < COPIES and (spares := peers.live(untried)):
+                if len(holders) + len(on_time) < REPLICAS and (spares := peers.live(untried)):
                     server = spares[0]
                     untried.remove(server)
                     writes[asyncio.create_task(self._store_on(server, blob, data))] = server
@@ -117,7 +117,7 @@ class Copies:
                 if not writes or (is_safe and not on_time):
                     break
                 # A server that is known to be slow is not waited for in full again and again.
-                is_brief = is_safe and all(map(peers.is_shunned, on_time))
+                is_brief = is_safe and all(map(peers.is_suspected, on_time))
                 wait_s = patience_s(len(data)) / (10 if is_brief else 1)
                 done, _ = await asyncio.wait(writes, timeout=wait_s, return_when=FIRST_COMPLETED)
                 holders += [server for write, server in writes.items() if _succeeded(write)]
@@ -126,7 +126,7 @@ class Copies:
                     overdue.update(on_time)
                 if not done and not is_brief:
                     for server in on_time:
-                        peers.shun(server)
+                        peers.suspect(server)
         finally:
             await stop(*writes)
         if len(holders) < fewest:
@@ -153,7 +153,7 @@ class Copies:
                 await channel.send(Store(blob), data)
                 await channel.receive(Done)
         except LinkError:
-            self._peers.shun(server)
+            self._peers.suspect(server)
             return False
         return True
 
@@ -162,7 +162,7 @@ class Copies:
             await self._blobs.write(blob, data)
         except OSError:
             return False
-        # A draining server's copy does not count: it may have come too late to be handed over.
+        # A draining server's replica does not count: it may have come too late to be handed over.
         return not self._peers.is_draining(self._peers.name)
 
 

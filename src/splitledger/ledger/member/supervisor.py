@@ -1,4 +1,4 @@
-"""The gate: how a member that has no etcd running comes to have one.
+"""The supervisor: how a member that has no etcd running comes to have one.
 
 A member cannot tell a good disk from an old one, and Raft is unsafe if a member forgets a vote or
 an acknowledgement. So *no member ever votes on a disk that it found at start*. Every etcd process
@@ -7,9 +7,9 @@ so has nothing to forget. There are two ways in:
 
 - **Join.** The other two commit without us. They strike off our old identity and take us in as a
   learner, which votes once it has caught up.
-- **Found.** Two or three members are waiting. Every cluster needs two running members to commit,
-  so no earlier one ever will again. They fence the trunk servers, choose a copy of the log by
-  rules.py, and start a new cluster whose first write is that copy.
+- **Bootstrap.** Two or three members are waiting. Every cluster needs two running members to
+  commit, so no earlier one ever will again. They fence the trunk servers, choose a copy of the log
+  by rules.py, and start a new cluster whose first write is that copy.
 """
 
 import asyncio
@@ -26,22 +26,26 @@ from splitledger.concurrency import race
 from splitledger.config.node import NodeConfig
 from splitledger.errors import FatalError
 from splitledger.ledger.gateway import Gateway, MemberError, Peer
-from splitledger.ledger.layout import FOUNDING_REVISION, Founding
+from splitledger.ledger.layout import BOOTSTRAP_REVISION, Bootstrap
 from splitledger.ledger.member import rules
-from splitledger.ledger.member.desk import Desk, Desks, Invitation
 from splitledger.ledger.member.etcd import peer_url
-from splitledger.ledger.member.rules import Copy, Fetch, Found, Stop, Verdict, Wait
+from splitledger.ledger.member.recovery_endpoint import (
+    Invitation,
+    RecoveryEndpoint,
+    RecoveryEndpoints,
+)
+from splitledger.ledger.member.rules import BootstrapFrom, Copy, Fetch, Stop, Verdict, Wait
 from splitledger.ledger.member.whereabouts import Whereabouts
-from splitledger.protocol.messages import FetchLog, Log, Testify, Testimony
+from splitledger.protocol.messages import AskHighWaterMark, FetchLog, HighWaterMark, Log
 from splitledger.protocol.ports import LinkError, Network
 
 log = logging.getLogger(__name__)
 
 RETRY_S = 0.2
 _WRITE_S = 1.5
-_TESTIFY_S = 3.0
+_HIGH_WATER_MARK_S = 3.0
 _LOCATE_S = 15.0
-_TURN_S = 2.0  # how long a member leaves the founding to each member whose name comes earlier
+_TURN_S = 2.0  # how long a member leaves the bootstrap to each member whose name comes earlier
 
 
 class Admission(NamedTuple):
@@ -51,7 +55,7 @@ class Admission(NamedTuple):
     peer_id: int
 
 
-class Gate:
+class Supervisor:
     def __init__(
         self,
         whereabouts: Whereabouts,
@@ -63,7 +67,7 @@ class Gate:
         self._session = session
         self._network = network
         self._say_waiting = say_waiting
-        self.desks = Desks(whereabouts, session)
+        self.endpoints = RecoveryEndpoints(whereabouts, session)
 
     @property
     def _config(self) -> NodeConfig:
@@ -73,13 +77,13 @@ class Gate:
     def others(self) -> list[Gateway]:
         return [Gateway(self._session, at.client) for at in self._whereabouts.others.values()]
 
-    async def way_in(self, desk: Desk) -> Invitation | Admission:
-        """Waits until we can join a cluster, found one, or are invited to found one."""
+    async def way_in(self, endpoint: RecoveryEndpoint) -> Invitation | Admission:
+        """Waits until we can join a cluster, bootstrap one, or are invited to bootstrap one."""
 
         async def invited() -> Invitation:
-            return await desk.invitation
+            return await endpoint.invitation
 
-        return await race(invited(), self._found(desk), self._join())
+        return await race(invited(), self._bootstrap(endpoint), self._join())
 
     async def _join(self) -> Admission:
         while not (admission := await self.try_to_join(within_s=None)):
@@ -106,7 +110,7 @@ class Gate:
             member = Gateway(self._session, self._whereabouts.others[name].client)
             try:
                 async with asyncio.timeout(patience_s):
-                    if (await member.probe()).revision >= FOUNDING_REVISION:
+                    if (await member.probe()).revision >= BOOTSTRAP_REVISION:
                         return member
             except TimeoutError:
                 patience_s = min(patience_s + RETRY_S, 3 * _WRITE_S)  # it may only be slow
@@ -120,7 +124,7 @@ class Gate:
         We strike off only identities at our own address, which are dead for certain.
 
         We ask where the members are once more before our learner starts, in case we have been
-        replaced meanwhile. If that happens later still, the others see our seat and found anew.
+        replaced meanwhile. If that happens later still, the others see our seat and bootstrap anew.
         """
         await self._refresh()
         url = peer_url(self._config, self._config.name)
@@ -155,14 +159,14 @@ class Gate:
         except TimeoutError:
             raise TimeoutError("no trunk server is ready to say where the members are") from None
 
-    async def _found(self, desk: Desk) -> Invitation:
-        """Asks the rules again and again until they allow a founding, and a guest accepts it."""
-        shown = {desk.spell: desk.copies}  # each waiting member's copies, by its spell
+    async def _bootstrap(self, endpoint: RecoveryEndpoint) -> Invitation:
+        """Asks the rules again and again until they allow a bootstrap, and a guest accepts it."""
+        shown = {endpoint.nonce: endpoint.copies}  # each waiting member's copies, by its nonce
         fetched: list[Copy] = []  # from a trunk server
         waited_turns = 0
         while True:
-            spells = {**await self.desks.spells(), self._config.name: desk.spell}
-            match await self._verdict(spells, shown, fetched):
+            nonces = {**await self.endpoints.nonces(), self._config.name: endpoint.nonce}
+            match await self._verdict(nonces, shown, fetched):
                 case Stop(why):
                     raise FatalError(
                         f"{why} More disks were lost at once than the run can survive, so saved "
@@ -174,47 +178,49 @@ class Gate:
                 case Wait(on):
                     self._say_waiting(on)
                     waited_turns = 0
-                case Found() if not desk.may_found_with(spells):
+                case BootstrapFrom() if not endpoint.may_bootstrap_with(nonces):
                     self._say_waiting("the third ledger member, as its own etcd failed to start")
-                case Found() if waited_turns < sorted(spells).index(self._config.name):
-                    self._say_waiting(f"{min(spells)} to found the ledger")
+                case BootstrapFrom() if waited_turns < sorted(nonces).index(self._config.name):
+                    self._say_waiting(f"{min(nonces)} to bootstrap the ledger")
                     waited_turns += 1
                     await asyncio.sleep(_TURN_S)
-                case Found(copy):
-                    invitation = _invitation(spells, copy)
+                case BootstrapFrom(copy):
+                    invitation = _invitation(nonces, copy)
                     if await self._invite(invitation):
                         return invitation
             await asyncio.sleep(RETRY_S)
 
     async def _verdict(
-        self, spells: dict[str, str], shown: dict[str, list[Copy]], fetched: list[Copy]
+        self, nonces: dict[str, str], shown: dict[str, list[Copy]], fetched: list[Copy]
     ) -> Verdict:
-        """Gathers the disks and the testimonies, and asks the rules. The order matters.
+        """Gathers the disks and the high-water marks, and asks the rules. The order matters.
 
-        The spells are asked for again after the servers have testified. If they are the same,
+        The nonces are asked for again after the servers have reported. If they are the same,
         none of those members ran an etcd in between, so nothing can have been committed.
         """
-        for member, spell in spells.items():
-            if spell not in shown:
-                if (copies := await self.desks.copies(member, spell)) is None:
+        for member, nonce in nonces.items():
+            if nonce not in shown:
+                if (copies := await self.endpoints.copies(member, nonce)) is None:
                     return Wait(f"{member} to show its disk")
-                shown[spell] = copies
-        for over in shown.keys() - set(spells.values()):
+                shown[nonce] = copies
+        for over in shown.keys() - set(nonces.values()):
             del shown[over]
-        disks = {member: shown[spell] for member, spell in spells.items()}
+        disks = {member: shown[nonce] for member, nonce in nonces.items()}
         marks = {copy.trimmed for disk in (*disks.values(), fetched) for copy in disk}
-        # Alone we can found nothing, and must not fence servers that may be hard at work.
-        testimonies = await self.testimonies(marks) if len(disks) > 1 else {}
-        for testimony in testimonies.values():
-            self._whereabouts.heed(testimony)
+        # Alone we can bootstrap nothing, and must not fence servers that may be hard at work.
+        high_water_marks = await self.high_water_marks(marks) if len(disks) > 1 else {}
+        for high_water_mark in high_water_marks.values():
+            self._whereabouts.heed(high_water_mark)
         if successor := self._whereabouts.successor:
             return Wait(f"the operator, who has given its place to the member at {successor}")
-        for member, spell in spells.items():
-            if member != self._config.name and await self.desks.spell(member) != spell:
+        for member, nonce in nonces.items():
+            if member != self._config.name and await self.endpoints.nonce(member) != nonce:
                 return Wait(f"{member}, which was here a moment ago")
-        # A long log takes a while to check, and our desk must go on answering.
+        # A long log takes a while to check, and our recovery endpoint must go on answering.
         servers, reached = self._network.servers, self._whereabouts.progress.reached
-        return await asyncio.to_thread(rules.decide, disks, testimonies, servers, fetched, reached)
+        return await asyncio.to_thread(
+            rules.decide, disks, high_water_marks, servers, fetched, reached
+        )
 
     async def _fetch(self, wanted: Fetch) -> list[Copy]:
         """Nothing, if the server is gone or has yet to write it all. The rules check the rest."""
@@ -230,26 +236,29 @@ class Gate:
             return [replace(wanted.copy, entries=entries)]
         return []
 
-    async def testimonies(self, marks: Iterable[int] = ()) -> dict[str, Testimony]:
+    async def high_water_marks(self, marks: Iterable[int] = ()) -> dict[str, HighWaterMark]:
         """Has each trunk server that answers fence itself, and say how far it has read."""
-        question = Testify(tuple(marks))
-        testimonies = {}
+        question = AskHighWaterMark(tuple(marks))
+        high_water_marks = {}
 
         async def hear(server: str) -> None:
             with contextlib.suppress(LinkError, TimeoutError):
-                async with asyncio.timeout(_TESTIFY_S), self._network.dial(server) as channel:
+                async with (
+                    asyncio.timeout(_HIGH_WATER_MARK_S),
+                    self._network.dial(server) as channel,
+                ):
                     await channel.send(question)
-                    testimonies[server] = await channel.receive(Testimony)
+                    high_water_marks[server] = await channel.receive(HighWaterMark)
 
         await asyncio.gather(*map(hear, self._network.servers))
-        return testimonies
+        return high_water_marks
 
     async def _invite(self, invitation: Invitation) -> bool:
         """One guest is enough: it and we have waited throughout, and the third can only join."""
-        guests = [member for member in invitation.spells if member != self._config.name]
-        return any(await asyncio.gather(*(self.desks.invite(g, invitation) for g in guests)))
+        guests = [member for member in invitation.nonces if member != self._config.name]
+        return any(await asyncio.gather(*(self.endpoints.invite(g, invitation) for g in guests)))
 
 
-def _invitation(spells: dict[str, str], copy: Copy) -> Invitation:
-    founding = Founding((*copy.lineage, secrets.token_hex(8)), copy.trimmed, copy.position)
-    return Invitation(spells, founding, copy.entries)
+def _invitation(nonces: dict[str, str], copy: Copy) -> Invitation:
+    bootstrap = Bootstrap((*copy.lineage, secrets.token_hex(8)), copy.trimmed, copy.position)
+    return Invitation(nonces, bootstrap, copy.entries)

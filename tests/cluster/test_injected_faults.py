@@ -1,7 +1,7 @@
 """A full, failing or slow disk and a jumping clock cost time only.
 
-These need a library preloaded into the node (ailments.c), so they are not events of a job file.
-etcd calls the kernel directly, so its disk is filled by a limit on the size of its files.
+These need a library preloaded into the node (injected_faults.c), so they are not events of a job
+file. etcd calls the kernel directly, so its disk is filled by a limit on the size of its files.
 """
 
 import asyncio
@@ -30,20 +30,20 @@ class Machines:
         self._disk_of = disk_of
         self.folder = RunFolder(home / "run")
         self._home = home
-        self._library = home / "ailments.so"
-        source = Path(__file__).with_name("ailments.c")
+        self._library = home / "injected_faults.so"
+        source = Path(__file__).with_name("injected_faults.c")
         subprocess.run(["gcc", "-shared", "-fPIC", "-o", self._library, source, "-ldl"], check=True)
 
     def command(self, name: str, node_file: Path) -> list[str]:
-        if not self._ailments(name).exists():
-            self._ailments(name).write_bytes(bytes(32))
-        preload = [f"LD_PRELOAD={self._library}", f"AILMENTS={self._ailments(name)}"]
-        disk = f"AILING_DISK={self._disk_of(self.folder, name)}/"
+        if not self._injected_faults(name).exists():
+            self._injected_faults(name).write_bytes(bytes(32))
+        preload = [f"LD_PRELOAD={self._library}", f"INJECTED_FAULTS={self._injected_faults(name)}"]
+        disk = f"FAULTY_DISK={self._disk_of(self.folder, name)}/"
         return ["env", *preload, disk, *node_command(name, node_file)]
 
     @contextlib.contextmanager
-    def ailing(self, names: list[str], **ailments: int) -> Iterator[None]:
-        self._set(names, **ailments)
+    def injecting(self, names: list[str], **injected_faults: int) -> Iterator[None]:
+        self._set(names, **injected_faults)
         yield
         self._set(names)
 
@@ -51,11 +51,11 @@ class Machines:
         self, names: list[str], disk_full=0, fsync_fails=0, fsync_ms=0, clock_ahead_s=0
     ) -> None:
         for name in names:
-            with self._ailments(name).open("r+b") as file:
+            with self._injected_faults(name).open("r+b") as file:
                 file.write(struct.pack("4q", disk_full, fsync_fails, fsync_ms, clock_ahead_s))
 
-    def _ailments(self, name: str) -> Path:
-        return self._home / f"{name}.ailments"
+    def _injected_faults(self, name: str) -> Path:
+        return self._home / f"{name}.injected_faults"
 
 
 @contextlib.contextmanager
@@ -73,26 +73,26 @@ def with_full_disk(cluster: Cluster, member: str) -> Iterator[None]:
 @pytest.mark.parametrize(
     ("studies", "for_s"), [(1280, 2), pytest.param(9600, 12, marks=pytest.mark.drill)]
 )
-def test_ailing_machines(tmp_path: Path, studies: int, for_s: float) -> None:
+def test_faulty_machines(tmp_path: Path, studies: int, for_s: float) -> None:
     machines, pair = Machines(tmp_path), ["hospital-0", "trunk-0"]
     run = Run(machines.folder)
     job_file = write_job(tmp_path, f"studies = [{2 * studies}, {studies}]", "trunk_servers = 4")
 
     async def train() -> None:
         async with launch(job_file, machines.folder.root, machines.command) as cluster:
-            ailments = [
-                machines.ailing(pair, disk_full=1),
-                machines.ailing(pair, fsync_fails=1),
-                machines.ailing(cluster.job.servers, disk_full=1),
-                machines.ailing(cluster.job.servers, fsync_fails=1),
+            injected_faults = [
+                machines.injecting(pair, disk_full=1),
+                machines.injecting(pair, fsync_fails=1),
+                machines.injecting(cluster.job.servers, disk_full=1),
+                machines.injecting(cluster.job.servers, fsync_fails=1),
                 with_full_disk(cluster, "ledger-0"),
-                machines.ailing(pair, fsync_ms=700),
-                machines.ailing(pair, clock_ahead_s=DAY_S),
-                machines.ailing(pair, clock_ahead_s=-DAY_S),
+                machines.injecting(pair, fsync_ms=700),
+                machines.injecting(pair, clock_ahead_s=DAY_S),
+                machines.injecting(pair, clock_ahead_s=-DAY_S),
             ]
-            for ailment in ailments:
+            for injected_fault in injected_faults:
                 await cluster.until_saved(min(cluster.progress.saved + 2, cluster.job.total_steps))
-                with ailment:
+                with injected_fault:
                     await asyncio.sleep(for_s)
             await cluster.finish()
             # The member's etcd died of its full disk, and must have been replaced.
@@ -107,7 +107,7 @@ def test_ailing_machines(tmp_path: Path, studies: int, for_s: float) -> None:
 
 
 def test_steps_are_saved_while_clocks_are_a_day_out(tmp_path: Path) -> None:
-    """On a fast machine, `test_ailing_machines` has no steps left when its clocks go back."""
+    """On a fast machine, `test_faulty_machines` has no steps left when its clocks go back."""
     machines = Machines(tmp_path)
     job_file = write_job(
         tmp_path, "studies = [3200]\ntrunk_servers = 1\nin_flight = 1\nlease_s = 600"
@@ -125,7 +125,7 @@ def test_steps_are_saved_while_clocks_are_a_day_out(tmp_path: Path) -> None:
         async with launch(job_file, machines.folder.root, machines.command) as cluster:
             await cluster.until_saved(2)
             for day in (1, -1):
-                with machines.ailing(["hospital-0", "trunk-0"], clock_ahead_s=day * DAY_S):
+                with machines.injecting(["hospital-0", "trunk-0"], clock_ahead_s=day * DAY_S):
                     await asyncio.to_thread(until_saved_on, day)
             await cluster.finish()
 
@@ -142,7 +142,7 @@ def test_a_full_disk_costs_no_line_of_a_history(tmp_path: Path) -> None:
     async def train() -> None:
         async with launch(job_file, machines.folder.root, machines.command) as cluster:
             await cluster.until_saved(2)
-            with machines.ailing(["hospital-0"], disk_full=1):
+            with machines.injecting(["hospital-0"], disk_full=1):
                 await asyncio.to_thread(wait_until, lambda: "No space" in run.said_by("hospital-0"))
             await cluster.finish()
 

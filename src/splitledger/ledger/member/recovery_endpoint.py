@@ -1,8 +1,9 @@
 """How members that have no etcd running talk to each other.
 
-A waiting member keeps a *desk* on the port that its etcd would use for peers, so an answer from a
-desk shows that no etcd is running there. Each spell of waiting has a random name. The same name in
-two answers shows that none ran in between, and an invitation is good only for the spell it names.
+A waiting member keeps a *recovery endpoint* on the port that its etcd would use for peers, so an
+answer from it shows that no etcd is running there. Each wait has a random *nonce*. The same nonce
+in two answers shows that none ran in between, and an invitation is good only for the nonce it
+names.
 """
 
 import asyncio
@@ -23,7 +24,7 @@ from splitledger.concurrency import now_s
 from splitledger.config.node import role_of, split_address
 from splitledger.errors import BadInputError
 from splitledger.identity.credentials import peer_certificate
-from splitledger.ledger.layout import Founding
+from splitledger.ledger.layout import Bootstrap
 from splitledger.ledger.member.rules import Copy
 from splitledger.ledger.member.whereabouts import Whereabouts
 
@@ -35,43 +36,43 @@ _BAD_ADDRESS = (errno.EADDRINUSE, errno.EADDRNOTAVAIL, errno.EACCES)
 
 
 class Invitation(msgspec.Struct, frozen=True):
-    """One waiting member asks another to found a cluster with it, from this copy of the log."""
+    """One waiting member asks another to bootstrap a cluster with it, from this copy of the log."""
 
-    spells: dict[str, str]  # by member
-    founding: Founding
+    nonces: dict[str, str]  # by member
+    bootstrap: Bootstrap
     carried: list[bytes]
 
 
-class Desk:
-    """This member's own, for one spell. `copies` are what its disk holds of the log.
+class RecoveryEndpoint:
+    """This member's own, for one wait. `copies` are what its disk holds of the log.
 
     It accepts no log that ends before the position `reached`. For `wary_s` it takes no part in
-    founding a cluster of two: see `may_found_with`.
+    bootstrapping a cluster of two: see `may_bootstrap_with`.
     """
 
     def __init__(self, name: str, copies: list[Copy], reached: int, wary_s: float) -> None:
-        self.spell = secrets.token_hex(8)
+        self.nonce = secrets.token_hex(8)
         self.copies = copies
         self.invitation: asyncio.Future[Invitation] = asyncio.get_running_loop().create_future()
         self._name = name
         self._reached = reached
         self._wary_until_s = now_s() + wary_s
 
-    def may_found_with(self, members: Sized) -> bool:
+    def may_bootstrap_with(self, members: Sized) -> bool:
         """Not with only one other member, if our last etcd has just failed to start.
 
         A cluster of two needs both. We would draw the other two into such failing clusters by
-        turns, and they would never be free to found one with each other.
+        turns, and they would never be free to bootstrap one with each other.
         """
         return len(members) > 2 or now_s() >= self._wary_until_s
 
     def accept(self, invitation: Invitation) -> bool:
-        """One invitation at most: accepting it ends the spell."""
-        if self.invitation.done() or invitation.spells.get(self._name) != self.spell:
+        """One invitation at most: accepting it ends the wait."""
+        if self.invitation.done() or invitation.nonces.get(self._name) != self.nonce:
             return False
         if (
-            not self.may_found_with(invitation.spells)
-            or invitation.founding.position < self._reached
+            not self.may_bootstrap_with(invitation.nonces)
+            or invitation.bootstrap.position < self._reached
         ):
             return False
         self.invitation.set_result(invitation)
@@ -80,7 +81,7 @@ class Desk:
     @contextlib.asynccontextmanager
     async def open(self, address: str, tls: ssl.SSLContext) -> AsyncIterator[None]:
         application = web.Application(client_max_size=1 << 30)
-        application.router.add_post("/gate/{question}", self._answer)
+        application.router.add_post("/supervisor/{question}", self._answer)
         runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.2)
         await runner.setup()
         try:
@@ -108,9 +109,9 @@ class Desk:
             raise web.HTTPGone
         reply: object
         match request.match_info["question"]:
-            case "spell":
-                reply = self.spell
-            case "copies" if msgspec.msgpack.decode(body) == self.spell:
+            case "nonce":
+                reply = self.nonce
+            case "copies" if msgspec.msgpack.decode(body) == self.nonce:
                 reply = self.copies
             case "invitation":
                 reply = self.accept(msgspec.msgpack.decode(body, type=Invitation))
@@ -119,24 +120,24 @@ class Desk:
         return web.Response(body=msgspec.msgpack.encode(reply))
 
 
-class Desks:
-    """The other members' desks. One that is closed or out of reach answers None."""
+class RecoveryEndpoints:
+    """The other members' recovery endpoints. One that is closed or out of reach answers None."""
 
     def __init__(self, whereabouts: Whereabouts, session: aiohttp.ClientSession) -> None:
         self._session = session
         self._whereabouts = whereabouts
 
-    async def spells(self) -> dict[str, str]:
+    async def nonces(self) -> dict[str, str]:
         """Of the members that are waiting."""
         others = self._whereabouts.others
-        spells = await asyncio.gather(*map(self.spell, others))
-        return {name: spell for name, spell in zip(others, spells, strict=True) if spell}
+        nonces = await asyncio.gather(*map(self.nonce, others))
+        return {name: nonce for name, nonce in zip(others, nonces, strict=True) if nonce}
 
-    async def spell(self, member: str) -> str | None:
-        return await self._ask(member, "spell", None, str, _ANSWER_S)
+    async def nonce(self, member: str) -> str | None:
+        return await self._ask(member, "nonce", None, str, _ANSWER_S)
 
-    async def copies(self, member: str, spell: str) -> list[Copy] | None:
-        return await self._ask(member, "copies", spell, list[Copy], _TRANSFER_S)
+    async def copies(self, member: str, nonce: str) -> list[Copy] | None:
+        return await self._ask(member, "copies", nonce, list[Copy], _TRANSFER_S)
 
     async def invite(self, member: str, invitation: Invitation) -> bool | None:
         return await self._ask(member, "invitation", invitation, bool, _TRANSFER_S)
@@ -144,7 +145,7 @@ class Desks:
     async def _ask(
         self, member: str, question: str, body: object, kind: type[Reply], within_s: float
     ) -> Reply | None:
-        url = f"https://{self._whereabouts.others[member].peer}/gate/{question}"
+        url = f"https://{self._whereabouts.others[member].peer}/supervisor/{question}"
         data = aiohttp.BytesIOPayload(io.BytesIO(msgspec.msgpack.encode(body)))
         timeout = aiohttp.ClientTimeout(total=within_s, sock_read=max(within_s / 5, _ANSWER_S))
         with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):

@@ -27,7 +27,7 @@ from splitledger.protocol.ports import (
     Network,
     TrimmedError,
 )
-from splitledger.protocol.steps import next_link
+from splitledger.protocol.steps import next_chain_hash
 from splitledger.trunk.archive import Archive
 from splitledger.trunk.peers import Peers
 
@@ -40,7 +40,7 @@ _PAGE_BYTES = 1 << 19
 
 
 @dataclass
-class Follower:
+class LogReader:
     _terms: Begin
     _archive: Archive
     _peers: Peers
@@ -104,13 +104,13 @@ class Follower:
             await asyncio.sleep(0.1)
         return False
 
-    async def contradicts(self, position: int, link: bytes) -> bool:
+    async def contradicts(self, position: int, chain_hash: bytes) -> bool:
         """Whether this is another log than someone saw: it differs there, or ends before."""
         is_behind = self._state.position < position
         has_read_all = is_behind and await self.read_to_the_end()
         if self._state.position < position:
             return has_read_all
-        return self._archive.link_at(position) != link
+        return self._archive.chain_hash_at(position) != chain_hash
 
     async def send_log(self, channel: Channel, request: FetchLog) -> None:
         entries: list[bytes] = []
@@ -119,8 +119,8 @@ class Follower:
             entries.append(entry)
             if (size_bytes := size_bytes + len(entry)) >= _PAGE_BYTES:
                 break
-        link = self._archive.link_at(request.after + len(entries)) if entries else b""
-        await channel.send(Log(entries, link))
+        chain_hash = self._archive.chain_hash_at(request.after + len(entries)) if entries else b""
+        await channel.send(Log(entries, chain_hash))
 
     async def _follow(self) -> None:
         while True:
@@ -164,7 +164,10 @@ class Follower:
         async with self._network.dial(peer) as channel:
             await channel.send(FetchLog(self._state.position))
             page = await channel.receive(Log)
-        if functools.reduce(next_link, page.entries, self._state.link) != page.link:
+        if (
+            functools.reduce(next_chain_hash, page.entries, self._state.chain_hash)
+            != page.chain_hash
+        ):
             return False
         # Later entries must come from the ledger, where a fence can stop them.
         await self._take(page.entries[: max(0, self._copy_through - self._state.position)])
@@ -187,7 +190,7 @@ class Follower:
         trimmed = 0
         while True:
             await asyncio.sleep(5)
-            through = self._peers.archived_on(copies=3) - TRIM_ENTRIES
+            through = self._peers.archived_on(replicas=3) - TRIM_ENTRIES
             is_first = self._peers.name == next(filter(self._peers.is_live, self._peers.ring(0)))
             if self.ready and is_first and through >= trimmed + TRIM_ENTRIES:
                 with contextlib.suppress(LedgerUnavailableError):

@@ -9,18 +9,18 @@ from dataclasses import dataclass
 
 from splitledger.concurrency import race
 from splitledger.config.node import role_of
-from splitledger.protocol.messages import Done, Located, Testify, Testimony
-from splitledger.protocol.ports import SILENCE_S, TICK_S, Channel, DeclinedError, Ledger
+from splitledger.protocol.messages import AskHighWaterMark, Done, HighWaterMark, Located
+from splitledger.protocol.ports import KEEPALIVE_S, SILENCE_S, Channel, DeclinedError, Ledger
 from splitledger.trunk.archive import Archive
-from splitledger.trunk.follower import Follower
+from splitledger.trunk.log_reader import LogReader
 from splitledger.trunk.peers import Peers
 
 
 @dataclass
-class Testimonies:
+class HighWaterMarks:
     _archive: Archive
     _peers: Peers
-    _follower: Follower
+    _log_reader: LogReader
     _ledger: Ledger
 
     def __post_init__(self) -> None:
@@ -29,13 +29,13 @@ class Testimonies:
     async def pass_on_retirement(self, operator: Channel, server: str) -> None:
         """Tells of the order until the operator hangs up or the ledger is back.
 
-        The ledger may be held up for want of that server's testimony. A founding that goes without
-        it writes the `Retire` into the log, and until then the order has changed nothing.
+        The ledger may be held up for want of that server's high-water mark. A bootstrap that goes
+        without it writes the `Retire` into the log, and until then the order has changed nothing.
         """
 
         async def until_ready() -> Done:
-            while not self._follower.ready:
-                await asyncio.sleep(TICK_S)
+            while not self._log_reader.ready:
+                await asyncio.sleep(KEEPALIVE_S)
             return Done()
 
         self._orders[operator] = server
@@ -44,15 +44,15 @@ class Testimonies:
         finally:
             del self._orders[operator]
 
-    def testify(self, question: Testify) -> Testimony:
+    def answer(self, question: AskHighWaterMark) -> HighWaterMark:
         self._ledger.fence()  # or an entry that is on its way here could make the answer untrue
-        self._follower.stop_copying()  # and so could one from another server
+        self._log_reader.stop_copying()  # and so could one from another server
         archive, state = self._archive, self._archive.state
         marks = (mark for mark in (*question.marks, state.position) if 0 <= mark <= state.position)
         asked = (name for line, name in self._orders.items() if line.silent_s() < SILENCE_S)
-        return Testimony(
+        return HighWaterMark(
             state.position,
-            links={mark: archive.link_at(mark) for mark in marks},
+            chain_hashes={mark: archive.chain_hash_at(mark) for mark in marks},
             retired_servers=tuple(node for node in state.retired if role_of(node) == "trunk"),
             addresses=self._peers.added_servers | state.roster.addresses,
             moves=state.moves,
@@ -61,7 +61,7 @@ class Testimonies:
         )
 
     async def locate(self) -> Located:
-        if not await self._follower.read_to_the_end():
+        if not await self._log_reader.read_to_the_end():
             raise DeclinedError("not-ready")
         state = self._archive.state
         return Located(state.roster.addresses, state.moves, self._archive.durable)

@@ -1,8 +1,9 @@
 """Turns saved steps into the next version of the trunk, when that falls to this server.
 
 Closing a round is: add up its gradients, take one optimiser step, store the sum on three servers,
-and propose `Round`. The *closer* does one round after another until the log shows another server's
-in place of its own. It then drops what it was doing, and waits for its turn again (`turns.py`).
+and propose `Round`. The *aggregator* does one round after another until the log shows another
+server's in place of its own. It then drops what it was doing, and waits for its turn again
+(`turns.py`).
 
 Two loops run side by side, because a sum takes as long as its slowest server. `_sum_from` chooses
 each round's steps and starts its sum, and `_close_from` takes the sums in order. While the second
@@ -22,8 +23,8 @@ from splitledger.protocol.points import reach
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS, round_facts, round_span
 from splitledger.protocol.steps import Blob, digest
 from splitledger.trunk.archive import Archive
-from splitledger.trunk.copies import Copies
-from splitledger.trunk.follower import Follower
+from splitledger.trunk.log_reader import LogReader
+from splitledger.trunk.replicas import Replicas
 from splitledger.trunk.sums import Sums
 from splitledger.trunk.turns import Turns
 from splitledger.trunk.versions import Versions
@@ -37,13 +38,13 @@ class _Summing(NamedTuple):
 
 
 @dataclass
-class Closer:
+class Aggregator:
     _name: str
     _job: Job
     _archive: Archive
-    _follower: Follower
+    _log_reader: LogReader
     _turns: Turns
-    _copies: Copies
+    _replicas: Replicas
     _versions: Versions
     _sums: Sums
 
@@ -121,12 +122,12 @@ class Closer:
         facts = round_facts(version, steps, self._state.staleness_steps)
         sum_blob = Blob("sum", str(version), digest(total))
         async with asyncio.TaskGroup() as group:
-            group.create_task(self._copies.keep_for_good(sum_blob, total))
+            group.create_task(self._replicas.keep_for_good(sum_blob, total))
             trunk, served = await self._versions.advance(before, total, facts)
             self._versions.offer(version, served)
             checkpoint = digest(trunk) if version % CHECKPOINT_ROUNDS == 0 else None
             if checkpoint:
-                await self._copies.keep_for_good(Blob("state", str(version), checkpoint), trunk)
+                await self._replicas.keep_for_good(Blob("state", str(version), checkpoint), trunk)
         reach("trunk.round-recorded")
         through = steps[-1].index + 1
         self._proposed = Round(
@@ -135,5 +136,5 @@ class Closer:
         self._is_computing = False
         self._archive.changed.notify()
         while self._state.version < version:
-            await self._follower.propose(self._proposed, reached="trunk.round-proposed")
+            await self._log_reader.propose(self._proposed, reached="trunk.round-proposed")
         return trunk
