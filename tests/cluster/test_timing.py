@@ -2,9 +2,9 @@
 
 import pytest
 
-from splitledger.audit.disks import HistoryLine
 from splitledger.cluster.logbook import Outage, Stretch
 from splitledger.console.report.timing import latencies_s, longest_healthy_gap_s, wall_s
+from splitledger.protocol.ports import HistoryLine
 
 
 def history(submitted: list[float], saved: list[float]) -> list[HistoryLine]:
