@@ -15,6 +15,8 @@ from pathlib import Path
 from types import SimpleNamespace
 from typing import TypeVar
 
+from splitledger.protocol.room import Claim, Room
+
 from benchmarks.references import History, command_line, parties
 from splitledger.concurrency import Signal, now_s, race
 from splitledger.config.job import BATCH_STUDIES
@@ -23,11 +25,10 @@ from splitledger.hospital.node import HospitalPorts
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.protocol import messages
 from splitledger.protocol.ports import Channel, LinkError
-from splitledger.protocol.room import Claim, Room
 from splitledger.protocol.steps import Blob
 from splitledger.trunk import process as trunk_process
+from splitledger.trunk.aggregation.versions import FAN_OUT
 from splitledger.trunk.server import ServerPorts
-from splitledger.trunk.versions import FAN_OUT
 
 T = TypeVar("T")
 role, config, job, _ = command_line()

@@ -136,7 +136,14 @@ def each_role_keeps_to_its_own(kits: Kits) -> None:
     blob, lists = Blob.gradient(THEIRS.id, DIGEST), Authorities(kits.root / "authorities").revoked()
     own_openings = {
         "hospital-1": [m.Ask(THEIRS, 0), m.Recompute(0, 1, False), m.Follow(0, 0, DIGEST)],
-        "trunk-0": [m.Store(blob), m.Fetch(blob), m.FetchVersion(0), m.Replicate(0)],
+        "trunk-0": [
+            m.Store(blob),
+            m.Fetch(blob),
+            m.FetchVersion(),
+            m.Attach(0),
+            m.PreVote(),
+            m.Version(0),
+        ],
         "ledger-0": [m.AskHighWaterMark(())],
         "operator": [m.Inspect(), m.Propose(Mark(0)), m.Propose(Retire("hospital-0")), lists],
     }

@@ -33,7 +33,7 @@ from splitledger.protocol.signatures import Signer
 from splitledger.protocol.steps import private_digest
 from splitledger.storage.files import part_path
 from splitledger.storage.records import SqliteRecords
-from splitledger.trunk.archive import Archive
+from splitledger.trunk.log.archive import Archive
 from tests.signing import hospital_of
 
 Line = dict[str, Any]

@@ -7,8 +7,9 @@ import struct
 import pytest
 
 from splitledger.identity.authorities import Authorities
-from splitledger.protocol.messages import Content, Done, Grant, Inspect, Message, Replicate
-from splitledger.protocol.ports import DEAF_S, SILENCE_S, Channel, DeclinedError, LinkError, Network
+from splitledger.protocol.messages import Attach, Content, Done, Grant, Inspect, Message
+from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Network
+from splitledger.protocol.timing import DEAF_S, SILENCE_S
 from splitledger.transport.channel import MAX_MESSAGE_BYTES
 from splitledger.transport.network import TlsNetwork
 from tests.contracts.benches import CLIENT, SERVER, Bench, RealBench, on_both, on_real
@@ -76,7 +77,7 @@ async def test_a_message_of_the_wrong_shape_never_reaches_the_handler(bench: Ben
     async with bench.served_by(echo) as network:
         with pytest.raises(LinkError):
             async with network.dial(SERVER) as channel:
-                await channel.send(Replicate("not a number"))
+                await channel.send(Attach("not a number"))
                 await channel.receive(Content)
 
 

@@ -19,7 +19,7 @@ from splitledger.protocol.steps import Blob, digest
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.records import MalformedError, SqliteRecords
 from splitledger.transport.network import TlsNetwork
-from splitledger.trunk.replicas import Replicas
+from splitledger.trunk.replicas.placement import Replicas
 from tests.clusters import without_descriptors
 
 SECRET = b"secret"

@@ -5,7 +5,8 @@ from pathlib import Path
 
 import pytest
 
-from splitledger.protocol.ports import SILENCE_S, LinkError
+from splitledger.protocol.ports import LinkError
+from splitledger.protocol.timing import SILENCE_S
 from splitledger.transport import pump
 from tests.contracts.benches import CLIENT, RealBench
 from tests.contracts.test_network import echo, echoed

@@ -14,7 +14,7 @@ from splitledger.errors import FatalError
 from splitledger.operations import orders
 from splitledger.process import waiting_path
 from splitledger.protocol.messages import Status
-from splitledger.protocol.ports import SILENCE_S
+from splitledger.protocol.timing import SILENCE_S
 from tests.clusters import Run, splitledger, wait_until, write_job
 
 QUICK_ROUNDS = "[training]\nround_steps = 1"  # so that there is history to prune

@@ -15,15 +15,8 @@ import msgspec
 from splitledger.protocol.entries import encode
 from splitledger.protocol.messages import Failure, Message
 from splitledger.protocol.models import Buffer
-from splitledger.protocol.ports import (
-    DEAF_S,
-    SERVER_SILENCE_S,
-    SILENCE_S,
-    DeclinedError,
-    Handler,
-    LinkError,
-    M,
-)
+from splitledger.protocol.ports import DeclinedError, Handler, LinkError, M
+from splitledger.protocol.timing import DEAF_S, SERVER_SILENCE_S, SILENCE_S
 from tests.simulation.world import Process, World, wake
 
 Frame = tuple[bytes, bytes] | None  # a message and its payload; None hangs up
@@ -102,6 +95,12 @@ class End:
             self._mid_send = False
         self.payload_bytes_sent += len(payload)
         self._post((encode(message), bytes(payload)))
+
+    def post(self, message: Message) -> None:
+        if self._closed or not self.process.alive:
+            raise LinkError("the conversation is over")
+        self._wires.tap(self, message, b"")
+        self._post((encode(message), b""))
 
     async def receive(self, expected: type[M]) -> M:
         message = await self.receive_any()

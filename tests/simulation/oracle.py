@@ -45,7 +45,7 @@ _DECLARED: dict[type, tuple[bytes, ...]] = {
         (Ask, Recompute, messages.Vote, messages.Follow, messages.Propose, messages.Failure), (b"",)
     ),
 }
-_CHATTER = (messages.Heartbeat, messages.Replicate, messages.Follow, messages.Inspect, Status)
+_CHATTER = (messages.Heartbeat, messages.Report, messages.Follow, messages.Inspect, Status)
 
 
 @dataclass
@@ -92,7 +92,7 @@ class Oracle:
             self._left_hospital(end.process.name, message, payload)
             self._check_submitted(message)
         match message:
-            case messages.Heartbeat():
+            case messages.Heartbeat() | messages.Report():
                 pass
             case News():
                 self._told(message)

@@ -19,21 +19,28 @@ from splitledger.config.training import Training
 Role = Literal["hospital", "trunk"]
 
 _CONSTANTS: dict[tuple[str, ...], list[float]] = {
-    ("trunk.log_reader.TRIM_ENTRIES",): [1, 5, 1000],
-    ("trunk.scribe.MOST_SAVES",): [2, 256],
-    ("trunk.log_reader.MAX_UNWRITTEN",): [10, 5000],
-    ("trunk.log_reader._PAGE_ENTRIES",): [3, 500],
-    ("trunk.archive.CHECKPOINT_RECORDS",): [1, 10, 1000],
-    ("trunk.aggregator.CHECKPOINT_ROUNDS", "protocol.rounds.CHECKPOINT_ROUNDS"): [1, 3, 16],
-    ("trunk.sums._SUBTOTALS_AT_ONCE", "trunk.sums._GRADIENTS_AT_ONCE"): [1, 4],
-    ("protocol.window.FEWEST_PLACES",): [1, 8],
-    ("trunk.sums._BATCH_BYTES",): [1, 24 << 20],
-    ("trunk.versions.FAN_OUT",): [1, 4],
-    ("trunk.versions._STATES_KEPT",): [1, 4],
-    ("trunk.peers.ABSENT_S",): [3.0, 6.0],
-    ("trunk.replication.REPLICATION_GROUP",): [2, 8],
-    ("trunk.repair.SCRUB_S",): [5.0, 3600.0],
-    ("trunk.feeds._NEWS_ITEMS",): [2, 64],
+    ("trunk.log.reader.TRIM_ENTRIES",): [1, 5, 1000],
+    ("trunk.coordination.coordinator.MOST_ENTRIES",): [2, 256],
+    ("trunk.log.reader.MAX_UNWRITTEN",): [10, 5000],
+    ("trunk.log.reader._PAGE_ENTRIES",): [3, 500],
+    ("trunk.log.archive.CHECKPOINT_RECORDS",): [1, 10, 1000],
+    ("trunk.aggregation.aggregator.CHECKPOINT_ROUNDS", "protocol.rounds.CHECKPOINT_ROUNDS"): [
+        1,
+        3,
+        16,
+    ],
+    ("trunk.aggregation.sums._SUBTOTALS_AT_ONCE", "trunk.aggregation.sums._GRADIENTS_AT_ONCE"): [
+        1,
+        4,
+    ],
+    ("protocol.scheduler.FULL",): [1.0, 1.5],
+    ("trunk.aggregation.sums._BATCH_BYTES",): [1, 24 << 20],
+    ("trunk.aggregation.versions.FAN_OUT",): [1, 4],
+    ("trunk.aggregation.versions._STATES_KEPT",): [1, 4],
+    ("trunk.membership.peers.ABSENT_S",): [3.0, 6.0],
+    ("protocol.duties.LOG_SYNCERS",): [2, 3],
+    ("trunk.replicas.repair.SCRUB_S",): [5.0, 3600.0],
+    ("trunk.log.feeds._NEWS_ITEMS",): [2, 64],
     ("hospital.store.CHECKPOINT_FACTS",): [1, 5, 32],
 }
 

@@ -11,6 +11,8 @@ from typing import Any
 
 import msgspec
 import pytest
+from splitledger.protocol.room import Room
+from splitledger.trunk.replication import Replication
 
 from splitledger.hospital.history import History
 from splitledger.hospital.home import HomeServer
@@ -20,17 +22,15 @@ from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import Store
 from splitledger.protocol.entries import Refuse, Refused, Saved
 from splitledger.protocol.lease import Lease
-from splitledger.protocol.room import Room
 from splitledger.protocol.rounds import by_partial_aggregator
 from splitledger.protocol.state import State
 from splitledger.storage.blobs import BlobStore
 from splitledger.trunk import replicas, sums
-from splitledger.trunk.high_water_mark import HighWaterMarks
-from splitledger.trunk.peers import Peers
-from splitledger.trunk.repair import Repair
-from splitledger.trunk.replicas import Replicas
-from splitledger.trunk.replication import Replication
-from splitledger.trunk.sums import Sums
+from splitledger.trunk.aggregation.sums import Sums
+from splitledger.trunk.log.high_water_mark import HighWaterMarks
+from splitledger.trunk.membership.peers import Peers
+from splitledger.trunk.replicas.placement import Replicas
+from splitledger.trunk.replicas.repair import Repair
 from tests.simulation.disk import Shelf
 from tests.simulation.ledger import FakeLedger
 from tests.simulation.run import AGAINST_THE_LEDGER, simulate

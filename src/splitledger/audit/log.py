@@ -23,7 +23,7 @@ from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import first_chain_hash, next_chain_hash
 from splitledger.storage.records import RecordReader
-from splitledger.trunk.archive import Logged
+from splitledger.trunk.log.archive import Logged
 
 F = TypeVar("F")
 

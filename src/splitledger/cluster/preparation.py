@@ -32,6 +32,8 @@ from splitledger.storage.files import exclusive
 
 log = logging.getLogger(__name__)
 
+_CREDITS_A_CORE = 2
+
 
 @contextlib.contextmanager
 def prepared(job_file: Path, folder: RunFolder) -> Iterator[tuple[Job, Logbook]]:
@@ -181,9 +183,16 @@ def write_node_files(job: Job, run: str, folder: RunFolder, links: Links) -> Non
             listen_peer=links.peer_listens.get(name),
             threads=_threads(len(job.servers if role == "trunk" else job.hospitals)),
         )
+        if role == "trunk" and not job.pace:
+            config = replace(config, credits=min(2 * config.threads, _credits(job)))
         if job.scans and role == "hospital":
             config = replace(config, scans=job.scans.of(name))
         write_node_file(folder, config, job, is_trial=True)
+
+
+def _credits(job: Job) -> int:
+    """The servers share this machine's cores, and a step waits for no link."""
+    return math.ceil(_CREDITS_A_CORE * usable_cores() / len(job.servers))
 
 
 def _threads(like_nodes: int) -> int:

@@ -39,6 +39,7 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     admitted: tuple[int, ...] = ()  # the studies of the hospitals that the job did not begin with
     proxy: str | None = None  # through which trunk servers are dialled, by HTTP CONNECT
     threads: Annotated[int, Meta(ge=1)] = 2  # how many passes are computed at once
+    credits: Annotated[int, Meta(ge=1)] | None = None  # servers only: steps run at once
     policy: Policy | None = None  # hospitals only
     scans: Scans | None = None  # hospitals only
 

@@ -5,6 +5,7 @@ a request to refuse the step. Either way the hospital acts only on what the feed
 """
 
 import asyncio
+import contextlib
 import traceback
 from dataclasses import dataclass, field
 
@@ -15,18 +16,14 @@ from splitledger.hospital.home import HomeServer
 from splitledger.hospital.servers import Servers
 from splitledger.hospital.store import Store
 from splitledger.protocol.entries import Refuse
-from splitledger.protocol.messages import Ask, Vote
+from splitledger.protocol.messages import Ask, Redirect, Vote
 from splitledger.protocol.models import HospitalModel, HospitalPass
 from splitledger.protocol.points import reach
-from splitledger.protocol.ports import (
-    SILENCE_S,
-    DeclinedError,
-    LinkError,
-    Workers,
-    declined_if_non_finite,
-)
+from splitledger.protocol.ports import DeclinedError, LinkError, Workers, declined_if_non_finite
 from splitledger.protocol.steps import Reason, Step
+from splitledger.protocol.timing import SILENCE_S
 
+_ASK_AGAIN_S = 0.05
 # A step that is declined for one of these is better tried at another server.
 _SERVERS_FAULT: tuple[Reason, ...] = (
     "not-ready",
@@ -69,7 +66,7 @@ class Attempts:
                     begin_pass, self._model, attempt.state, attempt.step.batch
                 )
             await its_turn.wait()
-            return await self._through_trunk(attempt, *begun, await self._choose_server())
+            return await self._through_trunk(attempt, *begun)
         except LinkError as error:
             reason: Reason = error.reason if isinstance(error, DeclinedError) else "server-lost"
             traceback.clear_frames(error.__traceback__)  # which hold the step's buffers
@@ -81,38 +78,51 @@ class Attempts:
         refuse = self._store.signer.signed(Refuse(attempt.step, reason))
         return await self._home.propose(refuse, lambda: attempt.is_decided)
 
-    async def _choose_server(self) -> str:
-        with self._waits.on("a trunk server that is ready for steps"):
-            while (server := self._servers.choose()) is None:
-                await asyncio.sleep(0.05)
-        return server
-
     async def _through_trunk(
-        self, attempt: Attempt, own: HospitalPass, activations: Parcel, server: str
+        self, attempt: Attempt, own: HospitalPass, activations: Parcel
     ) -> None:
-        step, began_s = attempt.step, now_s()
+        """Until it is granted a step has not begun, and may ask at one server after another."""
+        server, may_move = self._servers.choose(), True
+        with contextlib.ExitStack() as wait:
+            wait.enter_context(self._waits.on("a trunk server to take a step"))
+            while redirect := await self._try(server, may_move, attempt, own, activations, wait):
+                server, may_move = self._servers.choose(redirect.server), not redirect.server
+                if server != redirect.server:
+                    await asyncio.sleep(_ASK_AGAIN_S)
+
+    async def _try(
+        self,
+        server: str,
+        may_move: bool,
+        attempt: Attempt,
+        own: HospitalPass,
+        activations: Parcel,
+        wait: contextlib.ExitStack,
+    ) -> Redirect | None:
+        step, exchange = attempt.step, None
         studies = self._job.batch_studies(step.id.hospital, step.batch)
+        ask = self._store.signer.signed(Ask(step, self._store.state.position, may_move))
         try:
             async with self._boundary.exchange(server, studies) as exchange:
-                with self._waits.on("room on a trunk server"):
-                    ask = Ask(step, self._store.state.position)
-                    await exchange.ask(self._store.signer.signed(ask))
-                began_s = now_s()  # the wait for room says more of the pace than of this server
+                if redirect := await exchange.ask(ask):
+                    return redirect
+                wait.close()
                 try:
                     async with asyncio.timeout(self._job.lease_s + SILENCE_S):
                         await self._compute_and_vote(attempt, own, activations, exchange)
                 except TimeoutError:
                     raise DeclinedError("lease-expired") from None
-                self._servers.served(server, now_s() - began_s)
                 with self._waits.on("the ledger to decide a step"):
                     await exchange.until_decided()
-            self._servers.vacate(server)
         except LinkError as error:
-            if not isinstance(error, DeclinedError) or error.reason in _SERVERS_FAULT:
-                self._servers.failed(server)
-            if isinstance(error, DeclinedError) and error.reason in ("no-room", "lease-expired"):
-                self._servers.served(server, now_s() - began_s)  # or it would still seem quick
+            is_declined = isinstance(error, DeclinedError) and error.reason in _SERVERS_FAULT
+            if is_declined or not isinstance(error, DeclinedError):
+                self._servers.failed(server, error)
+            if exchange is None or (is_declined and not exchange.is_granted):
+                return Redirect(None)
             raise
+        self._servers.vacate(server)
+        return None
 
     async def _compute_and_vote(
         self, attempt: Attempt, own: HospitalPass, activations: Parcel, exchange: Exchange

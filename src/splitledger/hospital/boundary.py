@@ -32,6 +32,7 @@ from splitledger.protocol.messages import (
     News,
     Propose,
     Recompute,
+    Redirect,
     Revoked,
     Snapshots,
     Vote,
@@ -147,14 +148,21 @@ class Exchange:
         self._channel = channel
         self._activation_bytes = studies * cut.activation_bytes
         self._feature_bytes = studies * cut.feature_bytes
+        self.is_granted = False
         # What the server says that it read and computed, once the pass has turned back.
         self.version, self.trunk_digest = 0, b""
 
-    async def ask(self, request: Ask | Recompute) -> None:
+    async def ask(self, request: Ask | Recompute) -> Redirect | None:
         await self._outlet.send(request)
         reach("hospital.asked")
-        await self._channel.receive(Grant)
+        answer = await self._channel.receive_any()
+        if isinstance(answer, Redirect) and isinstance(request, Ask):
+            return answer
+        if not isinstance(answer, Grant):
+            raise LinkError(f"{self._channel.peer} sent {type(answer).__name__}, not Grant")
+        self.is_granted = True
         reach("hospital.granted")
+        return None
 
     async def upload(self, activations: Parcel) -> None:
         await self._outlet.send(Activations(), activations)

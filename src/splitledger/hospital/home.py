@@ -69,7 +69,7 @@ class HomeServer:
                     return await request(server)
                 except LinkError as error:
                     _stop_if_hopeless(server, error)
-                    self._servers.failed(server)
+                    self._servers.failed(server, error)
                     await asyncio.sleep(0.05)
 
 

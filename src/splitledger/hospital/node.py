@@ -222,7 +222,7 @@ class Hospital:
             news = await self._home.news(Follow(state.heard, state.position, state.chain_hash))
             state.addresses = news.addresses
             self._ports.network.learn(news.addresses)
-            self._servers.heard(news.loads)
+            self._servers.heard(news.ready)
             await self._hear(news.items)
             if not news.more:
                 self._is_caught_up = True
@@ -381,5 +381,5 @@ class Hospital:
 
     async def _distrust_home(self) -> None:
         log.warning("%s tells of what cannot have happened", self._servers.home)
-        self._servers.failed(self._servers.home)
+        self._servers.failed(self._servers.home, "it is not to be believed")
         await asyncio.sleep(1)

@@ -164,6 +164,13 @@ class Round(Tagged, frozen=True):
         return Blob("state", str(self.version), self.state_digest) if self.state_digest else None
 
 
+class Elect(Tagged, frozen=True):
+    """This server is the coordinator from now on: see `duties.py`."""
+
+    server: str
+    term: Number  # how many have been elected, this one included
+
+
 class Mark(Tagged, frozen=True):
     """Take a snapshot here."""
 
@@ -262,6 +269,7 @@ Entry = (
     | Score
     | Enlist
     | Leave
+    | Elect
     | Order
 )
 
@@ -329,7 +337,7 @@ class Paused(Tagged, frozen=True):
 class Rearranged(Tagged, frozen=True):
     """A change among the servers or the members, or in what they keep. No hospital is told."""
 
-    entry: Add | Enlist | Drain | Leave | Move | Prune
+    entry: Add | Enlist | Drain | Leave | Elect | Move | Prune
 
 
 Fact = (

@@ -5,7 +5,7 @@ dials speaks first, and either end may answer anything with `Failure`. A `+` mar
 is followed by a payload of raw bytes. A step is this conversation:
 
     hospital                        trunk server
-    Ask                 ------->    waits for room, starts the lease
+    Ask                 ------->    waits for a credit and for memory; starts the lease
                         <-------    Grant
     Activations +       ------->
                         <-------    Features +
@@ -39,7 +39,16 @@ from splitledger.protocol.entries import (
 )
 from splitledger.protocol.roster import Roster
 from splitledger.protocol.snapshots import Snapshot
-from splitledger.protocol.steps import UNSIGNED, Blob, Digest, Number, Reason, Signature, Step
+from splitledger.protocol.steps import (
+    UNSIGNED,
+    Blob,
+    Digest,
+    Number,
+    Reason,
+    Signature,
+    Step,
+    StepId,
+)
 
 
 class Done(Tagged, frozen=True):
@@ -62,6 +71,7 @@ class OtherRelease(Tagged, frozen=True):
 class Ask(Tagged, frozen=True):
     step: Step
     position: Number  # the server must have read the log this far, as the hospital has
+    may_move: bool = True  # not if it has been redirected already
     signature: Signature = UNSIGNED
 
 
@@ -75,6 +85,12 @@ class Recompute(Tagged, frozen=True):
 
 class Grant(Tagged, frozen=True):
     pass
+
+
+class Redirect(Tagged, frozen=True):
+    """In place of `Grant`. The step has not begun, and is to ask again."""
+
+    server: str | None  # where, unless it has only waited long
 
 
 class Activations(Tagged, frozen=True):
@@ -130,7 +146,7 @@ class Item(msgspec.Struct, frozen=True, array_like=True):
 class News(Tagged, frozen=True):
     items: list[Item]
     more: bool
-    loads: dict[str, float]  # of the servers that are ready for steps
+    ready: list[str]  # the servers that take steps
     addresses: dict[str, Address] = {}  # of the servers that were added to the run
 
 
@@ -148,35 +164,57 @@ class Snapshots(Tagged, frozen=True):
 # Between trunk servers.
 
 
+class Attach(Tagged, frozen=True):
+    """Opens the coordinator's link to a server. From then on, either end speaks at any time."""
+
+    term: Number
+
+
 class Health(msgspec.Struct, frozen=True, array_like=True):
-    durable: Number
+    durable: Number  # how much of the log is on its disk
     ready: bool
-    load: float
+
+
+class Request(msgspec.Struct, frozen=True, array_like=True):
+    """For a credit, on behalf of an `Ask`."""
+
+    ticket: int  # the server's own number for it
+    step: StepId
+    may_move: bool
+
+
+class Report(Tagged, frozen=True):
+    """From a server to the coordinator."""
+
+    health: Health
+    chain_hash: bytes  # at `health.durable`
+    credits: Number  # how many steps it can run at once
+    waiting: list[Request]
+    running: list[Request]
+    entries: list[Save | Seal]  # for the next group commit. The only answer is in the log.
+    hospitals: list[str]  # that have lately been here
+
+
+class Credits(Tagged, frozen=True):
+    servers: dict[int, str]  # by ticket: where each of these steps is to start
 
 
 class Heartbeat(Tagged, frozen=True):
-    """Answered with one of the same, in which a hub passes on what it has heard from all."""
+    """From the coordinator to every server."""
 
-    durable: Number  # how much of the log is on the sender's disk
-    chain_hash: bytes
-    ready: bool
-    load: float
-    hospitals: list[str] = []  # that have lately followed the log
-    servers: dict[str, tuple[float, Health]] = {}  # how many seconds ago each said this
-    address: str | None = None  # of the sender, if it was added to the run
-    members: tuple[str, ...] = ()  # the addresses of ledger members that have moved
+    is_fit: bool  # or else it asks to be replaced
+    servers: dict[str, Health]  # those that are live
+    replicated: tuple[Number, bytes]  # the log is on two disks this far, and has this chain hash
+    addresses: dict[str, str]  # of the servers that were added to the run
+    members: tuple[str, ...]  # the addresses of ledger members that have moved
 
 
-class Replicate(Tagged, frozen=True):
-    """Answered with a `Heartbeat` once the log is on disk this far."""
-
-    position: Number
+class PreVote(Tagged, frozen=True):
+    """Asks whether this server has lost the coordinator too."""
 
 
-class HandIn(Tagged, frozen=True):
-    """Asks the scribe to put this in its next group commit. The only answer is in the log."""
-
-    entry: Save | Seal
+class PreVoted(Tagged, frozen=True):
+    agrees: bool
 
 
 class Store(Tagged, frozen=True):
@@ -200,15 +238,14 @@ class Content(Tagged, frozen=True):
 
 
 class FetchVersion(Tagged, frozen=True):
-    """Answered as soon as there is one, which may be before the log has its round."""
-
-    at_least: int
+    """Answered with the newest `Version` that the server has."""
 
 
 class Version(Tagged, frozen=True):
-    """+ The weights that are served."""
+    """+ The weights that are served. They may come before the log has their round."""
 
-    version: int
+    version: Number
+    onwards: tuple[str, ...] = ()  # the servers to which the receiver is to spread them
 
 
 class FetchLog(Tagged, frozen=True):
@@ -328,10 +365,11 @@ class Vitals(msgspec.Struct, frozen=True):
     position: Number
     replicated: Number
     ready: bool
-    load: Annotated[float, msgspec.Meta(ge=0, le=1e9)]
+    load: Annotated[float, msgspec.Meta(ge=0, le=1e9)]  # steps running or waiting, for each credit
     held_bytes: int
     peak_held_bytes: int
     waiting: Annotated[str, msgspec.Meta(max_length=MAX_WAITING_CHARACTERS)]
+    hospitals: list[str] = []  # that have lately been here
 
 
 class Examined(Tagged, frozen=True):
@@ -339,11 +377,10 @@ class Examined(Tagged, frozen=True):
 
 
 class LookAround(Tagged, frozen=True):
-    """Answered with `Surroundings`: the nodes that an operator cannot reach itself."""
+    """Answered with `Surroundings`: the ledger, which an operator cannot reach itself."""
 
 
 class Surroundings(Tagged, frozen=True):
-    hospitals: list[str]  # that have lately followed the log, at any server
     members: dict[str, RaftRole]  # whose etcd answers
 
 
@@ -354,6 +391,7 @@ Message = (
     | Ask
     | Recompute
     | Grant
+    | Redirect
     | Activations
     | Features
     | FeatureGradient
@@ -364,9 +402,12 @@ Message = (
     | News
     | AskSnapshots
     | Snapshots
+    | Attach
+    | Report
+    | Credits
     | Heartbeat
-    | Replicate
-    | HandIn
+    | PreVote
+    | PreVoted
     | Store
     | Fetch
     | AddUp

@@ -26,11 +26,6 @@ M = TypeVar("M", bound=Message)
 R = TypeVar("R")
 Args = TypeVarTuple("Args")
 
-KEEPALIVE_S = 0.25  # both ends of a conversation show that they are alive this often
-DEAF_S = 0.75  # an end that has heard nothing for this long stops, so a one-way cut shows at both
-SILENCE_S = 2.0  # whoever dialled gives up on a peer that has shown nothing for this long
-SERVER_SILENCE_S = 30.0  # whoever answered is more patient: leases and `Room` do the hurrying
-
 
 class LinkError(Exception):
     """The conversation is over: the peer is gone, silent, or not keeping to the protocol."""
@@ -85,7 +80,12 @@ class Channel(Protocol):
 
     async def send(self, message: Message, payload: Buffer = b"") -> None: ...
 
+    def post(self, message: Message) -> None:
+        """Sends it at once or ends the conversation, also while another task is receiving."""
+
     async def receive(self, expected: type[M]) -> M: ...
+
+    async def receive_any(self) -> Message: ...
 
     async def receive_payload(self, size: int | None = None) -> memoryview:
         """The last message's payload, which must be of `size` unless the peer is trusted."""

@@ -25,17 +25,6 @@ def step_weight(staleness: int, bound: int) -> float:
     return ratio * ratio
 
 
-def group_of(server: str, servers: list[str]) -> list[str]:
-    """The servers that share a partial aggregator with this one.
-
-    There are about as many groups as servers in each, so that what a partial aggregator takes in
-    for a step, and the aggregator for a round, both grow only with the root of the number of
-    servers.
-    """
-    groups = max(1, min(math.isqrt(len(servers)), len(servers) // 3))
-    return servers[servers.index(server) % groups :: groups]
-
-
 def by_partial_aggregator(steps: list[Saved]) -> list[list[Saved]]:
     """The order of a round's additions, on which the last bits of its sum depend.
 

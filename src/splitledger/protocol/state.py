@@ -37,6 +37,7 @@ from splitledger.protocol.entries import (
     Begun,
     Closed,
     Drain,
+    Elect,
     Enlist,
     Entry,
     Fact,
@@ -90,6 +91,8 @@ class State(msgspec.Struct):
     epochs: int
     roster: Roster
     terms: Begin | None = None
+    coordinator: str = "trunk-0"
+    term: int = 0
     saved: int = 0
     refused: int = 0
     newest: Round | None = None  # the last to close, which made the current version
@@ -143,6 +146,8 @@ class State(msgspec.Struct):
                 return self._admit(entry)
             case Add() | Enlist() | Drain() | Leave():
                 return self._rearrange(entry)
+            case Elect():
+                return self._elect(entry)
             case Move():
                 return self._move(entry)
             case Pause() | Resume():
@@ -398,6 +403,12 @@ class State(msgspec.Struct):
             self.retired.append(entry.server)
             return [Rearranged(entry), Retired(entry.server)]
         return [Rearranged(entry)]
+
+    def _elect(self, elect: Elect) -> list[Fact]:
+        if elect.term != self.term + 1 or not self.roster.counts(elect.server):
+            return []
+        self.coordinator, self.term = elect.server, elect.term
+        return [Rearranged(elect)]
 
     def _move(self, move: Move) -> list[Fact]:
         last = self.moves.get(move.member)

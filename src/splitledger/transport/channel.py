@@ -19,7 +19,8 @@ from splitledger.identity.certificates import Certificate
 from splitledger.protocol.entries import encode
 from splitledger.protocol.messages import Failure, Message
 from splitledger.protocol.models import Buffer
-from splitledger.protocol.ports import DEAF_S, KEEPALIVE_S, DeclinedError, LinkError, M
+from splitledger.protocol.ports import DeclinedError, LinkError, M
+from splitledger.protocol.timing import DEAF_S, KEEPALIVE_S
 from splitledger.transport.tls import TlsSocket
 
 MAX_MESSAGE_BYTES = 1 << 20
@@ -113,6 +114,18 @@ class TlsChannel:
         self._socket.shrink()
         self.payload_bytes_sent += len(payload)
         self._mid_send = False
+
+    def post(self, message: Message) -> None:
+        body = encode(message)
+        frame = memoryview(_FRAME + _LENGTHS.pack(len(body), 0) + body)
+        with _as_link_error():
+            while frame and not self._mid_send and (count := self._socket.write(frame)):
+                frame = frame[count:]
+            if not frame and self._socket.flush():
+                return
+        self._mid_send = True
+        self.hang_up()
+        raise LinkError(f"{self.peer} has long stopped reading")
 
     async def receive(self, expected: type[M]) -> M:
         message = await self.receive_any()

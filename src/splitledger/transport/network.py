@@ -18,15 +18,9 @@ from splitledger.config.node import split_address
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.messages import AskRevoked, Failure, OtherRelease, Revoked
-from splitledger.protocol.ports import (
-    SERVER_SILENCE_S,
-    SILENCE_S,
-    DamagedError,
-    DeclinedError,
-    Handler,
-    LinkError,
-)
+from splitledger.protocol.ports import DamagedError, DeclinedError, Handler, LinkError
 from splitledger.protocol.release import RELEASE
+from splitledger.protocol.timing import SERVER_SILENCE_S, SILENCE_S
 from splitledger.transport.channel import TlsChannel
 from splitledger.transport.limits import ConnectionLimits
 from splitledger.transport.routes import Routes, without_delay

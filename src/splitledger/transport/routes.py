@@ -16,7 +16,8 @@ from urllib.parse import unquote, urlsplit
 
 from splitledger.concurrency import now_s
 from splitledger.config.node import split_address
-from splitledger.protocol.ports import SILENCE_S, LinkError
+from splitledger.protocol.ports import LinkError
+from splitledger.protocol.timing import SILENCE_S
 
 _FRESH_S = 5.0  # a host that has moved is found again after this long
 _MAX_ANSWER_BYTES = 1 << 14

@@ -15,7 +15,8 @@ from splitledger.errors import BadInputError
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import RENEW, Credentials
 from splitledger.identity.revocations import Revocations
-from splitledger.protocol.ports import SILENCE_S, DeclinedError, LinkError
+from splitledger.protocol.ports import DeclinedError, LinkError
+from splitledger.protocol.timing import SILENCE_S
 from splitledger.transport.channel import TlsChannel
 
 _REVOKED = f"the operator has revoked this node's certificate. Ask why. {RENEW}"

@@ -15,7 +15,8 @@ from collections.abc import Awaitable, Callable
 from splitledger.concurrency import Waits, now_s, race
 from splitledger.identity.credentials import RENEW
 from splitledger.protocol.messages import AskRevoked, Revoked
-from splitledger.protocol.ports import SILENCE_S, LinkError
+from splitledger.protocol.ports import LinkError
+from splitledger.protocol.timing import SILENCE_S
 from splitledger.transport.network import TlsNetwork
 
 log = logging.getLogger(__name__)

@@ -67,8 +67,8 @@ async def run_server(config: NodeConfig) -> None:
             stack.push_async_callback(ledger.close)
             blobs, parts = BlobStore(BlobFiles(state)), PartFiles(state, waits)
             ports = ServerPorts(network, ledger, records, blobs, parts, passes, rounds, waits)
-            slots = 2 * config.threads
-            server = TrunkServer(config.name, config.run, job, terms, model, slots, ports)
+            credits = config.credits or 2 * config.threads
+            server = TrunkServer(config.name, config.run, job, terms, model, credits, ports)
             network.trust.has_left = lambda name: name in server.archive.state.retired
             await race(server.run(), keep_up(network, waits))
 

@@ -1,14 +1,17 @@
 """A trunk server: its parts put together, and each conversation handed to the right one."""
 
 import asyncio
+import logging
 from dataclasses import dataclass
 
 from splitledger.concurrency import Waits, race
 from splitledger.config.job import BATCH_STUDIES, Job
 from splitledger.config.node import role_of
 from splitledger.protocol import messages
+from splitledger.protocol.budget import Budget, bytes_for_passes
+from splitledger.protocol.duties import credits_of
 from splitledger.protocol.entries import Begin, Retire
-from splitledger.protocol.messages import Done, Health, Message, Propose
+from splitledger.protocol.messages import Done, Message, Propose
 from splitledger.protocol.models import TrunkModel
 from splitledger.protocol.ports import (
     Blobs,
@@ -21,28 +24,30 @@ from splitledger.protocol.ports import (
     Workers,
 )
 from splitledger.protocol.rights import may_open, may_propose
-from splitledger.trunk.aggregator import Aggregator
-from splitledger.trunk.archive import Archive
-from splitledger.trunk.attendance import Attendance
-from splitledger.trunk.feeds import Feeds
-from splitledger.trunk.grants import Grants, room_of_server
-from splitledger.trunk.high_water_mark import HighWaterMarks
-from splitledger.trunk.lifecycle import Lifecycle
-from splitledger.trunk.log_reader import LogReader
-from splitledger.trunk.passes import Passes
-from splitledger.trunk.peers import Peers
+from splitledger.trunk.aggregation.aggregator import Aggregator
+from splitledger.trunk.aggregation.snapshots import Snapshots
+from splitledger.trunk.aggregation.sums import Sums
+from splitledger.trunk.aggregation.versions import Versions
+from splitledger.trunk.coordination.attachment import Attachment
+from splitledger.trunk.coordination.attendance import Attendance
+from splitledger.trunk.coordination.coordinator import Coordinator
+from splitledger.trunk.coordination.election import Election
+from splitledger.trunk.log.archive import Archive
+from splitledger.trunk.log.feeds import Feeds
+from splitledger.trunk.log.high_water_mark import HighWaterMarks
+from splitledger.trunk.log.reader import LogReader
+from splitledger.trunk.membership.lifecycle import Lifecycle
+from splitledger.trunk.membership.peers import Peers
+from splitledger.trunk.passes.admission import Admission
+from splitledger.trunk.passes.proposals import Proposals
+from splitledger.trunk.passes.serving import Passes
+from splitledger.trunk.passes.shares import Shares
 from splitledger.trunk.probes import Probes
-from splitledger.trunk.proposals import Proposals
-from splitledger.trunk.repair import Repair
-from splitledger.trunk.replicas import Replicas
-from splitledger.trunk.replication import Replication
-from splitledger.trunk.scribe import Scribe
-from splitledger.trunk.shares import Shares
-from splitledger.trunk.snapshots import Snapshots
+from splitledger.trunk.replicas.placement import Replicas
+from splitledger.trunk.replicas.repair import Repair
 from splitledger.trunk.status import Inspection
-from splitledger.trunk.sums import Sums
-from splitledger.trunk.turns import Turns
-from splitledger.trunk.versions import Versions
+
+log = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -65,24 +70,28 @@ class TrunkServer:
         job: Job,
         terms: Begin,
         model: TrunkModel,
-        slots: int,
+        credits: int,
         ports: ServerPorts,
     ) -> None:
-        """`slots` is how many passes its processors can usefully work on at once."""
-        network, ledger, blobs = ports.network, ports.ledger, ports.blobs
+        """`credits` is how many steps its processors can usefully work on at once."""
+        network, ledger, blobs, parts = ports.network, ports.ledger, ports.blobs, ports.parts
         rounds, waits = ports.rounds, ports.waits
-        self._job, self._network, self._ledger = job, network, ledger
+        self._name, self._job, self._network, self._ledger = name, job, network, ledger
         self._tasks = asyncio.TaskGroup()
 
         # The log, and the other nodes. Each part is given only parts that are made before it.
         self.archive = archive = Archive(job, run, ports.records)
-        self._attendance = attendance = Attendance(archive.state)
-        self._peers = peers = Peers(name, archive, attendance, network, self._health)
-        self._replication = replication = Replication(archive, peers)
-        self._log_reader = log_reader = LogReader(terms, archive, peers, ledger, network, waits)
+        self._state = state = archive.state
+        self._peers = peers = Peers(name, state.roster, network)
+        self._reader = reader = LogReader(terms, archive, peers, ledger, network, waits)
+        self._high_water_marks = HighWaterMarks(archive, peers, reader, ledger)
+        self._attendance = Attendance(state)
+        self._link = link = Attachment(archive, reader, peers, self._attendance, self._offered)
+        self._election = Election(state, reader, peers, link, network)
         self._replicas = replicas = Replicas(peers, blobs, network, waits)
-        self._repair = repair = Repair(
-            archive, peers, replication, replicas, blobs, ports.parts, waits
+        self._repair = Repair(archive, peers, replicas, blobs, parts, waits)
+        self._lifecycle = Lifecycle(
+            archive, peers, reader, replicas, lambda: bool(link.steps), blobs, waits, job.lease_s
         )
 
         # Rounds.
@@ -90,36 +99,37 @@ class TrunkServer:
             model, archive, peers, replicas, network, rounds, waits
         )
         weights_bytes = versions.weights_bytes
-        self._turns = turns = Turns(archive, peers, log_reader, weights_bytes)
         self._sums = sums = Sums(
             model, weights_bytes, peers, replicas, blobs, network, rounds, waits
         )
         self._aggregator = Aggregator(
-            name, job, archive, log_reader, turns, replicas, versions, sums
+            job.round_steps, archive, reader, peers, replicas, versions, sums
         )
-        self._snapshots = Snapshots(archive, log_reader, turns, replicas, versions, ports.parts)
+        self._snapshots = Snapshots(archive, reader, replicas, versions, parts)
 
         # Steps.
+        pass_bytes = model.held_bytes(BATCH_STUDIES)
+        limit_bytes = bytes_for_passes(job.trunk_memory_mib << 20, pass_bytes, weights_bytes)
+        budget = Budget(limit_bytes, 0.5 if len(job.hospitals) > 1 else 1.0, job.in_flight)
+        self._credits = min(credits, limit_bytes // pass_bytes + 1)  # one may be awaiting its vote
+        self._admission = admission = Admission(budget, job.lease_s)
         self._shares = shares = Shares(job.in_flight)
-        self._room = room = room_of_server(
-            job, slots, model.held_bytes(BATCH_STUDIES), weights_bytes
-        )
-        self._grants = grants = Grants(job, room, archive, peers, log_reader, versions)
-        self._scribe = scribe = Scribe(archive, peers, log_reader, network)
-        self._proposals = proposals = Proposals(archive, log_reader, scribe, grants, self._tasks)
+        proposals = Proposals(archive, reader, link.hand_in, self._tasks)
         self._passes = Passes(
-            name, model, archive, grants, versions, replicas, proposals, shares, ports.passes
+            name,
+            model,
+            archive,
+            link,
+            admission,
+            versions,
+            replicas,
+            proposals,
+            shares,
+            ports.passes,
         )
-        self._feeds = Feeds(archive, peers, replication, log_reader, attendance, shares)
+        self._feeds = Feeds(archive, reader, peers, lambda: link.is_in_touch, shares.entries.take)
 
-        # The rest.
-        self._lifecycle = Lifecycle(
-            archive, peers, log_reader, replicas, proposals, blobs, waits, job.lease_s
-        )
-        self._high_water_marks = HighWaterMarks(archive, peers, log_reader, ledger)
-        self._inspection = Inspection(
-            archive, replication, log_reader, room, repair, self._snapshots, waits
-        )
+        self._inspection = Inspection(archive, reader, budget, self._load, self._holds_all, waits)
         self._probes = Probes(terms)
 
     async def run(self) -> None:
@@ -127,19 +137,53 @@ class TrunkServer:
         async with self._tasks:
             await race(
                 self._network.serve(self._answer),
-                self.archive.keep_writing(),
-                self._log_reader.run(),
-                self._scribe.run(),
-                self._replication.run(),
-                self._peers.run(),
-                self._versions.run(),
-                self._grants.run(),
-                self._aggregator.run(),
-                self._snapshots.run(),
+                self._reader.run(),
+                self.archive.keep_writing(written=self._link.report_soon),
+                self._versions.run(renewed=self._link.report_soon),
+                self._admission.run(),
+                self._aggregator.watch(),
+                self._snapshots.keep_holding(),
                 self._repair.run(),
                 self._lifecycle.run(),
-                self._retire_the_absent(),
+                self._election.run(),
+                self._coordinate_when_elected(),
             )
+
+    async def _coordinate_when_elected(self) -> None:
+        state = self._state
+        while True:
+            if self._reader.ready and state.coordinator == self._name:
+                log.info("is the coordinator, in term %d", state.term)
+                await self._coordinate(state.term)
+                log.info("is no longer the coordinator: %s has been elected", state.coordinator)
+            await self.archive.until(lambda: state.coordinator == self._name)
+            if not self._reader.ready:  # its log may be old
+                await asyncio.sleep(0.05)
+
+    async def _coordinate(self, term: int) -> None:
+        """All that one server does for the rest, until the log names another."""
+        reader, attendance, aggregator = self._reader, self._attendance, self._aggregator
+        coordinator = Coordinator(
+            self._name,
+            self.archive,
+            reader,
+            self._link,
+            attendance,
+            self._network,
+            lambda: aggregator.keeps_up,
+        )
+        await race(
+            self.archive.until(lambda: self._state.term != term),
+            coordinator.run(),
+            aggregator.run(),
+            self._snapshots.keep_filing(),
+            reader.keep_trimming(),
+            attendance.retire_the_absent(
+                self._job.retire_after_s,
+                is_watching=lambda: reader.ready and coordinator.hears_others,
+                retire=lambda hospital: reader.propose(Retire(hospital)),
+            ),
+        )
 
     async def _answer(self, channel: Channel, opening: Message) -> None:
         if not may_open(channel.peer, opening):
@@ -154,25 +198,25 @@ class TrunkServer:
                 with self._attendance.recomputing(channel.peer):
                     await self._passes.recompute(channel, opening)
             case messages.Follow():
-                await channel.send(await self._feeds.news(channel.peer, opening))
+                is_newcomer = not self._attendance.is_here(channel.peer)
+                self._attendance.came(channel.peer)
+                await channel.send(await self._feeds.news(channel.peer, opening, is_newcomer))
             case messages.AskSnapshots():
                 await channel.send(await self._feeds.snapshots(channel.peer))
             case messages.Propose():
                 await self._propose_for(channel, opening)
-            case messages.Replicate():
-                await self._replication.answer(channel, opening)
-            case messages.Heartbeat():
-                await self._peers.answer(channel, opening)
-            case messages.HandIn():
-                self._scribe.take(channel.peer, opening)
+            case messages.Attach():
+                await self._link.answer(channel, opening)
+            case messages.PreVote():
+                await channel.send(self._election.answer())
             case messages.Store() | messages.Fetch() | messages.Inventory():
                 await self._replicas.answer(channel, opening)
             case messages.AddUp():
                 await self._sums.answer(channel, opening)
-            case messages.FetchVersion():
-                await self._versions.send_newest(channel, opening)
+            case messages.Version() | messages.FetchVersion():
+                await self._versions.answer(channel, opening)
             case messages.FetchLog():
-                await self._log_reader.send_log(channel, opening)
+                await self._reader.send_log(channel, opening)
             case messages.AskHighWaterMark():
                 await channel.send(self._high_water_marks.answer(opening))
             case messages.Locate():
@@ -182,17 +226,17 @@ class TrunkServer:
             case messages.Inspect():
                 await channel.send(await self._inspection.status(opening))
             case messages.Examine():
-                await channel.send(messages.Examined(self._inspection.vitals()))
+                vitals = self._inspection.vitals(self._attendance.lately_here())
+                await channel.send(messages.Examined(vitals))
             case messages.LookAround():
-                members = await self._ledger.raft_roles()
-                await channel.send(messages.Surroundings(self._attendance.lately_seen(), members))
+                await channel.send(messages.Surroundings(await self._ledger.raft_roles()))
 
     async def _require_admitted(self, hospital: str) -> None:
         """It may have been admitted by an entry that this server has yet to read."""
         accounts = self.archive.state.accounts
         if hospital not in accounts:
             await self._shares.entries.take(hospital)
-            has_read_all = await self._log_reader.read_to_the_end()
+            has_read_all = await self._reader.read_to_the_end()
             if hospital not in accounts:
                 raise DeclinedError("forbidden" if has_read_all else "not-ready")
 
@@ -203,37 +247,28 @@ class TrunkServer:
         if isinstance(entry, Retire):
             if entry.node not in state.accounts and entry.node not in state.roster.places:
                 raise DeclinedError("not-found")
-            if entry.node in state.roster.places and not self._log_reader.ready:
+            if entry.node in state.roster.places and not self._reader.ready:
                 await self._high_water_marks.pass_on_retirement(channel, entry.node)
                 raise DeclinedError("not-ready")  # the operator asks again, if it is still there
-        if self._log_reader.ready and role_of(channel.peer) == "hospital":
+        if self._reader.ready and role_of(channel.peer) == "hospital":
             await self._shares.entries.take(channel.peer)
-        if not self._log_reader.ready or not await self._log_reader.propose(entry):
+        if not self._reader.ready or not await self._reader.propose(entry):
             raise DeclinedError("not-ready")
         await channel.send(Done())
 
-    async def _retire_the_absent(self) -> None:
-        def is_watching() -> bool:
-            return (
-                self._log_reader.ready and not self._peers.is_cut_off and self._turns.place() == 0
-            )
-
-        await self._attendance.watch(
-            self._job.retire_after_s,
-            is_watching,
-            lambda name: self._log_reader.propose(Retire(name)),
+    def _offered(self) -> int:
+        """Its credits. None while a step would start on weights that are too stale already."""
+        state, peers = self._state, self._peers
+        if state.saved - self._versions.newest.steps > state.staleness_steps:
+            return 0
+        return (
+            0
+            if peers.is_draining(self._name)
+            else credits_of(self._name, self._credits, peers.line)
         )
 
     def _load(self) -> float:
-        """What hospitals choose a server by.
+        return len(self._link.steps) / self._credits
 
-        Every step waits for the aggregator and the scribe, so those two overstate their load and
-        are brought fewer steps: the more so, the more servers depend on them.
-        """
-        newest, peers = self.archive.state.newest, self._peers
-        is_aggregator = newest is not None and newest.aggregator == peers.name
-        is_scribe = peers.ready[-1:] == [peers.name]
-        return self._room.load + (len(peers.ready) / 8) ** 2 * (is_aggregator + is_scribe / 16)
-
-    def _health(self) -> Health:
-        return Health(self.archive.durable, self._log_reader.ready, self._load())
+    def _holds_all(self) -> bool:
+        return self._repair.settled and self._snapshots.held == len(self._state.snapshots)

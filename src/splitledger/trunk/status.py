@@ -1,50 +1,47 @@
 """What a trunk server tells an operator of itself and of the run. Nothing is decided by it."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from splitledger.concurrency import Waits
+from splitledger.protocol.budget import Budget
 from splitledger.protocol.messages import MAX_WAITING_CHARACTERS, Inspect, Status, Vitals
 from splitledger.protocol.ports import DeclinedError
-from splitledger.protocol.room import Room
-from splitledger.trunk.archive import Archive
-from splitledger.trunk.log_reader import LogReader
-from splitledger.trunk.repair import Repair
-from splitledger.trunk.replication import Replication
-from splitledger.trunk.snapshots import Snapshots
+from splitledger.trunk.log.archive import Archive
+from splitledger.trunk.log.reader import LogReader
 
 
 @dataclass
 class Inspection:
     _archive: Archive
-    _replication: Replication
-    _log_reader: LogReader
-    _room: Room
-    _repair: Repair
-    _snapshots: Snapshots
+    _reader: LogReader
+    _budget: Budget
+    _load: Callable[[], float]
+    _holds_all: Callable[[], bool]  # the replicas and snapshots that it should
     _waits: Waits
 
-    def vitals(self) -> Vitals:
+    def vitals(self, hospitals: list[str]) -> Vitals:
         return Vitals(
             position=self._archive.state.position,
-            replicated=self._replication.replicated,
-            ready=self._log_reader.ready,
-            load=self._room.load,
-            held_bytes=self._room.held_bytes,
-            peak_held_bytes=self._room.peak_bytes,
+            replicated=self._archive.replicated,
+            ready=self._reader.ready,
+            load=self._load(),
+            held_bytes=self._budget.held_bytes,
+            peak_held_bytes=self._budget.peak_bytes,
             waiting=self._waits.describe()[:MAX_WAITING_CHARACTERS],
+            hospitals=hospitals,
         )
 
     async def status(self, request: Inspect) -> Status:
         state, chain_hash_at = self._archive.state, self._archive.chain_hash_at
-        was_ready = self._log_reader.ready  # and so able to tell that a log ends too soon
-        if request.seen and await self._log_reader.contradicts(*request.seen):
+        was_ready = self._reader.ready  # and so able to tell that a log ends too soon
+        if request.seen and await self._reader.contradicts(*request.seen):
             raise DeclinedError("forked")
-        finished = state.finished and await self._replication.until_replicated(state.position, 1.0)
-        holds_all = self._repair.settled and self._snapshots.held == len(state.snapshots)
+        finished = state.finished and await self._archive.until_replicated(state.position, 1.0)
         return Status(
             position=state.position,
-            replicated=(self._replication.replicated, chain_hash_at(self._replication.replicated)),
-            ready=was_ready and self._log_reader.ready,
+            replicated=(self._archive.replicated, chain_hash_at(self._archive.replicated)),
+            ready=was_ready and self._reader.ready,
             saved=state.saved,
             refused=state.refused,
             steps_left=state.steps_left,
@@ -53,9 +50,9 @@ class Inspection:
             snapshots=state.snapshots,
             retired=state.retired,
             finished=finished,
-            settled=finished and holds_all,
-            held_bytes=self._room.held_bytes,
-            peak_held_bytes=self._room.peak_bytes,
+            settled=finished and self._holds_all(),
+            held_bytes=self._budget.held_bytes,
+            peak_held_bytes=self._budget.peak_bytes,
             studies_by_hospital={name: each.studies for name, each in state.accounts.items()},
             roster=state.roster,
             moves=state.moves,

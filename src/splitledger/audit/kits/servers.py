@@ -17,7 +17,7 @@ from splitledger.protocol.messages import Content, Fetch, FetchLog, Inspect, Inv
 from splitledger.protocol.ports import LinkError, M
 from splitledger.protocol.steps import Blob, digest, first_chain_hash, next_chain_hash
 from splitledger.transport.network import TlsNetwork
-from splitledger.trunk.archive import Logged
+from splitledger.trunk.log.archive import Logged
 
 
 class TrunkServers:

@@ -18,7 +18,7 @@ from splitledger.protocol.entries import Closed, Marked, encode
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.state import State
 from splitledger.storage.records import records_path
-from splitledger.trunk.archive import Checkpoint
+from splitledger.trunk.log.archive import Checkpoint
 
 Key = tuple[str, int]  # a table, and a number in it
 # Each record that a server should have: from which position of the log on, and its value.

@@ -12,7 +12,7 @@ from splitledger.protocol.entries import Closed
 from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.steps import Blob, digest
 from splitledger.storage.blobs import blob_at
-from splitledger.trunk.replicas import REPLICAS
+from splitledger.trunk.replicas.placement import REPLICAS
 
 _LOST = "is on no trunk server's disk"
 

@@ -26,7 +26,7 @@ from splitledger.protocol.entries import (
 )
 from splitledger.protocol.models import Cut
 from splitledger.protocol.steps import StepId
-from splitledger.trunk.replicas import FEWEST_REPLICAS
+from splitledger.trunk.replicas.placement import FEWEST_REPLICAS
 
 
 def broken_promises(log: Log, cut: Cut) -> Iterator[str]:

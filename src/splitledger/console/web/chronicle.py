@@ -39,7 +39,7 @@ class Look(NamedTuple):
 
     time: float
     vitals: dict[str, Vitals]  # of those that answer
-    surroundings: Surroundings | None  # the hospitals and ledger members, as one server sees them
+    surroundings: Surroundings | None  # the ledger members, as one server sees them
 
 
 class Decided(NamedTuple):
@@ -169,12 +169,13 @@ class Chronicle(msgspec.Struct):
         for name, vitals in look.vitals.items():
             self.peaks_bytes[name] = max(vitals.peak_held_bytes, self.peaks_bytes.get(name, 0))
         around = look.surroundings
+        here = {name for vitals in look.vitals.values() for name in vitals.hospitals}
         for name, account in self.state.accounts.items():
             # A hospital gets the benefit of the doubt for any time that could not be watched.
             activity = self.activity(name)
             if activity.quiet_since is None or not account.incarnation:
                 activity.quiet_since = look.time
-            if activity.seen_at is None or around is None or name in around.hospitals:
+            if activity.seen_at is None or around is None or name in here:
                 activity.seen_at = look.time
         raft_roles = around.members if around else {}
         if leaders := [member for member, raft_role in raft_roles.items() if raft_role == "leader"]:

@@ -5,16 +5,17 @@ server that is killed on the way simply begins again.
 """
 
 import asyncio
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from splitledger.concurrency import Waits, now_s, race
 from splitledger.protocol.entries import Enlist, Leave
-from splitledger.protocol.ports import SILENCE_S, Blobs
-from splitledger.trunk.archive import Archive
-from splitledger.trunk.log_reader import LogReader
-from splitledger.trunk.peers import Peers
-from splitledger.trunk.proposals import Proposals
-from splitledger.trunk.replicas import Replicas
+from splitledger.protocol.ports import Blobs
+from splitledger.protocol.timing import SILENCE_S
+from splitledger.trunk.log.archive import Archive
+from splitledger.trunk.log.reader import LogReader
+from splitledger.trunk.membership.peers import Peers
+from splitledger.trunk.replicas.placement import Replicas
 
 _LOOK_S = 0.1
 
@@ -23,9 +24,9 @@ _LOOK_S = 0.1
 class Lifecycle:
     _archive: Archive
     _peers: Peers
-    _log_reader: LogReader
+    _reader: LogReader
     _replicas: Replicas
-    _proposals: Proposals
+    _has_steps: Callable[[], bool]
     _blobs: Blobs
     _waits: Waits
     _lease_s: float
@@ -36,7 +37,7 @@ class Lifecycle:
 
     async def run(self) -> None:
         while True:
-            await self._archive.changed.until(
+            await self._archive.until(
                 lambda: self._roster.stage_of(self._name) in ("added", "draining")
             )
             place = self._roster.places[self._name]
@@ -44,12 +45,12 @@ class Lifecycle:
             await race(move(place.since), self._until_moved_on(place.since))
 
     async def _until_moved_on(self, since: int) -> None:
-        await self._archive.changed.until(lambda: self._roster.places[self._name].since != since)
+        await self._archive.until(lambda: self._roster.places[self._name].since != since)
 
     async def _enlist(self, since: int) -> None:
         await self._until_logged(since)
         while True:
-            await self._log_reader.propose(Enlist(self._name))
+            await self._reader.propose(Enlist(self._name))
 
     async def _leave(self, since: int) -> None:
         await self._until_logged(since)
@@ -59,7 +60,7 @@ class Lifecycle:
         with self._waits.on("its last steps to end"):
             await self._until_quiet()
         while True:
-            await self._log_reader.propose(Leave(self._name, since))
+            await self._reader.propose(Leave(self._name, since))
 
     async def _until_logged(self, position: int) -> None:
         with self._waits.on("the other trunk servers to have the log on disk"):
@@ -74,5 +75,5 @@ class Lifecycle:
         began_s = busy_s = now_s()
         while now_s() - busy_s < SILENCE_S and now_s() - began_s < SILENCE_S + self._lease_s:
             await asyncio.sleep(_LOOK_S)
-            if self._proposals.has_open:
+            if self._has_steps():
                 busy_s = now_s()

@@ -9,6 +9,7 @@ A blob that the log can no longer need is deleted, but only once that much of th
 
 import asyncio
 import contextlib
+import logging
 from dataclasses import dataclass
 
 from splitledger.concurrency import Waits, race
@@ -16,10 +17,11 @@ from splitledger.protocol.entries import Save
 from splitledger.protocol.ports import Blobs, Parts
 from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.steps import Blob, digest
-from splitledger.trunk.archive import Archive
-from splitledger.trunk.peers import Peers
-from splitledger.trunk.replicas import REPLICAS, Replicas
-from splitledger.trunk.replication import Replication
+from splitledger.trunk.log.archive import Archive
+from splitledger.trunk.membership.peers import Peers
+from splitledger.trunk.replicas.placement import REPLICAS, Replicas
+
+log = logging.getLogger(__name__)
 
 REPAIR_S = 0.5
 SCRUB_S = 3600.0
@@ -29,7 +31,6 @@ SCRUB_S = 3600.0
 class Repair:
     _archive: Archive
     _peers: Peers
-    _replication: Replication
     _replicas: Replicas
     _blobs: Blobs
     _parts: Parts
@@ -75,7 +76,10 @@ class Repair:
         lacking = self._lacking()
         for blob in lacking:
             await self._refill(blob)
-        return all(map(self._blobs.holds, lacking))
+        repaired = sum(map(self._blobs.holds, lacking))
+        if repaired:
+            log.info("has fetched %d of %d replicas that it lacked", repaired, len(lacking))
+        return repaired == len(lacking)
 
     def _lacking(self) -> list[Blob]:
         """A replica in doubt is made good even if it is no duty, as nothing else removes it."""
@@ -147,14 +151,8 @@ class Repair:
             unapplied = {saved.save.blob for saved in self._state.unapplied}
             held = (blob for blob in self._blobs.held() if blob not in self._logged)
             if garbage := [blob for blob in held if blob not in unapplied and self._is_over(blob)]:
-                await self._until_replicated(self._state.position)
+                await self._archive.until_replicated(self._state.position)
                 await self._blobs.drop(garbage)
-
-    async def _until_replicated(self, position: int) -> None:
-        """Heartbeats soon show that it is. Asking would cost two servers a write each."""
-        replication, changed = self._replication, self._archive.changed
-        if not await changed.until(lambda: replication.replicated >= position, 2 * REPAIR_S):
-            await replication.until_replicated(position)
 
     def _is_over(self, blob: Blob) -> bool:
         """Of a blob that the log does not name: whether it never will."""

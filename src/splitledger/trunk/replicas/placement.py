@@ -12,13 +12,14 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 
 from splitledger.concurrency import Waits, stop
+from splitledger.protocol.duties import partial_aggregator_of
 from splitledger.protocol.entries import encode
 from splitledger.protocol.messages import Content, Done, Fetch, Inventory, Store
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.ports import Blobs, Channel, DeclinedError, LinkError, Network
-from splitledger.protocol.rounds import group_of
 from splitledger.protocol.steps import Blob, digest
-from splitledger.trunk.peers import SLOW_S, Peers
+from splitledger.protocol.timing import SLOW_S
+from splitledger.trunk.membership.peers import Peers
 
 REPLICAS = 3
 FEWEST_REPLICAS = 2
@@ -40,12 +41,9 @@ class Replicas:
     async def keep_gradient(self, blob: Blob, data: bytes) -> tuple[str, ...]:
         """Returns its shard: as a rule the partial aggregator, this server and the next."""
         peers = self._peers
-        group = group_of(peers.name, peers.ring(0))
-        onwards = sorted(peers.keepers(peers.name), key=lambda server: server not in group)
-        # From the group's middle, because aggregators begin at one end, and hubs are at the other.
-        in_line = group[len(group) // 2 :] + group
-        partial_aggregator = peers.live(server for server in in_line if server in onwards)[:1]
-        return await self._keep(blob, data, list(dict.fromkeys(partial_aggregator + onwards)))
+        first = partial_aggregator_of(peers.name, peers.line)
+        keepers = sorted(peers.keepers(peers.name), key=lambda server: server != first)
+        return await self._keep(blob, data, keepers)
 
     async def keep_for_good(self, blob: Blob, data: bytes) -> None:
         """Stores a version's sum or state where `repair.py` will look for it."""
@@ -70,8 +68,11 @@ class Replicas:
 
     async def fetch(self, blob: Blob, shard: Iterable[str] = ()) -> bytes | None:
         """None if no server that can be reached has it whole."""
-        likely = shard if blob.kind == "gradient" else self._peers.ring(int(blob.label))
-        for server in self._peers.live([self._peers.name, *self._peers.others(first=likely)]):
+        peers = self._peers
+        likely = shard if blob.kind == "gradient" else peers.ring(int(blob.label))
+        for server in filter(
+            peers.is_live, peers.best_first([peers.name, *likely, *peers.ring(0)])
+        ):
             if data := await self._fetch_from(server, blob):
                 return data
         return None
@@ -108,8 +109,10 @@ class Replicas:
         try:
             while len(holders) < REPLICAS:
                 on_time = [server for server in writes.values() if server not in overdue]
-                if len(holders) + len(on_time) < REPLICAS and (spares := peers.live(untried)):
-                    server = spares[0]
+                server = next(iter(peers.best_first(untried)), "")
+                # What is known of who is live may be out of date, so two are tried in any case.
+                is_worth_it = peers.is_live(server) or len(ring) - len(untried) < fewest
+                if server and is_worth_it and len(holders + on_time) < REPLICAS:
                     untried.remove(server)
                     writes[asyncio.create_task(self._store_on(server, blob, data))] = server
                     continue
@@ -126,7 +129,7 @@ class Replicas:
                     overdue.update(on_time)
                 if not done and not is_brief:
                     for server in on_time:
-                        peers.suspect(server)
+                        peers.suspect(server, f"it has not stored a replica in {wait_s:g} s")
         finally:
             await stop(*writes)
         if len(holders) < fewest:
@@ -152,8 +155,8 @@ class Replicas:
             async with self._network.dial(server) as channel:
                 await channel.send(Store(blob), data)
                 await channel.receive(Done)
-        except LinkError:
-            self._peers.suspect(server)
+        except LinkError as error:
+            self._peers.suspect(server, f"it has not stored a replica ({error})")
             return False
         return True
 

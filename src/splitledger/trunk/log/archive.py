@@ -1,21 +1,25 @@
 """This server's copy of the whole log, and the state that follows from it.
 
-An entry is read into the state as soon as it arrives and written to disk soon after, with many
-others. Nothing that cannot be taken back may rest on it until it is *replicated*
-(`replication.py`). Beside the log are two indexes: the rounds, and each hospital's *feed* of the
-facts that concern it. They would touch a page for each hospital in each write, so they go to disk
-only with a checkpoint of the state. A restart reads the log on from there, which makes the rest of
-them again.
+An entry is read into the state as soon as it arrives, and written to disk soon after with many
+others. It is *replicated* once two servers have it on disk, as the coordinator's heartbeats tell.
+Only then may a hospital hear of it, or anything be deleted because of it. So a ledger member that
+cannot trust its own disk learns from the servers how far the log had come (`high_water_mark.py`),
+even if one of them has lost its disk too.
+
+Beside the log are two indexes: the rounds, and each hospital's *feed* of the facts that concern it.
+They would touch a page for each hospital in each write, so they go to disk only with a checkpoint
+of the state. A restart reads the log on from there, which makes the rest of them again.
 """
 
 import asyncio
-from collections.abc import Iterator
-from typing import TypeVar
+from collections.abc import Callable, Iterator
+from typing import Protocol, TypeVar
 
 import msgspec
 
 from splitledger.concurrency import Signal, now_s
 from splitledger.config.job import Job
+from splitledger.errors import FatalError
 from splitledger.protocol.entries import Admitted, Closed, Fact, concerned, encode
 from splitledger.protocol.messages import Item
 from splitledger.protocol.ports import DamagedError, Records, Row
@@ -25,7 +29,7 @@ from splitledger.protocol.steps import first_chain_hash
 T = TypeVar("T")
 
 CHECKPOINT_RECORDS = 1000
-FLUSH_S = 0.5  # the longest that an entry goes unwritten when nobody is waiting for it
+FLUSH_S = 0.5  # the longest that an entry goes unwritten on a server that does not sync at once
 
 
 class Logged(msgspec.Struct, frozen=True, array_like=True):
@@ -40,15 +44,28 @@ class Checkpoint(msgspec.Struct):
     feed_lengths: dict[str, int]
 
 
+class LogView(Protocol):
+    """All that most parts of a server need of the log."""
+
+    @property
+    def state(self) -> State: ...
+
+    async def until(self, holds: Callable[[], object], timeout_s: float | None = None) -> bool:
+        """Waits for a condition on the state, and returns whether it came true in time."""
+
+    def closed(self, version: int) -> Closed: ...
+
+
 class Archive:
     def __init__(self, job: Job, run: str, records: Records) -> None:
-        self.changed = Signal()  # whenever the state, or what is durable or replicated, moves on
+        self.syncs_at_once = True  # see `protocol/duties.py`
+        self._read = Signal()  # more of the log
+        self._stored = Signal()  # more of it, here or on two disks
+        self._replicated = 0
         self._run = run
         self._records = records
         self._recent: dict[tuple[str, int], bytes] = {}  # the records since the checkpoint
         self._writing_since_s: float | None = None
-        self._hurry_through = 0
-        self._hurried = Signal()
         initial = State.initial(job, run)
         checkpoint = Checkpoint(initial, dict.fromkeys(initial.accounts, 0))
         if stored := records.read("checkpoint", 0):
@@ -68,7 +85,33 @@ class Archive:
             for fact in state.read(entry):
                 self._index(fact)
             self._recent["log", state.position] = encode(Logged(state.chain_hash, entry))
-        self.changed.notify()
+        self._read.notify()
+
+    async def until(self, holds: Callable[[], object], timeout_s: float | None = None) -> bool:
+        return await self._read.until(holds, timeout_s)
+
+    async def until_durable(self, position: int) -> None:
+        await self._stored.until(lambda: self.durable >= position)
+
+    @property
+    def replicated(self) -> int:
+        return min(self._replicated, self.state.position)
+
+    async def until_replicated(self, position: int, timeout_s: float | None = None) -> bool:
+        return await self._stored.until(lambda: self.replicated >= position, timeout_s)
+
+    def note_replicated(self, coordinator: str, position: int, chain_hash: bytes) -> None:
+        if position > self._replicated:
+            self.require_same_log(coordinator, position, chain_hash)
+            self._replicated = position
+            self._stored.notify()
+
+    def require_same_log(self, server: str, position: int, chain_hash: bytes) -> None:
+        if position <= self.state.position and chain_hash != self.chain_hash_at(position):
+            raise FatalError(
+                f"{server} and this server have read different logs at position {position}. "
+                "More disks were lost than the ledger can survive: start a new run from a snapshot."
+            )
 
     def _index(self, fact: Fact) -> None:
         if isinstance(fact, Closed):
@@ -82,15 +125,11 @@ class Archive:
                 self._recent[hospital, self.feed_lengths[hospital]] = item
                 self.feed_lengths[hospital] += 1
 
-    def hurry(self, position: int) -> None:
-        """Someone is waiting for the log to be durable this far."""
-        self._hurry_through = max(self._hurry_through, position)
-        self._hurried.notify()
-
-    async def keep_writing(self) -> None:
+    async def keep_writing(self, written: Callable[[], None]) -> None:
+        """`written` is called after each write that somebody may be waiting for."""
         while True:
-            await self.changed.until(lambda: self.state.position > self.durable)
-            await self._hurried.until(lambda: self._hurry_through > self.durable, FLUSH_S)
+            await self.until(lambda: self.state.position > self.durable)
+            await self._stored.until(lambda: self.syncs_at_once, FLUSH_S)
             position = self.state.position
             if not self.durable or len(self._recent) >= CHECKPOINT_RECORDS:
                 await self._write_checkpoint()
@@ -98,7 +137,8 @@ class Archive:
                 new = range(self.durable + 1, position + 1)
                 await self._write([("log", at, self._recent["log", at]) for at in new])
             self.durable = position
-            self.changed.notify()
+            self._stored.notify()
+            written()
 
     async def _write_checkpoint(self) -> None:
         keys = list(self._recent)

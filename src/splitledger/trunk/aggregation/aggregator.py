@@ -1,9 +1,8 @@
-"""Turns saved steps into the next version of the trunk, when that falls to this server.
+"""Turns saved steps into the next version of the trunk, on the coordinator.
 
 Closing a round is: add up its gradients, take one optimiser step, store the sum on three servers,
-and propose `Round`. The *aggregator* does one round after another until the log shows another
-server's in place of its own. It then drops what it was doing, and waits for its turn again
-(`turns.py`).
+and propose `Round`. That is a pure function of the log, so if two servers do it, the first entry to
+land counts and the other's work is wasted, nothing worse.
 
 Two loops run side by side, because a sum takes as long as its slowest server. `_sum_from` chooses
 each round's steps and starts its sum, and `_close_from` takes the sums in order. While the second
@@ -16,18 +15,19 @@ import itertools
 from dataclasses import dataclass
 from typing import NamedTuple, NoReturn
 
-from splitledger.concurrency import race, stop
-from splitledger.config.job import Job
+from splitledger.concurrency import Signal, now_s, race, stop
 from splitledger.protocol.entries import Round, Saved
+from splitledger.protocol.messages import Version
 from splitledger.protocol.points import reach
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS, round_facts, round_span
 from splitledger.protocol.steps import Blob, digest
-from splitledger.trunk.archive import Archive
-from splitledger.trunk.log_reader import LogReader
-from splitledger.trunk.replicas import Replicas
-from splitledger.trunk.sums import Sums
-from splitledger.trunk.turns import Turns
-from splitledger.trunk.versions import Versions
+from splitledger.protocol.timing import ROUND_S, SLOW_S
+from splitledger.trunk.aggregation.sums import Sums
+from splitledger.trunk.aggregation.versions import Versions
+from splitledger.trunk.log.archive import LogView
+from splitledger.trunk.log.reader import LogReader
+from splitledger.trunk.membership.peers import Peers
+from splitledger.trunk.replicas.placement import Replicas, patience_s
 
 SUMS_AT_ONCE = 3
 
@@ -39,33 +39,51 @@ class _Summing(NamedTuple):
 
 @dataclass
 class Aggregator:
-    _name: str
-    _job: Job
-    _archive: Archive
-    _log_reader: LogReader
-    _turns: Turns
+    _round_steps: int
+    _log: LogView
+    _reader: LogReader
+    _peers: Peers
     _replicas: Replicas
     _versions: Versions
     _sums: Sums
 
     def __post_init__(self) -> None:
-        self._state = self._archive.state
+        self._state = self._log.state
         self._is_computing = False
         self._built_on: Round | None = None  # the last round that it knows to be in the log
         self._proposed: Round | None = None  # its own latest proposal, or else the same
+        self._moved = Signal()  # the log, or one of the two loops
+        self._due_since_s: float | None = None
+        self._least_patience_s = ROUND_S * patience_s(2 * self._versions.weights_bytes) / SLOW_S
+        self._took_s = 0.0  # the last round, on whichever server
+        self._elected_s = 0.0
+
+    async def watch(self) -> None:
+        """On every server: times the rounds, since any may be the next to close them."""
+        state = self._state
+        while await self._log.until(self._is_due):
+            self._due_since_s, version = now_s(), state.version
+            await self._log.until(lambda: state.version > version)  # noqa: B023
+            self._took_s, self._due_since_s = now_s() - self._due_since_s, None
+
+    @property
+    def keeps_up(self) -> bool:
+        """Each coordinator in turn gets as long as all before it had, in case the round is slow."""
+        if (due_s := self._due_since_s) is None:
+            return True
+        patience_s = max(self._least_patience_s, 2 * self._took_s, self._elected_s - due_s)
+        return now_s() - max(due_s, self._elected_s) < patience_s
 
     async def run(self) -> None:
-        changed = self._archive.changed
+        self._elected_s = now_s()
         while True:
-            await changed.until(self._is_due)
             self._built_on = self._proposed = self._state.newest
-            if await self._turns.until_mine(self._is_overtaken):
-                await race(self._lead(), changed.until(self._is_overtaken))
+            await race(self._lead(), self._log.until(self._is_overtaken))
 
     def _is_due(self) -> bool:
         state = self._state
         return state.saved >= min(
-            state.applied + self._job.round_steps, state.marker_after(state.applied)
+            state.applied + self._round_steps, state.marker_after(state.applied)
         )
 
     def _is_overtaken(self) -> bool:
@@ -80,13 +98,20 @@ class Aggregator:
             await race(
                 self._sum_from(base.steps if base else 0, summing),
                 self._close_from(base.version + 1 if base else 1, summing),
+                self._pass_on_entries(),
             )
         finally:
             await stop(*(each.total for each in summing))
 
+    async def _pass_on_entries(self) -> None:
+        while True:
+            position = self._state.position
+            await self._log.until(lambda: self._state.position > position)  # noqa: B023
+            self._moved.notify()
+
     async def _sum_from(self, start: int, summing: collections.deque[_Summing]) -> NoReturn:
         """Begins to add up each round as soon as it is due."""
-        state, (fewest, most) = self._state, round_span(self._job.round_steps)
+        state, (fewest, most) = self._state, round_span(self._round_steps)
 
         def end_at(steps: int) -> int:
             return min(start + steps, state.marker_after(start))
@@ -97,17 +122,17 @@ class Aggregator:
             return is_full and state.applied <= start and len(summing) < SUMS_AT_ONCE
 
         while True:
-            await self._archive.changed.until(is_due)
+            await self._moved.until(is_due)
             steps = state.unapplied[start - state.applied : end_at(most) - state.applied]
             summing.append(_Summing(steps, asyncio.create_task(self._sums.total(steps))))
-            self._archive.changed.notify()
+            self._moved.notify()
             start += len(steps)
 
     async def _close_from(self, first: int, summing: collections.deque[_Summing]) -> None:
         """Returns once the log has taken another server's round in place of its own."""
         trunk = await self._versions.state_at(first - 1)
         for version in itertools.count(first):
-            await self._archive.changed.until(lambda: summing)
+            await self._moved.until(lambda: summing)
             total = await summing[0].total
             self._is_computing = True
             trunk = await self._close(version, summing.popleft().steps, total, trunk)
@@ -124,17 +149,20 @@ class Aggregator:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._replicas.keep_for_good(sum_blob, total))
             trunk, served = await self._versions.advance(before, total, facts)
-            self._versions.offer(version, served)
+            self._versions.offer(Version(version, tuple(self._others())), served)
             checkpoint = digest(trunk) if version % CHECKPOINT_ROUNDS == 0 else None
             if checkpoint:
                 await self._replicas.keep_for_good(Blob("state", str(version), checkpoint), trunk)
         reach("trunk.round-recorded")
         through = steps[-1].index + 1
         self._proposed = Round(
-            version, through, self._name, sum_blob.digest, digest(served), checkpoint
+            version, through, self._peers.name, sum_blob.digest, digest(served), checkpoint
         )
         self._is_computing = False
-        self._archive.changed.notify()
+        self._moved.notify()
         while self._state.version < version:
-            await self._log_reader.propose(self._proposed, reached="trunk.round-proposed")
+            await self._reader.propose(self._proposed, reached="trunk.round-proposed")
         return trunk
+
+    def _others(self) -> list[str]:
+        return list(filter(self._peers.is_live, self._peers.ring(self._peers.name)[1:]))

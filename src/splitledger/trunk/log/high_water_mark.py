@@ -10,17 +10,18 @@ from dataclasses import dataclass
 from splitledger.concurrency import race
 from splitledger.config.node import role_of
 from splitledger.protocol.messages import AskHighWaterMark, Done, HighWaterMark, Located
-from splitledger.protocol.ports import KEEPALIVE_S, SILENCE_S, Channel, DeclinedError, Ledger
-from splitledger.trunk.archive import Archive
-from splitledger.trunk.log_reader import LogReader
-from splitledger.trunk.peers import Peers
+from splitledger.protocol.ports import Channel, DeclinedError, Ledger
+from splitledger.protocol.timing import KEEPALIVE_S, SILENCE_S
+from splitledger.trunk.log.archive import Archive
+from splitledger.trunk.log.reader import LogReader
+from splitledger.trunk.membership.peers import Peers
 
 
 @dataclass
 class HighWaterMarks:
     _archive: Archive
     _peers: Peers
-    _log_reader: LogReader
+    _reader: LogReader
     _ledger: Ledger
 
     def __post_init__(self) -> None:
@@ -34,7 +35,7 @@ class HighWaterMarks:
         """
 
         async def until_ready() -> Done:
-            while not self._log_reader.ready:
+            while not self._reader.ready:
                 await asyncio.sleep(KEEPALIVE_S)
             return Done()
 
@@ -46,7 +47,7 @@ class HighWaterMarks:
 
     def answer(self, question: AskHighWaterMark) -> HighWaterMark:
         self._ledger.fence()  # or an entry that is on its way here could make the answer untrue
-        self._log_reader.stop_copying()  # and so could one from another server
+        self._reader.stop_copying()  # and so could one from another server
         archive, state = self._archive, self._archive.state
         marks = (mark for mark in (*question.marks, state.position) if 0 <= mark <= state.position)
         asked = (name for line, name in self._orders.items() if line.silent_s() < SILENCE_S)
@@ -61,7 +62,7 @@ class HighWaterMarks:
         )
 
     async def locate(self) -> Located:
-        if not await self._log_reader.read_to_the_end():
+        if not await self._reader.read_to_the_end():
             raise DeclinedError("not-ready")
         state = self._archive.state
         return Located(state.roster.addresses, state.moves, self._archive.durable)

@@ -20,8 +20,8 @@ from splitledger.protocol.messages import AddUp, Content
 from splitledger.protocol.models import TrunkModel
 from splitledger.protocol.ports import Blobs, Channel, DeclinedError, LinkError, Network, Workers
 from splitledger.protocol.rounds import by_partial_aggregator
-from splitledger.trunk.peers import Peers
-from splitledger.trunk.replicas import Replicas, patience_s
+from splitledger.trunk.membership.peers import Peers
+from splitledger.trunk.replicas.placement import Replicas, patience_s
 
 _SUBTOTALS_AT_ONCE = 12
 # Every batch waits twice for a busy event loop, so a small trunk's steps are read all at once.

@@ -19,7 +19,6 @@ from splitledger.protocol.entries import NO_OP, Begin, Entry, encode
 from splitledger.protocol.messages import FetchLog, Log
 from splitledger.protocol.points import Point, reach
 from splitledger.protocol.ports import (
-    SILENCE_S,
     Channel,
     Ledger,
     LedgerUnavailableError,
@@ -28,8 +27,9 @@ from splitledger.protocol.ports import (
     TrimmedError,
 )
 from splitledger.protocol.steps import next_chain_hash
-from splitledger.trunk.archive import Archive
-from splitledger.trunk.peers import Peers
+from splitledger.protocol.timing import SILENCE_S
+from splitledger.trunk.log.archive import Archive
+from splitledger.trunk.membership.peers import Peers
 
 QUIET_S = 0.75  # when the log is quiet this long, a server writes to it to prove that it can
 OUT_OF_TOUCH_S = 2.5
@@ -56,7 +56,7 @@ class LogReader:
 
     async def run(self) -> None:
         self._ledger.learn(move.client for move in self._state.moves.values())
-        await race(self._follow(), self._stay_in_touch(), self._trim())
+        await race(self._follow(), self._stay_in_touch())
 
     @property
     def ready(self) -> bool:
@@ -77,7 +77,7 @@ class LogReader:
             return False
         if reached:
             reach(reached)
-        return await self._archive.changed.until(lambda: self._state.position >= position, 1.0)
+        return await self._archive.until(lambda: self._state.position >= position, 1.0)
 
     async def append(self, entry: Entry | None) -> int | None:
         """The entry's position, if the ledger has said."""
@@ -142,7 +142,7 @@ class LogReader:
             raise DrainedError("This server has been retired from the run, as it is drained.")
         if self._peers.name in state.retired:
             raise FatalError("This server has been retired from the run.")
-        await archive.changed.until(lambda: state.position - archive.durable < MAX_UNWRITTEN)
+        await archive.until_durable(state.position - MAX_UNWRITTEN + 1)
 
     def stop_copying(self) -> None:
         """Until the ledger says again what it has trimmed: a new one may have trimmed less."""
@@ -152,7 +152,7 @@ class LogReader:
         self._copy_through = through
         with self._waits.on("another trunk server to copy the log from"):
             while self._state.position < self._copy_through:
-                for peer in self._peers.in_reach():
+                for peer in self._peers.others():
                     with contextlib.suppress(LinkError):
                         while await self._copy_page(peer):
                             pass
@@ -185,14 +185,13 @@ class LogReader:
                 while now_s() - self._heard_s >= QUIET_S:
                     await self.propose(None)
 
-    async def _trim(self) -> None:
-        """The first server that is alive deletes from the ledger what three servers have."""
+    async def keep_trimming(self) -> None:
+        """On the coordinator: deletes from the ledger what three servers have."""
         trimmed = 0
         while True:
             await asyncio.sleep(5)
             through = self._peers.archived_on(replicas=3) - TRIM_ENTRIES
-            is_first = self._peers.name == next(filter(self._peers.is_live, self._peers.ring(0)))
-            if self.ready and is_first and through >= trimmed + TRIM_ENTRIES:
+            if self.ready and through >= trimmed + TRIM_ENTRIES:
                 with contextlib.suppress(LedgerUnavailableError):
                     await self._ledger.trim(through)
                     trimmed = through

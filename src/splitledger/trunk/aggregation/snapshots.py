@@ -1,4 +1,4 @@
-"""The trunk's part of each snapshot. One server files it, and then every server keeps it."""
+"""The trunk's part of each snapshot. The coordinator files it, and then every server keeps it."""
 
 from dataclasses import dataclass
 
@@ -9,18 +9,16 @@ from splitledger.protocol.points import reach
 from splitledger.protocol.ports import Parts
 from splitledger.protocol.snapshots import Snapshot
 from splitledger.protocol.steps import Blob, digest
-from splitledger.trunk.archive import Archive
-from splitledger.trunk.log_reader import LogReader
-from splitledger.trunk.replicas import Replicas
-from splitledger.trunk.turns import Turns
-from splitledger.trunk.versions import Versions
+from splitledger.trunk.aggregation.versions import Versions
+from splitledger.trunk.log.archive import LogView
+from splitledger.trunk.log.reader import LogReader
+from splitledger.trunk.replicas.placement import Replicas
 
 
 @dataclass
 class Snapshots:
-    _archive: Archive
-    _log_reader: LogReader
-    _turns: Turns
+    _log: LogView
+    _reader: LogReader
     _replicas: Replicas
     _versions: Versions
     _parts: Parts
@@ -28,27 +26,37 @@ class Snapshots:
     def __post_init__(self) -> None:
         self.held = 0  # how many snapshots' parts are on this server's disk
 
-    async def run(self) -> None:
-        snapshots = self._archive.state.snapshots
-        while True:
-            await self._archive.changed.until(
-                lambda: self.held < len(snapshots) and snapshots[self.held].version is not None
-            )
-            await self._file(self.held, snapshots[self.held])
+    async def keep_holding(self) -> None:
+        snapshots = self._log.state.snapshots
+        while await self._log.until(
+            lambda: snapshots[self.held :] and snapshots[self.held].trunk_blob
+        ):
             await self._hold(self.held, snapshots[self.held])
             self.held += 1
 
+    async def keep_filing(self) -> None:
+        """On the coordinator."""
+
+        def unfiled() -> list[tuple[int, Snapshot]]:
+            snapshots = enumerate(self._log.state.snapshots)
+            return [
+                (n, each)
+                for n, each in snapshots
+                if each.version is not None and not each.trunk_blob
+            ]
+
+        while await self._log.until(unfiled):
+            await self._file(*unfiled()[0])
+
     async def _file(self, number: int, snapshot: Snapshot) -> None:
         assert snapshot.version is not None
-        if snapshot.trunk_blob or not await self._turns.until_mine(lambda: snapshot.trunk_blob):
-            return
         trunk = await self._versions.state_at(snapshot.version)
         await self._replicas.keep_for_good(
             Blob("state", str(snapshot.version), digest(trunk)), trunk
         )
         reach("trunk.part-recorded")
         while not snapshot.trunk_blob:
-            await self._log_reader.propose(Part(number, TRUNK, 0, digest(trunk)))
+            await self._reader.propose(Part(number, TRUNK, 0, digest(trunk)))
 
     async def _hold(self, number: int, snapshot: Snapshot) -> None:
         blob = snapshot.trunk_blob

@@ -1,7 +1,7 @@
 """How much of a server's attention, and of the log, one hospital may take.
 
 An honest site never comes near these rates. One that exceeds them is not refused but kept waiting,
-which costs nobody else anything. Its memory is rationed by `Room`, and its connections by
+which costs nobody else anything. Its memory is rationed by `Budget`, and its connections by
 `ConnectionLimits`.
 """
 

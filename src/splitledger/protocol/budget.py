@@ -1,0 +1,91 @@
+"""A trunk server's memory budget: a hard limit, whatever the scheduler or a hospital does.
+
+A pass is granted all the bytes that it will ever hold before any of them is sent. When they are
+short, sites take turns, and none holds more than its share unless one pass is more than that.
+
+A hospital that keeps a pass waiting loses its bytes if another site needs them, be it silent or
+only hung. One to which that keeps happening may simply be slow, and is given ever more time.
+"""
+
+import collections
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from splitledger.protocol.timing import RECLAIM_S
+
+ROUND_COPIES = 56  # of the trunk's weights: the most that summing and closing rounds hold at once
+_REMEMBERED_S = 60.0  # that a site's pass was reclaimed
+
+
+def bytes_for_passes(budget_bytes: int, pass_bytes: int, weights_bytes: int) -> int:
+    """Rounds may take a quarter on top of the budget, and another out of it if they need to."""
+    quarter = budget_bytes // 4
+    given_up = min(quarter, max(0, ROUND_COPIES * weights_bytes - quarter))
+    return max(pass_bytes, budget_bytes - given_up)
+
+
+@dataclass(eq=False)
+class Claim:
+    hospital: str
+    size_bytes: int
+    silent_s: Callable[[], float]
+    awaited_since_s: float | None = None  # while it is the hospital's turn to speak
+
+
+@dataclass
+class Budget:
+    limit_bytes: int
+    site_share: float
+    in_flight: int
+    waiting: list[Claim] = field(default_factory=list)
+    held: list[Claim] = field(default_factory=list)
+    peak_bytes: int = 0
+
+    def __post_init__(self) -> None:
+        self._granted_s: dict[str, float] = collections.defaultdict(float)  # last, to each site
+        self._reclaimed_s: dict[str, list[float]] = collections.defaultdict(list)
+
+    @property
+    def held_bytes(self) -> int:
+        return sum(claim.size_bytes for claim in self.held)
+
+    def claims_of(self, hospital: str) -> int:
+        return sum(claim.hospital == hospital for claim in self.held + self.waiting)
+
+    def release(self, claim: Claim) -> None:
+        (self.held if claim in self.held else self.waiting).remove(claim)
+
+    def grant(self, now_s: float) -> None:
+        while (claim := self._next()) and self._fits(claim):
+            self.waiting.remove(claim)
+            self.held.append(claim)
+            self._granted_s[claim.hospital] = now_s
+        self.peak_bytes = max(self.peak_bytes, self.held_bytes)
+
+    def to_reclaim(self, now_s: float) -> list[Claim]:
+        """Call it after `grant`, so that whoever is next is short of bytes."""
+        if not (needy := self._next()):
+            return []
+        others = (claim for claim in self.held if claim.hospital != needy.hospital)
+        hung = [claim for claim in others if self._is_hung(claim, now_s)]
+        for claim in hung:
+            claim.awaited_since_s = None
+            self._reclaimed_s[claim.hospital].append(now_s)
+        return hung + [each for each in self.held + self.waiting if each.silent_s() >= RECLAIM_S]
+
+    def _next(self) -> Claim | None:
+        entitled = filter(self._is_within_share, self.waiting)
+        return min(entitled, key=lambda claim: self._granted_s[claim.hospital], default=None)
+
+    def _fits(self, claim: Claim) -> bool:
+        return self.held_bytes + claim.size_bytes <= self.limit_bytes
+
+    def _is_within_share(self, claim: Claim) -> bool:
+        own_bytes = sum(each.size_bytes for each in self.held if each.hospital == claim.hospital)
+        return not own_bytes or own_bytes + claim.size_bytes <= self.site_share * self.limit_bytes
+
+    def _is_hung(self, claim: Claim, now_s: float) -> bool:
+        lately = self._reclaimed_s[claim.hospital]
+        lately[:] = [at_s for at_s in lately if now_s - at_s < _REMEMBERED_S]
+        patience_s: float = RECLAIM_S * 2 ** (len(lately) // (self.in_flight + 1))
+        return claim.awaited_since_s is not None and now_s - claim.awaited_since_s >= patience_s

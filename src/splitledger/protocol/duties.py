@@ -1,0 +1,40 @@
+"""Which trunk server does what, beside running passes. No duty bears on safety.
+
+The log names one server as *coordinator* (`Elect`). It schedules steps, commits entries in groups
+and aggregates rounds. All other duties follow from the *line*: the servers that are ready, in the
+order of their numbers, beginning with the coordinator.
+
+    coordinator, next, next,   ...   , last but one, last
+    '--- sync the log at once ---'     '--- partial aggregators ---'
+"""
+
+import math
+
+LOG_SYNCERS = 3  # any two make an entry replicated, so one that is slow delays nothing
+_UNBURDENED_SERVERS = 32  # among so many, the coordinator has no time left for passes
+
+
+def line_of(coordinator: str, ready: list[str]) -> list[str]:
+    first = ready.index(coordinator) if coordinator in ready else 0
+    return ready[first:] + ready[:first]
+
+
+def syncs_at_once(server: str, line: list[str]) -> bool:
+    """The others write the log a batch at a time, and nobody waits for them."""
+    return server in line[:LOG_SYNCERS]
+
+
+def partial_aggregator_of(server: str, line: list[str]) -> str:
+    """There are about as many as each has servers, so that what one takes in for a step, and the
+    coordinator for a round, both grow only with the root of the number of servers."""
+    if server not in line:
+        return server
+    count = max(1, min(math.isqrt(len(line)), len(line) // 3))
+    return line[-1 - (len(line) - 1 - line.index(server)) % count]
+
+
+def credits_of(server: str, usual: int, line: list[str]) -> int:
+    """Every step waits for the coordinator, so it runs the fewer itself, the more depend on it."""
+    if line[:1] != [server]:
+        return usual
+    return max(1, round(usual * (1 - len(line) / _UNBURDENED_SERVERS)))

@@ -1,0 +1,166 @@
+"""When a step may start, and where. It bears on speed and staleness, and never on safety.
+
+A step needs a *credit*, from before it reads any weights until it is decided. `schedule` hands them
+out by four rules:
+
+1. **Few steps run at once.** Each server offers as many credits as it can use without a queue, and
+   the job caps their total, because each step that is saved makes all those that run staler.
+2. **In proportion to work left.** Each site has a *spacing* between its starts, inversely as its
+   steps left, and the site that has waited the most spacings goes first. So all finish together.
+3. **No faster than the largest site could go.** A site waits out its spacing even if credits are
+   free, or small sites would finish early, with bottoms that fit a trunk long since replaced. The
+   spacing follows from how long steps usually take, and not from how far any one site has come.
+4. **Where it asked, unless that server is full,** because on a long link only a connection in
+   constant use runs at full speed.
+
+A step that takes far longer than most is *overdue*, and so are the later steps of its site. They
+hold no credit. With that and rule 3, nobody waits for a site that is stalled or slow.
+
+`Scheduler` keeps the books for it, from what the servers report.
+"""
+
+import collections
+import math
+import statistics
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from splitledger.protocol.accounts import Batches
+from splitledger.protocol.messages import Report, Request
+from splitledger.protocol.timing import LONGEST_SPACING_S, OVERDUE_S
+
+OVERDUE_TIMES = 3  # as long as steps usually take
+FULL = 1.5  # a server runs up to this many steps for each of its credits, before any is sent away
+HEADROOM = 0.9  # of the usual cycle, so that an estimate that is a little high costs no speed
+_SAMPLES = 63
+
+
+class Waiting(NamedTuple):
+    server: str
+    request: Request
+
+
+class Running(NamedTuple):
+    server: str
+    hospital: str
+    since_s: float
+
+
+class Situation(NamedTuple):
+    """All that the rules look at."""
+
+    waiting: list[Waiting]
+    running: list[Running]
+    credits: Mapping[str, int]  # that each server offers
+    most_running: int
+    batches: Mapping[str, Batches]
+    started_s: Mapping[str, float]  # when each site last got a credit
+    step_s: float  # how long a credit is usually held
+    cycle_s: float  # how often a usual site could start a step, if it never had to wait
+
+
+def schedule(now: Situation, now_s: float) -> dict[Waiting, str]:
+    """The steps that are to start, each with its server. If that is another, it must ask there."""
+    overdue_before_s = now_s - max(OVERDUE_S, OVERDUE_TIMES * now.step_s)
+    slow = {step.hospital for step in now.running if step.since_s < overdue_before_s}
+    overdue = [step for step in now.running if step.hospital in slow]
+    free = min(now.most_running, sum(now.credits.values())) - len(now.running) + len(overdue)
+    if free <= 0 or not any(now.credits.values()):
+        return {}
+    # Here an overdue step counts twice, since its server may be what is slow.
+    loads = collections.Counter(step.server for step in now.running + overdue)
+    starts = {}
+    for step in _due(now, slow, now_s)[:free]:
+        starts[step] = server = _place(step, loads, now.credits)
+        loads[server] += 1
+    return starts
+
+
+def _due(now: Situation, slow: set[str], now_s: float) -> list[Waiting]:
+    """One step of each site that has waited out its spacing, the longest overdue first."""
+    first = {step.request.step.hospital: step for step in reversed(now.waiting)}
+    active = {*first, *(step.hospital for step in now.running)}
+    largest_left = _left_at_the_largest([now.batches[name] for name in active - slow or active])
+    spacings: dict[Waiting, float] = {}
+    for hospital, step in first.items():
+        left = max(1, now.batches[hospital].left)
+        spacing_s = min(LONGEST_SPACING_S, HEADROOM * now.cycle_s * largest_left / left)
+        waited_s = now_s - now.started_s.get(hospital, -math.inf)
+        if waited_s >= spacing_s or left >= largest_left:
+            spacings[step] = waited_s / spacing_s
+    return sorted(spacings, key=spacings.__getitem__, reverse=True)
+
+
+def _left_at_the_largest(sites: list[Batches]) -> float:
+    """The steps that the largest site would have left, had it come as far as the median one."""
+    shares_left = [site.left / site.total for site in sites] or [0.0]
+    largest = max((site.total for site in sites), default=0)
+    return max(1.0, largest * statistics.median_low(shares_left))
+
+
+def _place(step: Waiting, loads: Mapping[str, int], credits: Mapping[str, int]) -> str:
+    here, offered = step.server, credits[step.server]
+    if offered and (loads[here] < FULL * offered or not step.request.may_move):
+        return here
+    willing = (server for server in (here, *credits) if credits[server])
+    return min(willing, key=lambda server: (loads[server] + 1) / credits[server])
+
+
+class Scheduler:
+    def __init__(self, in_flight: int, most_running: int) -> None:
+        self._in_flight, self._most_running = in_flight, most_running
+        self._reports: dict[str, Report] = {}
+        # By server and ticket: the requests that have been answered. None if one was sent away.
+        self._answered: dict[str, dict[int, Running | None]] = collections.defaultdict(dict)
+        self._started_s: dict[str, float] = {}
+        self._uploading: set[str] = set()  # sites that have not asked again since their last credit
+        self._steps_s = collections.deque([0.001], maxlen=_SAMPLES)
+        self._uploads_s = collections.deque([0.001], maxlen=_SAMPLES)
+
+    def note(self, server: str, report: Report, now_s: float) -> None:
+        self._reports[server], answered = report, self._answered[server]
+        for ticket in answered.keys() - {each.ticket for each in report.waiting + report.running}:
+            if ended := answered.pop(ticket):
+                self._steps_s.append(now_s - ended.since_s)
+        for request in report.running:  # on an earlier coordinator's credit, if it is not known
+            answered.setdefault(request.ticket, Running(server, request.step.hospital, now_s))
+        for request in report.waiting:
+            if (hospital := request.step.hospital) in self._uploading and (
+                request.ticket not in answered
+            ):
+                self._uploading.remove(hospital)
+                self._uploads_s.append(now_s - self._started_s[hospital])
+
+    def forget(self, server: str) -> None:
+        self._reports.pop(server, None)
+        self._answered.pop(server, None)
+
+    def decide(self, batches: Mapping[str, Batches], now_s: float) -> dict[Waiting, str]:
+        starts = schedule(self._situation(batches), now_s)
+        for (asked_at, request), server in starts.items():
+            hospital, running = request.step.hospital, None
+            if server == asked_at:
+                running, self._started_s[hospital] = Running(server, hospital, now_s), now_s
+                self._uploading.add(hospital)
+            self._answered[asked_at][request.ticket] = running
+        return starts
+
+    def _situation(self, batches: Mapping[str, Batches]) -> Situation:
+        waiting = [
+            Waiting(server, request)
+            for server, report in self._reports.items()
+            for request in report.waiting
+            if request.ticket not in self._answered[server] and request.step.hospital in batches
+        ]
+        answered = (step for steps in self._answered.values() for step in steps.values())
+        step_s = statistics.median(self._steps_s)
+        return Situation(
+            waiting,
+            running=[step for step in answered if step and step.hospital in batches],
+            credits={server: report.credits for server, report in self._reports.items()},
+            most_running=self._most_running,
+            batches=batches,
+            started_s=self._started_s,
+            step_s=step_s,
+            cycle_s=max(0.001, statistics.median(self._uploads_s), step_s / self._in_flight),
+        )

@@ -1,0 +1,206 @@
+"""The versions of the trunk: the newest, which steps are run on, and any older one on demand.
+
+The coordinator computes each version, and its weights spread from there down a tree while the
+ledger is still taking the round. A server that they miss fetches them, or else computes them from a
+checkpoint and the rounds' sums. In any case they are served only once they match the digest in the
+log, so all servers serve the same bits.
+"""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import NamedTuple, NoReturn
+
+from splitledger.concurrency import Signal, Waits, race
+from splitledger.errors import FatalError
+from splitledger.protocol.messages import Done, FetchVersion, Version
+from splitledger.protocol.models import ModelError, RoundFacts, TrunkModel
+from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Network, Workers
+from splitledger.protocol.rounds import checkpoint_of
+from splitledger.protocol.steps import digest
+from splitledger.trunk.log.archive import LogView
+from splitledger.trunk.membership.peers import Peers
+from splitledger.trunk.replicas.placement import Replicas, patience_s
+
+log = logging.getLogger(__name__)
+
+FAN_OUT = 4
+_STATES_KEPT = 4
+_OFFERS_KEPT = 2
+
+
+class Served(NamedTuple):
+    """The weights that passes are run on. A *state* holds the optimiser's as well."""
+
+    version: int
+    steps: int  # how many saved steps it contains
+    weights: bytes
+
+
+@dataclass
+class Versions:
+    _model: TrunkModel
+    _log: LogView
+    _peers: Peers
+    _replicas: Replicas
+    _network: Network
+    _workers: Workers
+    _waits: Waits
+
+    def __post_init__(self) -> None:
+        self._state = self._log.state
+        self._initial = self._model.initial_state()
+        self.newest = Served(0, 0, self._model.served(self._initial))
+        self.weights_bytes = len(self.newest.weights)
+        self._patience_s = patience_s(FAN_OUT * self.weights_bytes)  # for one level of the tree
+        self._offers: dict[int, bytes] = {}  # weights that the log has yet to vouch for
+        self._to_spread: dict[str, tuple[Version, bytes]] = {}  # the latest, for each child
+        self._offered = Signal()
+        self._states: dict[int, bytes] = {}  # of a few versions, the latest used last
+
+    # The newest version.
+
+    async def run(self, renewed: Callable[[], None]) -> None:
+        await race(self._keep_up(renewed), self._spread())
+
+    def offer(self, said: Version, weights: bytes) -> None:
+        self._offers.pop(said.version, None)
+        self._offers = dict([*self._offers.items(), (said.version, weights)][-_OFFERS_KEPT:])
+        onwards = self._peers.best_first(said.onwards)
+        for place, child in enumerate(onwards[:FAN_OUT]):
+            below = tuple(onwards[FAN_OUT + place :: FAN_OUT])
+            self._to_spread[child] = Version(said.version, below), weights
+        self._offered.notify()
+
+    async def answer(self, channel: Channel, message: Version | FetchVersion) -> None:
+        if isinstance(message, FetchVersion):
+            await channel.send(Version(self.newest.version), self.newest.weights)
+        else:
+            self.offer(message, bytes(await channel.receive_payload(self.weights_bytes)))
+            await channel.send(Done())
+
+    async def _spread(self) -> None:
+        """A child that is slow skips versions, and holds up no other."""
+        sending: set[str] = set()
+
+        async def send(child: str, said: Version, weights: bytes) -> None:
+            try:
+                async with self._network.dial(child) as channel:
+                    await channel.send(said, weights)
+                    await channel.receive(Done)
+            except LinkError as error:
+                self._peers.suspect(child, f"it has not taken a version of the trunk ({error})")
+            sending.remove(child)
+            self._offered.notify()
+
+        async with asyncio.TaskGroup() as sends:
+            while await self._offered.until(lambda: self._to_spread.keys() - sending):
+                for child in [child for child in self._to_spread if child not in sending]:
+                    sending.add(child)
+                    sends.create_task(send(child, *self._to_spread.pop(child)))
+
+    async def _keep_up(self, renewed: Callable[[], None]) -> None:
+        while await self._log.until(lambda: self._state.version > self.newest.version):
+            with (
+                self._waits.on("the newest version of the trunk"),
+                contextlib.suppress(DeclinedError),  # this server was behind, and it is pruned
+            ):
+                self.newest = await race(self._until_offered(), self._obtain())
+                renewed()
+
+    async def _until_offered(self) -> Served:
+        while await self._offered.until(self._checkable):
+            entry = self._log.closed(self._checkable()).round
+            if digest(weights := self._offers.pop(entry.version)) == entry.served_digest:
+                break
+        return Served(entry.version, entry.steps, weights)
+
+    def _checkable(self) -> int:
+        """The newest offer that is of use and whose round is in the log, or else 0."""
+        newer = (each for each in self._offers if self.newest.version < each <= self._state.version)
+        return max(newer, default=0)
+
+    async def _obtain(self) -> Served:
+        """If the tree has failed: from the coordinator, or else from the rounds' sums."""
+        await asyncio.sleep(self._patience_s / 4)
+        with contextlib.suppress(LinkError, TimeoutError):
+            source = self._state.coordinator
+            async with asyncio.timeout(5 * self._patience_s):
+                if source != self._peers.name and self._peers.is_live(source):
+                    async with self._network.dial(source) as channel:
+                        await channel.send(FetchVersion())
+                        said = await channel.receive(Version)
+                        weights = bytes(await channel.receive_payload(self.weights_bytes))
+                    self.offer(Version(said.version), weights)
+                    await self._log.until(lambda: self._state.version >= said.version)
+                    self._offered.notify()
+                    await asyncio.sleep(
+                        self._patience_s / 10
+                    )  # in which it is taken, if it is good
+        return await self.served_at(self._state.version)
+
+    # Any version, from a checkpoint and the sums since.
+
+    def remember(self, version: int, state: bytes) -> None:
+        self._states.pop(version, None)
+        self._states[version] = state
+        if len(self._states) > _STATES_KEPT:
+            del self._states[next(iter(self._states))]
+
+    async def served_at(self, version: int) -> Served:
+        if version == self.newest.version:
+            return self.newest
+        if version < self._log.state.pruned:
+            raise DeclinedError("pruned")
+        state = await race(self.state_at(version), self._until_pruned(version))
+        weights = await self._workers.run(self._model.served, state)
+        return Served(version, self._log.closed(version).round.steps if version else 0, weights)
+
+    async def _until_pruned(self, version: int) -> NoReturn:
+        await self._log.until(lambda: version < self._log.state.pruned)
+        raise DeclinedError("pruned")
+
+    async def state_at(self, version: int) -> bytes:
+        checkpoint = checkpoint_of(version)
+        start = max((each for each in self._states if checkpoint <= each <= version), default=None)
+        if start is not None:
+            state = self._states[start]
+        elif checkpoint:
+            blob = self._log.closed(checkpoint).round.state_blob
+            assert blob is not None
+            start, state = checkpoint, await self._replicas.until_fetched(blob)
+        else:
+            start, state = 0, self._initial
+        self.remember(start, state)
+        for number in range(start + 1, version + 1):
+            state = await self._remake(number, state)
+            self.remember(number, state)
+        return state
+
+    async def advance(self, before: bytes, total: bytes, facts: RoundFacts) -> tuple[bytes, bytes]:
+        """The next state, and what of it is served. A round cannot be refused, so this insists."""
+
+        def compute() -> tuple[bytes, bytes]:
+            state = self._model.advance(before, total, facts)
+            return state, self._model.served(state)
+
+        with self._waits.on(f"the trunk's optimiser to get through round {facts.number}"):
+            while True:
+                try:
+                    return await self._workers.run(compute)
+                except ModelError as error:
+                    log.warning("the trunk fails in round %d (%s)", facts.number, error)
+                await asyncio.sleep(Waits.NOTICE_S)
+
+    async def _remake(self, version: int, before: bytes) -> bytes:
+        closed = self._log.closed(version)
+        total = await self._replicas.until_fetched(closed.round.sum_blob)
+        state, served = await self.advance(before, total, closed.facts)
+        if digest(served) != closed.round.served_digest:
+            raise FatalError(
+                f"This server computes version {version} of the trunk differently from "
+                f"{closed.round.aggregator}. Check its memory and processor, and its PyTorch."
+            )
+        return state

@@ -1,0 +1,9 @@
+"""The coordinator, and every server's link to it. `protocol/duties.py` says what it is for.
+
+It decides no step. With none, or with two, steps are only slower.
+
+coordinator.py  its end of the links: heartbeats, credits and group commits
+attachment.py   a server's end of its link
+election.py     how another server takes its place
+attendance.py   which hospitals are there
+"""

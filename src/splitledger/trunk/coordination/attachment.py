@@ -1,0 +1,140 @@
+"""A server's end of its link to the coordinator.
+
+The coordinator dials, and the conversation lasts as long as both do. The server *reports* whenever
+anything changes, and each report says all that is so now. So a new coordinator needs no handover,
+and a step that waits for a credit does not notice the change.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+import math
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+
+from splitledger.concurrency import Signal, now_s, race
+from splitledger.protocol.duties import syncs_at_once
+from splitledger.protocol.entries import Save, Seal
+from splitledger.protocol.messages import Attach, Credits, Health, Heartbeat, Report, Request
+from splitledger.protocol.ports import Channel, DeclinedError, LinkError
+from splitledger.protocol.steps import StepId
+from splitledger.protocol.timing import HEARTBEAT_S, LIVE_S
+from splitledger.trunk.coordination.attendance import Attendance
+from splitledger.trunk.log.archive import Archive
+from splitledger.trunk.log.reader import LogReader
+from splitledger.trunk.membership.peers import Peers
+
+log = logging.getLogger(__name__)
+
+
+@dataclass
+class Attachment:
+    _archive: Archive
+    _reader: LogReader
+    _peers: Peers
+    _attendance: Attendance
+    _credits: Callable[[], int]  # how many this server offers just now
+
+    def __post_init__(self) -> None:
+        self._term = 0
+        self._link: object | None = None  # stands for the present conversation
+        self._heard_s = self._led_s = -math.inf
+        self._tickets = itertools.count()
+        self._requests: dict[int, Request] = {}
+        self._answers: dict[int, asyncio.Future[str]] = {}  # by ticket: where the step may start
+        self._entries: dict[Save | Seal, None] = {}
+        self._has_news = False
+        self._news = Signal()
+
+    @property
+    def is_led(self) -> bool:
+        """It has a coordinator that hears it, and is fit for the work."""
+        return now_s() - self._led_s < LIVE_S
+
+    @property
+    def is_in_touch(self) -> bool:
+        """With the ledger and a coordinator. It outlasts an election, so that hospitals stay."""
+        return self._reader.ready and now_s() - self._heard_s < 2 * LIVE_S
+
+    @property
+    def steps(self) -> list[StepId]:
+        """Those that have a credit here, or are waiting for one."""
+        return [request.step for request in self._requests.values()]
+
+    @contextlib.contextmanager
+    def credit(self, step: StepId, may_move: bool) -> Iterator[asyncio.Future[str]]:
+        """Asks for one. Yields the server that the scheduler will name, and then gives it back."""
+        ticket = next(self._tickets)
+        self._requests[ticket] = Request(ticket, step, may_move)
+        self._answers[ticket] = answer = asyncio.get_running_loop().create_future()
+        self.report_soon()
+        try:
+            yield answer
+        finally:
+            del self._requests[ticket], self._answers[ticket]
+            self.report_soon()
+
+    def hand_in(self, entry: Save | Seal) -> None:
+        """For the next group commit. It may be lost on the way, or land at any later time."""
+        self._entries[entry] = None
+        self.report_soon()
+
+    def report_soon(self) -> None:
+        self._has_news = True
+        self._news.notify()
+
+    async def answer(self, channel: Channel, attach: Attach) -> None:
+        async def listen() -> None:
+            while isinstance(message := await channel.receive_any(), Heartbeat | Credits):
+                self.take(channel.peer, message)
+
+        await race(self.report_to(channel.peer, attach.term, channel.post), listen())
+        raise LinkError(f"{channel.peer} does not keep to the protocol")
+
+    async def report_to(self, coordinator: str, term: int, post: Callable[[Report], None]) -> None:
+        """Until a later link takes this one's place."""
+        if term < max(self._archive.state.term, self._term if self.is_led else 0):
+            raise DeclinedError("fenced")
+        if term != self._term:
+            log.info("is coordinated by %s, in term %d", coordinator, term)
+        self._term, self._link = term, (link := object())
+        try:
+            while self._link is link:
+                post(self._report())
+                await self._news.until(lambda: self._has_news, HEARTBEAT_S)
+            raise DeclinedError("fenced")
+        finally:
+            if self._link is link:
+                self._led_s = -math.inf
+
+    def take(self, coordinator: str, message: Heartbeat | Credits) -> None:
+        if isinstance(message, Credits):
+            for ticket, server in message.servers.items():
+                if (answer := self._answers.get(ticket)) and not answer.done():
+                    answer.set_result(server)
+        elif self._peers.name in message.servers:  # or else its own reports do not get through
+            self._heard_s = now_s()
+            self._led_s = now_s() if message.is_fit else -math.inf
+            self._peers.note(coordinator, message)
+            self._archive.syncs_at_once = syncs_at_once(self._peers.name, self._peers.line)
+            self._archive.note_replicated(coordinator, *message.replicated)
+
+    def _report(self) -> Report:
+        archive, ready = self._archive, self._reader.ready
+        entries, self._entries, self._has_news = list(self._entries), {}, False
+        waiting, running = [], []
+        for ticket, request in self._requests.items():
+            if not (answer := self._answers[ticket]).done():
+                waiting.append(request)
+            elif answer.result() == self._peers.name:
+                running.append(request)
+        return Report(
+            Health(archive.durable, ready),
+            archive.chain_hash_at(archive.durable),
+            credits=self._credits() if ready else 0,
+            waiting=waiting,
+            running=running,
+            entries=entries,
+            hospitals=self._attendance.lately_here(),
+        )

@@ -1,0 +1,206 @@
+"""The coordinator's end of its links to the servers, for one term.
+
+It dials every server, hears their reports, and makes three things of them:
+
+- **credits,** by `protocol/scheduler.py`;
+- **group commits,** because every write to the ledger wakes every server;
+- **heartbeats,** which say who is live, and how much of the log is *replicated*: on two disks.
+
+It keeps nothing that the servers' next reports would not tell a successor.
+"""
+
+import asyncio
+import collections
+import logging
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from splitledger.concurrency import Signal, now_s, race
+from splitledger.protocol.entries import GroupCommit, Save, Seal
+from splitledger.protocol.messages import Attach, Credits, Heartbeat, Report
+from splitledger.protocol.ports import LinkError, Network
+from splitledger.protocol.scheduler import Scheduler
+from splitledger.protocol.timing import COMMIT_S_A_SERVER, HEARTBEAT_S, LIVE_S, LONGEST_COMMIT_S
+from splitledger.trunk.coordination.attachment import Attachment
+from splitledger.trunk.coordination.attendance import Attendance
+from splitledger.trunk.log.archive import Archive
+from splitledger.trunk.log.reader import LogReader
+
+log = logging.getLogger(__name__)
+
+MOST_ENTRIES = 512  # in a group commit
+_SCHEDULE_S_A_HOSPITAL = 25e-6  # between two looks at the queue, which take longer as it grows
+_SCHEDULE_AT_LEAST_EVERY_S = 0.02  # while a step waits, as its spacing may run out
+
+
+@dataclass
+class Coordinator:
+    _name: str
+    _archive: Archive
+    _reader: LogReader
+    _own_link: Attachment
+    _attendance: Attendance
+    _network: Network
+    _closes_rounds: Callable[[], bool]
+
+    def __post_init__(self) -> None:
+        self._state = state = self._archive.state
+        self._term = state.term
+        self._scheduler = Scheduler(state.in_flight, max(1, state.staleness_steps))
+        self._posts: dict[str, Callable[[Heartbeat | Credits], None]] = {}
+        self._heard: dict[str, Report] = {}  # the last from each live server
+        self._silences: collections.Counter[str] = collections.Counter()  # in looks
+        self._committing_since_s = math.inf
+        self._entries: dict[Save | Seal, None] = {}
+        self._reports = 0  # how many have come
+        self._reported = Signal()
+
+    async def run(self) -> None:
+        await race(
+            self._keep_links(),
+            self._schedule(),
+            self._commit(),
+            self._notice_silence(),
+            self._beat(),
+        )
+
+    @property
+    def hears_others(self) -> bool:
+        return len(self._heard) > 1 or len(self._state.roster.at("serving", "draining")) == 1
+
+    # The links.
+
+    async def _keep_links(self) -> None:
+        roster, linked = self._state.roster, {self._name}
+        async with asyncio.TaskGroup() as links:
+            links.create_task(self._link_to_itself())
+            while True:
+                self._network.learn(roster.addresses)
+                for server in roster.places:
+                    if server not in linked:
+                        linked.add(server)
+                        links.create_task(self._link_to(server))
+                await self._archive.until(lambda: len(roster.places) > len(linked))
+
+    async def _link_to_itself(self) -> None:
+        name = self._name
+        self._posts[name] = lambda message: self._own_link.take(name, message)
+        while True:
+            try:
+                await self._own_link.report_to(name, self._term, lambda it: self._take(name, it))
+            except LinkError:  # it has a successor, which the log will soon show
+                await asyncio.sleep(HEARTBEAT_S)
+
+    async def _link_to(self, server: str) -> None:
+        while server not in self._state.retired:
+            try:
+                async with self._network.dial(server) as channel:
+                    await channel.send(Attach(self._term))
+                    self._posts[server] = channel.post
+                    while True:
+                        self._take(server, await channel.receive(Report))
+            except LinkError as error:
+                self._posts.pop(server, None)
+                self._lose(server, str(error))
+            await asyncio.sleep(HEARTBEAT_S)
+
+    def _take(self, server: str, report: Report) -> None:
+        self._archive.require_same_log(server, report.health.durable, report.chain_hash)
+        if server not in self._heard and server != self._name:
+            log.info("%s is live", server)
+        self._heard[server], self._silences[server] = report, 0
+        self._scheduler.note(server, report, now_s())
+        self._attendance.seen(report.hospitals)
+        own = (each for each in report.entries if isinstance(each, Seal) or each.server == server)
+        self._entries |= dict.fromkeys(own)
+        self._reports += 1
+        self._reported.notify()
+
+    def _lose(self, server: str, why: str) -> None:
+        if self._heard.pop(server, None):
+            log.warning("%s has failed: %s", server, why)
+        self._scheduler.forget(server)
+
+    def _post(self, server: str, message: Heartbeat | Credits) -> None:
+        try:
+            if post := self._posts.get(server):
+                post(message)
+        except LinkError as error:  # which has ended that link, so that it is made anew
+            self._lose(server, str(error))
+
+    # Credits.
+
+    async def _schedule(self) -> None:
+        while True:
+            starts = self._scheduler.decide(self._state.batches_by_hospital(), now_s())
+            answers: dict[str, dict[int, str]] = collections.defaultdict(dict)
+            for (asked_at, request), server in starts.items():
+                answers[asked_at][request.ticket] = server
+            for asked_at, servers in answers.items():
+                self._post(asked_at, Credits(servers))
+            await self._until_reported(_SCHEDULE_S_A_HOSPITAL * len(self._state.accounts))
+
+    async def _until_reported(self, at_least_s: float) -> None:
+        reports = self._reports
+        await asyncio.sleep(at_least_s)
+        is_awaited = any(report.waiting for report in self._heard.values())
+        within_s = _SCHEDULE_AT_LEAST_EVERY_S if is_awaited else None
+        await self._reported.until(lambda: self._reports > reports, within_s)
+
+    # Group commits.
+
+    async def _commit(self) -> None:
+        while True:
+            await self._reported.until(lambda: self._entries or self._committing_since_s < math.inf)
+            next_s = now_s() + min(LONGEST_COMMIT_S, COMMIT_S_A_SERVER * len(self._heard))
+            entries = tuple(self._entries)[:MOST_ENTRIES]
+            for entry in entries:
+                del self._entries[entry]
+            self._committing_since_s = min(self._committing_since_s, now_s())
+            if await self._reader.append(GroupCommit(entries)):  # or they are handed in again
+                self._committing_since_s = math.inf
+            await asyncio.sleep(next_s - now_s())
+
+    # Heartbeats.
+
+    async def _notice_silence(self) -> None:
+        """It counts its own looks and not time, so that it blames nobody for its own pause."""
+        while True:
+            await asyncio.sleep(HEARTBEAT_S)
+            self._silences.update(self._heard.keys())
+            for server in list(self._heard):
+                if self._silences[server] > LIVE_S / HEARTBEAT_S:
+                    self._lose(server, f"it has not reported for {LIVE_S} s")
+
+    async def _beat(self) -> None:
+        """At once when more of the log is replicated, since hospitals are waiting to hear of it."""
+        counting = self._state.roster.at("serving", "draining")
+        await self._reported.until(lambda: self._heard.keys() >= set(counting), HEARTBEAT_S / 2)
+        while True:
+            heartbeat = self._heartbeat()
+            for server in list(self._posts) if self.hears_others else []:
+                self._post(server, heartbeat)
+            await self._until_replicated_past(heartbeat.replicated[0])
+
+    async def _until_replicated_past(self, position: int) -> None:
+        await self._reported.until(lambda: self._replicated() > position, HEARTBEAT_S)
+
+    def _heartbeat(self) -> Heartbeat:
+        state, heard, replicated = self._state, self._heard, self._replicated()
+        commits = now_s() - self._committing_since_s < LIVE_S
+        live = filter(heard.__contains__, state.roster.places)
+        return Heartbeat(
+            is_fit=self._reader.ready and commits and self._closes_rounds(),
+            servers={name: heard[name].health for name in live},
+            replicated=(replicated, self._archive.chain_hash_at(replicated)),
+            addresses=state.roster.addresses,
+            members=tuple(move.client for move in state.moves.values()),
+        )
+
+    def _replicated(self) -> int:
+        """One disk will do only if the run has no other server."""
+        counting = self._state.roster.at("serving", "draining")
+        heard = map(self._heard.get, counting)
+        durable = (each.health.durable if each else 0 for each in heard)
+        return min([self._state.position, *sorted(durable)[-2:]])

@@ -1,0 +1,79 @@
+"""How a server takes the coordinator's place: it proposes `Elect`, and the first to land counts.
+
+Servers that are no longer led stand one after another, in the order of the ring. Each first asks
+the others whether they have lost the coordinator too, as in Raft's pre-vote. So one that is itself
+cut off unseats nobody.
+"""
+
+import asyncio
+import logging
+from dataclasses import dataclass
+
+from splitledger.concurrency import now_s, stop
+from splitledger.protocol.entries import Elect
+from splitledger.protocol.messages import PreVote, PreVoted
+from splitledger.protocol.ports import LinkError, Network
+from splitledger.protocol.state import State
+from splitledger.protocol.timing import CANDIDATES_APART_S, LIVE_S
+from splitledger.trunk.coordination.attachment import Attachment
+from splitledger.trunk.log.reader import LogReader
+from splitledger.trunk.membership.peers import Peers
+
+log = logging.getLogger(__name__)
+
+_LOOK_S = CANDIDATES_APART_S / 2
+
+
+@dataclass
+class Election:
+    _state: State
+    _reader: LogReader
+    _peers: Peers
+    _attachment: Attachment
+    _network: Network
+
+    async def run(self) -> None:
+        state, term, stand_at_s = self._state, -1, 0.0
+        while True:
+            await asyncio.sleep(_LOOK_S)
+            if state.term != term or not self._reader.ready:  # the coordinator needs time to dial
+                term, stand_at_s = state.term, now_s() + LIVE_S
+            elif self._attachment.is_led or state.coordinator == self._peers.name:
+                stand_at_s = now_s() + _LOOK_S
+            elif now_s() >= stand_at_s + CANDIDATES_APART_S * self._place():
+                if await self._others_agree() and state.term == term:
+                    log.warning("stands for election, as %s no longer leads", state.coordinator)
+                    await self._reader.propose(Elect(self._peers.name, term + 1))
+                stand_at_s = now_s() + CANDIDATES_APART_S
+
+    def answer(self) -> PreVoted:
+        return PreVoted(agrees=not self._attachment.is_led)
+
+    def _place(self) -> int:
+        peers, coordinator = self._peers, self._state.coordinator
+        candidates = peers.best_first(
+            name for name in peers.ring(coordinator) if name != coordinator
+        )
+        return candidates.index(peers.name)
+
+    async def _others_agree(self) -> bool:
+        """Most of those that answer, or that answer soon after the first."""
+        others, answers = self._peers.ring(self._peers.name)[1:], list[bool]()
+
+        async def ask(server: str) -> None:
+            try:
+                async with self._network.dial(server) as channel:
+                    await channel.send(PreVote())
+                    answers.append((await channel.receive(PreVoted)).agrees)
+            except LinkError:
+                return
+
+        asking = {asyncio.create_task(ask(server)) for server in others}
+        try:
+            while asking and not answers:
+                _, asking = await asyncio.wait(asking, return_when=asyncio.FIRST_COMPLETED)
+            if asking:
+                await asyncio.wait(asking, timeout=_LOOK_S)
+        finally:
+            await stop(*asking)
+        return not others or 2 * sum(answers) > len(answers)

@@ -1,0 +1,68 @@
+"""Tells a hospital what the log has decided.
+
+A hospital's *feed* is the facts that concern it, numbered. It asks for those after the last that it
+has, and the answer is held back until there is one. This is the only way in which it learns the
+outcome of a step: in log order, and only once that is replicated.
+"""
+
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+
+from splitledger.protocol.messages import Follow, News, Snapshots
+from splitledger.protocol.ports import DeclinedError
+from splitledger.protocol.timing import KEEPALIVE_S
+from splitledger.trunk.log.archive import Archive
+from splitledger.trunk.log.reader import LogReader
+from splitledger.trunk.membership.peers import Peers
+
+_NEWS_ITEMS = 64
+_NO_NEWS_S = 1.0  # how long a hospital may wait to be told that nothing has happened
+
+
+@dataclass
+class Feeds:
+    _archive: Archive
+    _reader: LogReader
+    _peers: Peers
+    _is_in_touch: Callable[[], bool]
+    _charge_for_an_entry: Callable[[str], Awaitable[None]]
+
+    async def news(self, hospital: str, follow: Follow, is_newcomer: bool) -> News:
+        """A newcomer is answered soon in any case, as it may be waiting to hear who is ready."""
+        archive, lengths = self._archive, self._archive.feed_lengths
+        held_s = KEEPALIVE_S if is_newcomer or not self._is_in_touch() else _NO_NEWS_S
+        await archive.until(lambda: lengths[hospital] > follow.heard, held_s)
+        await self._require_same_log(hospital, follow)
+        if items := archive.feed(hospital, follow.heard, _NEWS_ITEMS):
+            await self._until_replicated(items[-1].position)
+        return News(
+            items=items,
+            more=lengths[hospital] > follow.heard + len(items),
+            ready=self._peers.line,
+            addresses=archive.state.roster.addresses,
+        )
+
+    async def snapshots(self, hospital: str) -> Snapshots:
+        state = self._archive.state
+        if not self._reader.ready:
+            raise DeclinedError("not-ready")
+        told = Snapshots(state.terms, [each.as_told_to(hospital) for each in state.snapshots])
+        await self._until_replicated(state.position)
+        return told
+
+    async def _until_replicated(self, position: int) -> None:
+        while not await self._archive.until_replicated(position, KEEPALIVE_S):
+            if not self._is_in_touch():
+                raise DeclinedError("not-ready")
+
+    async def _require_same_log(self, hospital: str, follow: Follow) -> None:
+        """This server must have read the log as far as the hospital has heard, and the same one."""
+        state = self._archive.state
+        if not self._is_in_touch():
+            raise DeclinedError("not-ready")
+        if state.position < follow.position:  # it takes an entry to see where the log ends
+            await self._charge_for_an_entry(hospital)
+        if await self._reader.contradicts(follow.position, follow.chain_hash):
+            raise DeclinedError("forked")
+        if state.position < follow.position:
+            raise DeclinedError("not-ready")

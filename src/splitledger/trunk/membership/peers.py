@@ -1,0 +1,99 @@
+"""The other trunk servers: which are live, and how much of the log they hold.
+
+The log says which there are, and the coordinator's heartbeats say how they are. While no heartbeat
+comes, the last one stands. It is only ever advice on whom to ask first.
+
+The *ring* is the servers in the order of their numbers, with the first following the last. A server
+that has lately been slow is *suspected*: it still counts, but is asked last.
+"""
+
+import logging
+import math
+from collections.abc import Iterable
+
+from splitledger.concurrency import now_s
+from splitledger.protocol.duties import line_of
+from splitledger.protocol.messages import Health, Heartbeat
+from splitledger.protocol.ports import Network
+from splitledger.protocol.roster import Roster
+from splitledger.protocol.timing import ABSENT_S, SUSPECT_S
+
+log = logging.getLogger(__name__)
+
+
+class Peers:
+    def __init__(self, name: str, roster: Roster, network: Network) -> None:
+        self.name = name
+        self.line: list[str] = []  # see `protocol/duties.py`
+        # What heartbeats have told, for a server that has lost its log and has an old node file.
+        self.added_servers: dict[str, str] = {}
+        self.moved_members: tuple[str, ...] = ()
+        self._roster = roster
+        self._network = network
+        self._healths: dict[str, Health] = {}
+        self._missed_since_s: dict[str, float] = {}
+        self._suspected_until_s: dict[str, float] = {}  # its own disk may be slow too
+
+    def note(self, coordinator: str, heartbeat: Heartbeat) -> None:
+        self._healths, self.moved_members = heartbeat.servers, heartbeat.members
+        self.added_servers |= heartbeat.addresses
+        self._network.learn(heartbeat.addresses)
+        ready = [server for server, health in self._healths.items() if health.ready]
+        self.line = line_of(coordinator, [name for name in ready if not self.is_draining(name)])
+        missed = self._roster.places.keys() - self._healths.keys()
+        self._missed_since_s = {name: self._missed_since_s.get(name, now_s()) for name in missed}
+
+    def ring(self, start: int | str) -> list[str]:
+        """This server and the others that count, in order from a name or from a blob's number."""
+        roster = self._roster
+        servers = list({**roster.places, self.name: None})
+        first = servers.index(start) if isinstance(start, str) else roster.first_for(start)
+        ordered = servers[first:] + servers[:first]
+        return [server for server in ordered if server == self.name or roster.counts(server)]
+
+    def keepers(self, start: int | str) -> list[str]:
+        """The ring without those that are draining: where new replicas go."""
+        return [server for server in self.ring(start) if not self.is_draining(server)]
+
+    def others(self) -> list[str]:
+        """All that it has an address for, even if the log has yet to name them, the best first."""
+        self._network.learn(self._roster.addresses)
+        gone = {self.name, *self._roster.at("drained", "retired")}
+        known = dict.fromkeys([*self.ring(self.name), *self._network.servers])
+        return self.best_first(server for server in known if server not in gone)
+
+    def best_first(self, servers: Iterable[str]) -> list[str]:
+        """In the same order, but with the suspected last, and after those the ones not live."""
+        unique = dict.fromkeys(servers)
+        return sorted(unique, key=lambda name: (not self.is_live(name), self.is_suspected(name)))
+
+    def is_draining(self, server: str) -> bool:
+        return self._roster.stage_of(server) == "draining"
+
+    def is_live(self, server: str) -> bool:
+        return server == self.name or server in self._healths
+
+    def is_absent(self, server: str) -> bool:
+        return (
+            server != self.name and now_s() - self._missed_since_s.get(server, math.inf) > ABSENT_S
+        )
+
+    def is_suspected(self, server: str) -> bool:
+        return now_s() < self._suspected_until_s.get(server, -math.inf)
+
+    def suspect(self, server: str, why: str) -> None:
+        if not self.is_suspected(server):
+            log.warning("suspects %s, and will ask it last for a while: %s", server, why)
+        self._suspected_until_s[server] = now_s() + SUSPECT_S
+
+    def archived_on(self, replicas: int) -> int:
+        """How much of the log is known to be on so many disks, or on all if there are fewer."""
+        return min(sorted(map(self._durable_on, self.ring(0)))[-replicas:])
+
+    def kept_by_others(self) -> int:
+        """How much of the log two other servers that stay have on disk; one, if it is the last."""
+        others = (server for server in self.keepers(0) if server != self.name)
+        return min(sorted(map(self._durable_on, others))[-2:], default=0)
+
+    def _durable_on(self, server: str) -> int:
+        return self._healths[server].durable if server in self._healths else 0

@@ -1,0 +1,7 @@
+"""Runs steps for hospitals. In the order in which a step meets them:
+
+shares.py     how often one hospital may ask for things
+serving.py    the conversation with the hospital: forward, backward and the vote
+admission.py  the memory that a pass holds, and its lease
+proposals.py  proposes `Save` and `Seal`, or `Refuse`, until the log has decided
+"""

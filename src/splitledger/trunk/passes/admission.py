@@ -1,0 +1,104 @@
+"""Runs `protocol/budget.py` against the clock: a pass gets its memory, and with that its lease.
+
+Each pass runs under one deadline, which is moved to the lease's end at the grant, and to the
+present if its memory is reclaimed.
+"""
+
+import asyncio
+import contextlib
+import logging
+import traceback
+from collections.abc import AsyncIterator
+from dataclasses import dataclass
+
+from splitledger.concurrency import Signal, now_s
+from splitledger.protocol.budget import Budget, Claim
+from splitledger.protocol.messages import Grant
+from splitledger.protocol.points import reach
+from splitledger.protocol.ports import Channel, DeclinedError, M
+from splitledger.protocol.steps import Reason
+from splitledger.protocol.timing import RECLAIM_S
+
+log = logging.getLogger(__name__)
+
+_SHORTEST_WAIT_S = 5.0  # for memory, however short the lease
+
+
+@dataclass
+class Admitted:
+    """A pass that has its memory, for one lease at most."""
+
+    channel: Channel
+    expires_s: float
+    _claim: Claim
+
+    async def grant(self) -> None:
+        await self.channel.send(Grant())
+        reach("trunk.granted")
+
+    async def receive(self, expected: type[M], size_bytes: int) -> memoryview:
+        """The hospital's next payload. If it is long in beginning, the memory may be reclaimed."""
+        self._claim.awaited_since_s = now_s()
+        await self.channel.receive(expected)
+        self._claim.awaited_since_s = None
+        return await self.channel.receive_payload(size_bytes)
+
+
+@dataclass
+class Admission:
+    budget: Budget
+    _lease_s: float
+
+    def __post_init__(self) -> None:
+        self._changed = Signal()
+        self._deadlines: dict[Claim, asyncio.Timeout] = {}  # of all but those that are reclaimed
+
+    async def run(self) -> None:
+        while True:
+            await self._changed.until(lambda: self.budget.waiting)
+            await asyncio.sleep(RECLAIM_S / 8)
+            for claim in self.budget.to_reclaim(now_s()):
+                if (deadline := self._deadlines.pop(claim, None)) and not deadline.expired():
+                    log.warning("drops a pass of %s, which keeps others waiting", claim.hospital)
+                    deadline.reschedule(now_s())
+
+    @contextlib.asynccontextmanager
+    async def admit(self, channel: Channel, size_bytes: int) -> AsyncIterator[Admitted]:
+        budget, claim = self.budget, Claim(channel.peer, size_bytes, channel.silent_s)
+        if budget.claims_of(channel.peer) >= 2 * budget.in_flight + 2:
+            raise DeclinedError("no-room")
+        budget.waiting.append(claim)
+        try:
+            async with asyncio.timeout(max(self._lease_s, _SHORTEST_WAIT_S)) as deadline:
+                self._deadlines[claim] = deadline
+                self._grant()
+                await self._changed.until(lambda: claim in budget.held)
+                expires_s = now_s() + self._lease_s
+                if claim in self._deadlines and not deadline.expired():
+                    deadline.reschedule(expires_s)
+                yield Admitted(channel, expires_s, claim)
+        except BaseException as error:
+            _free_buffers(error)
+            if isinstance(error, TimeoutError):
+                raise DeclinedError(self._why_ended(claim)) from None
+            raise
+        finally:
+            self._deadlines.pop(claim, None)
+            budget.release(claim)
+            self._grant()
+
+    def _grant(self) -> None:
+        self.budget.grant(now_s())
+        self._changed.notify()
+
+    def _why_ended(self, claim: Claim) -> Reason:
+        if claim not in self._deadlines:
+            return "hospital-silent"
+        return "lease-expired" if claim in self.budget.held else "no-room"
+
+
+def _free_buffers(error: BaseException | None) -> None:
+    """A traceback keeps its frames' buffers alive, which would outlast their grant."""
+    while error is not None:
+        traceback.clear_frames(error.__traceback__)
+        error = error.__context__

@@ -1,0 +1,74 @@
+"""Sees each step that this server has granted through to its decision.
+
+A step is *open* here from its grant until the log has decided it, which may be long after its
+hospital has hung up. Its `Save` is proposed until `protocol/lease.py` has a verdict. Once the step
+is at its hospital's cursor, that `Seal` or `Refuse` is proposed until the log shows an outcome.
+"""
+
+import asyncio
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from splitledger.concurrency import now_s
+from splitledger.protocol.entries import Refuse, Save, Seal
+from splitledger.protocol.lease import Lease
+from splitledger.protocol.messages import Ask
+from splitledger.protocol.points import reach
+from splitledger.protocol.ports import DeclinedError
+from splitledger.protocol.steps import Reason, Step, StepId
+from splitledger.protocol.timing import PROPOSE_AGAIN_S
+from splitledger.trunk.log.archive import LogView
+from splitledger.trunk.log.reader import LogReader
+
+
+@dataclass
+class Proposals:
+    _log: LogView
+    _reader: LogReader
+    _hand_in: Callable[[Save | Seal], None]  # for the coordinator's next group commit
+    _tasks: asyncio.TaskGroup  # which outlasts any conversation
+
+    def __post_init__(self) -> None:
+        self._open: dict[StepId, Ask] = {}
+
+    def require_untried(self, step: Step) -> None:
+        """An ID is for one attempt."""
+        if not self._log.state.may_grant(step) or step.id in self._open:
+            raise DeclinedError("fenced")
+
+    def open(self, ask: Ask) -> None:
+        """Whoever opens a step must go on to `save` or `refuse` it."""
+        self.require_untried(ask.step)
+        self._open[ask.step.id] = ask
+
+    def save(self, lease: Lease, save: Save) -> None:
+        self._tasks.create_task(self._prepare(lease, save))
+
+    def refuse(self, step: Step, reason: Reason) -> None:
+        self._tasks.create_task(self._decide(step.id, Refuse(step, reason)))
+
+    async def _prepare(self, lease: Lease, save: Save) -> None:
+        state = self._log.state
+        while not (verdict := lease.verdict(save, state, now_s())):
+            await self._commit(save, lambda: lease.verdict(save, state, now_s()))
+        await self._decide(save.step.id, verdict)
+
+    async def _decide(self, step: StepId, verdict: Seal | Refuse) -> None:
+        state = self._log.state
+        await self._log.until(lambda: state.at_cursor(step) or state.is_over(step))
+        while not state.is_over(step):
+            if isinstance(verdict, Seal):
+                await self._commit(verdict, lambda: state.is_over(step))
+            else:
+                refuse = replace(verdict, signature=self._open[step].signature)
+                await self._reader.propose(refuse, reached="trunk.proposed")
+        reach("trunk.decided")
+        del self._open[step]
+
+    async def _commit(self, entry: Save | Seal, is_settled: Callable[[], object]) -> None:
+        self._hand_in(entry)
+        await asyncio.sleep(0)  # in which it leaves
+        reach("trunk.proposed")
+        await self._log.until(is_settled, PROPOSE_AGAIN_S)

@@ -1,0 +1,247 @@
+"""The trunk server's side of a step.
+
+Computing changes nothing: the pass reads one version of the trunk, and leaves a gradient on three
+disks. Only then, and only with the hospital's vote, is `Save` proposed. Whatever else happens ends
+in `Refuse`, and the log decides between the two.
+
+`train` follows the diagram in `protocol/messages.py` from top to bottom. `recompute` runs the same
+pass for a hospital that is scoring or rebuilding its weights, and keeps nothing.
+"""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from splitledger.concurrency import both, now_s
+from splitledger.config.job import batch_size
+from splitledger.protocol.entries import Save
+from splitledger.protocol.lease import Lease
+from splitledger.protocol.messages import (
+    ActivationGradient,
+    Activations,
+    Ask,
+    Done,
+    FeatureGradient,
+    Features,
+    Recompute,
+    Redirect,
+    Vote,
+)
+from splitledger.protocol.models import Buffer, ModelError, TrunkModel, TrunkPass
+from splitledger.protocol.points import reach
+from splitledger.protocol.ports import (
+    Args,
+    Channel,
+    DeclinedError,
+    R,
+    Workers,
+    declined_if_non_finite,
+)
+from splitledger.protocol.steps import Blob, Step, StepId, digest
+from splitledger.protocol.timing import KEEPALIVE_S, LIVE_S, LONGEST_ASK_S
+from splitledger.trunk.aggregation.versions import Served, Versions
+from splitledger.trunk.coordination.attachment import Attachment
+from splitledger.trunk.log.archive import LogView
+from splitledger.trunk.passes.admission import Admission, Admitted
+from splitledger.trunk.passes.proposals import Proposals
+from splitledger.trunk.passes.shares import Shares
+from splitledger.trunk.replicas.placement import Replicas
+
+log = logging.getLogger(__name__)
+
+
+class _Kept(NamedTuple):
+    """What is left of a pass once its buffers are freed."""
+
+    version: int
+    version_steps: int
+    gradient: Blob
+    norm: float
+    shard: tuple[str, ...]
+
+
+@dataclass
+class Passes:
+    _name: str
+    _model: TrunkModel
+    _log: LogView
+    _coordinator: Attachment
+    _admission: Admission
+    _versions: Versions
+    _replicas: Replicas
+    _proposals: Proposals
+    _shares: Shares
+    _workers: Workers
+
+    async def train(self, channel: Channel, ask: Ask) -> None:
+        reach("trunk.asked")
+        step, state = ask.step, self._log.state
+        await self._check(channel.peer, ask)
+        with self._coordinator.credit(step.id, ask.may_move) as credit:
+            if (server := await self._until_scheduled(step.id, credit)) != self._name:
+                return await channel.send(Redirect(server))
+            await self._compute_and_propose(channel, ask)
+            # While this conversation lasts, the hospital knows that its step is in good hands.
+            while not await self._log.until(lambda: state.is_over(step.id), KEEPALIVE_S):
+                self._require_in_touch()
+        if state.accounts[channel.peer].batches.needs(step.batch):  # after a false vote, say
+            self._shares.entries.spend(channel.peer)
+        return await channel.send(Done())
+
+    async def _check(self, hospital: str, ask: Ask) -> None:
+        state = self._log.state
+        if ask.step.id.hospital != hospital:
+            raise DeclinedError("forbidden")
+        await self._shares.entries.until_some_is_left(hospital)  # for the `Refuse` it may cost
+        await self._require_caught_up(lambda: state.position >= ask.position)
+        self._proposals.require_untried(ask.step)
+        if ask.step.id in self._coordinator.steps:
+            raise DeclinedError("fenced")
+        if not state.is_from(hospital, ask):  # or it could never be refused
+            raise DeclinedError("forbidden")
+
+    async def _until_scheduled(self, step: StepId, credit: asyncio.Future[str]) -> str | None:
+        """The step has read nothing yet, and has no lease, so waiting costs it nothing."""
+        until_s = now_s() + LONGEST_ASK_S
+        while not credit.done() and now_s() < until_s:
+            self._require_in_touch()
+            if self._log.state.is_over(step):
+                raise DeclinedError("fenced")
+            await asyncio.wait([credit], timeout=KEEPALIVE_S)
+        return credit.result() if credit.done() else None
+
+    async def _compute_and_propose(self, channel: Channel, ask: Ask) -> None:
+        step, hospital = ask.step, channel.peer
+        studies = batch_size(self._log.state.accounts[hospital].studies, step.batch)
+        async with contextlib.AsyncExitStack() as memory:
+            admitting = self._admission.admit(channel, self._model.held_bytes(studies))
+            admitted = await memory.enter_async_context(admitting)
+            self._require_in_touch()
+            self._proposals.open(ask)
+            try:
+                async with memory.pop_all():
+                    kept = await self._pass(admitted, step, studies)
+                reach("trunk.recorded")
+                lease = Lease(step, admitted.expires_s)
+                save = self._save_of(channel, studies, kept, await _receive_vote(channel, lease))
+                if not self._log.state.is_from(hospital, save):
+                    raise DeclinedError("forbidden")
+            except Exception as error:  # of any kind, or the step would stay open for good
+                reason = error.reason if isinstance(error, DeclinedError) else "hospital-lost"
+                self._shares.entries.spend(hospital)
+                self._proposals.refuse(step, reason)
+                raise
+        self._proposals.save(lease, save)
+
+    async def _pass(self, admitted: Admitted, step: Step, studies: int) -> _Kept:
+        """The large buffers are this function's locals, so they are gone before their grant is."""
+        activations = await self._receive_activations(admitted, studies)
+        served = self._versions.newest  # chosen as late as can be, to be the least stale
+        trunk_pass = await self._forward(admitted, served, activations)
+        del activations  # so that going backward frees them
+        activation_gradient, gradient = await self._backward(admitted, studies, trunk_pass)
+        blob = Blob.gradient(step.id, digest(gradient))
+        said = ActivationGradient(served.version, blob.digest)
+        _, shard = await both(
+            admitted.channel.send(said, activation_gradient),
+            self._replicas.keep_gradient(blob, gradient),
+        )
+        return _Kept(served.version, served.steps, blob, trunk_pass.gradient_norm, shard)
+
+    def _save_of(self, channel: Channel, studies: int, kept: _Kept, vote: Vote) -> Save:
+        features_bytes = studies * self._model.cut.feature_bytes
+        return Save(
+            step=vote.step,
+            server=self._name,
+            shard=kept.shard,
+            version=kept.version,
+            version_steps=kept.version_steps,
+            private_version=vote.private_version,
+            trunk_digest=kept.gradient.digest,
+            private_digest=vote.private_digest,
+            activation_bytes=channel.payload_bytes_received - features_bytes,
+            gradient_bytes=channel.payload_bytes_sent - features_bytes,
+            gradient_norm=kept.norm,
+            signature=vote.signature,
+        )
+
+    async def recompute(self, channel: Channel, request: Recompute) -> None:
+        """It needs no credit, since it makes nothing stale."""
+        if channel.peer in self._log.state.retired:
+            raise DeclinedError("fenced")
+        await self._require_caught_up(lambda: self._log.state.version >= request.version)
+        async with self._shares.remaking[channel.peer]:
+            served = await self._versions.served_at(request.version)
+        held_bytes = self._model.held_bytes(request.studies)
+        async with self._admission.admit(channel, held_bytes) as admitted:
+            run = self._pass_again if request.backward else self._infer
+            await run(admitted, served, request.studies)
+
+    async def _pass_again(self, admitted: Admitted, served: Served, studies: int) -> None:
+        activations = await self._receive_activations(admitted, studies)
+        trunk_pass = await self._forward(admitted, served, activations)
+        del activations
+        activation_gradient, gradient = await self._backward(admitted, studies, trunk_pass)
+        said = ActivationGradient(served.version, digest(gradient))
+        await admitted.channel.send(said, activation_gradient)
+
+    async def _infer(self, admitted: Admitted, served: Served, studies: int) -> None:
+        activations = await self._receive_activations(admitted, studies)
+        features = await self._compute(self._model.infer, served.weights, activations)
+        await admitted.channel.send(Features(), features)
+
+    async def _receive_activations(self, admitted: Admitted, studies: int) -> Buffer:
+        await admitted.grant()
+        size_bytes = studies * self._model.cut.activation_bytes
+        activations = await admitted.receive(Activations, size_bytes)
+        reach("trunk.received")
+        return activations
+
+    async def _forward(self, admitted: Admitted, served: Served, activations: Buffer) -> TrunkPass:
+        trunk_pass = await self._compute(self._model.forward, served.weights, activations)
+        await admitted.channel.send(Features(), trunk_pass.features)
+        reach("trunk.forwarded")
+        return trunk_pass
+
+    async def _backward(
+        self, admitted: Admitted, studies: int, trunk_pass: TrunkPass
+    ) -> tuple[memoryview, bytes]:
+        size_bytes = studies * self._model.cut.feature_bytes
+        feature_gradient = await admitted.receive(FeatureGradient, size_bytes)
+        gradients = await self._compute(trunk_pass.backward, feature_gradient)
+        reach("trunk.backwarded")
+        return gradients
+
+    async def _compute(self, function: Callable[[*Args], R], *args: *Args) -> R:
+        try:
+            with declined_if_non_finite():
+                return await self._workers.run(function, *args)
+        except ModelError as error:
+            log.warning("the trunk fails in a pass (%s)", error)
+            raise DeclinedError("model-failed") from None
+
+    async def _require_caught_up(self, has_read_enough: Callable[[], bool]) -> None:
+        """The hospital may have heard from a server that has read more of the log than this one."""
+        self._require_in_touch()
+        if not await self._log.until(has_read_enough, LIVE_S):
+            raise DeclinedError("not-ready")
+
+    def _require_in_touch(self) -> None:
+        """Or the hospital had better turn to another server."""
+        if not self._coordinator.is_in_touch:
+            raise DeclinedError("not-ready")
+
+
+async def _receive_vote(channel: Channel, lease: Lease) -> Vote:
+    try:
+        async with asyncio.timeout_at(lease.expires_s):
+            vote = await channel.receive(Vote)
+    except TimeoutError:
+        raise DeclinedError("lease-expired") from None
+    if vote.step != lease.step:
+        raise DeclinedError("forbidden")
+    reach("trunk.voted")
+    return vote

@@ -1,0 +1,1 @@
+"""Blobs on three disks: `placement.py` puts them there, and `repair.py` keeps them there."""
