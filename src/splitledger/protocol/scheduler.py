@@ -32,6 +32,7 @@ from splitledger.protocol.timing import LONGEST_SPACING_S, OVERDUE_S
 OVERDUE_TIMES = 3  # as long as steps usually take
 FULL = 1.5  # a server runs up to this many steps for each of its credits, before any is sent away
 HEADROOM = 0.9  # of the usual cycle, so that an estimate that is a little high costs no speed
+FEWEST_RUNNING = 8  # that a job allows, however little staleness it bears
 _SAMPLES = 63
 
 
@@ -107,8 +108,8 @@ def _place(step: Waiting, loads: Mapping[str, int], credits: Mapping[str, int]) 
 
 
 class Scheduler:
-    def __init__(self, in_flight: int, most_running: int) -> None:
-        self._in_flight, self._most_running = in_flight, most_running
+    def __init__(self, in_flight: int, staleness_steps: int) -> None:
+        self._in_flight, self._most_running = in_flight, max(FEWEST_RUNNING, staleness_steps)
         self._reports: dict[str, Report] = {}
         # By server and ticket: the requests that have been answered. None if one was sent away.
         self._answered: dict[str, dict[int, Running | None]] = collections.defaultdict(dict)

@@ -47,7 +47,7 @@ class Coordinator:
     def __post_init__(self) -> None:
         self._state = state = self._archive.state
         self._term = state.term
-        self._scheduler = Scheduler(state.in_flight, max(1, state.staleness_steps))
+        self._scheduler = Scheduler(state.in_flight, state.staleness_steps)
         self._posts: dict[str, Callable[[Heartbeat | Credits], None]] = {}
         self._heard: dict[str, Report] = {}  # the last from each live server
         self._silences: collections.Counter[str] = collections.Counter()  # in looks
