@@ -13,14 +13,11 @@ import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
-from msgspec.structs import replace
-
 from splitledger.concurrency import Signal, now_s, race
 from splitledger.protocol.duties import syncs_at_once
 from splitledger.protocol.entries import Save, Seal
 from splitledger.protocol.messages import Attach, Credits, Health, Heartbeat, Report, Request
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError
-from splitledger.protocol.scheduler import Scheduler
 from splitledger.protocol.steps import StepId
 from splitledger.protocol.timing import HEARTBEAT_S, LIVE_S
 from splitledger.trunk.coordination.attendance import Attendance
@@ -47,7 +44,7 @@ class Attachment:
         self._requests: dict[int, Request] = {}
         self._answers: dict[int, asyncio.Future[str]] = {}  # by ticket: where the step may start
         self._entries: dict[Save | Seal, None] = {}
-        self._has_news = self._has_moved = False
+        self._has_news = False
         self._news = Signal()
 
     @property
@@ -84,24 +81,8 @@ class Attachment:
         self.report_soon()
 
     def report_soon(self) -> None:
-        self._has_news = self._has_moved = True
+        self._has_news = True
         self._news.notify()
-
-    async def schedule_for_itself(self) -> None:
-        """Every server runs the scheduler on its own requests and credits, and on the log."""
-        state, name = self._archive.state, self._peers.name
-        scheduler, saved = Scheduler(state.in_flight, state.staleness_steps), dict[str, int]()
-        while True:
-            batches = state.batches_by_hospital()
-            for hospital, site in batches.items():
-                if saved.setdefault(hospital, site.saved) != site.saved:
-                    saved[hospital] = site.saved
-                    scheduler.note_saved(hospital, now_s())
-            scheduler.note(name, self._report(entries=[]), now_s())
-            for (_, request), server in scheduler.decide(batches, now_s()).items():
-                self.take(name, Credits({request.ticket: server}))
-            self._has_moved = False
-            await self._news.until(lambda: self._has_moved, 0.02)
 
     async def answer(self, channel: Channel, attach: Attach) -> None:
         async def listen() -> None:
@@ -120,8 +101,7 @@ class Attachment:
         self._term, self._link = term, (link := object())
         try:
             while self._link is link:
-                entries, self._entries, self._has_news = list(self._entries), {}, False
-                post(replace(self._report(entries), waiting=[], running=[]))
+                post(self._report())
                 await self._news.until(lambda: self._has_news, HEARTBEAT_S)
             raise DeclinedError("fenced")
         finally:
@@ -140,8 +120,9 @@ class Attachment:
             self._archive.syncs_at_once = syncs_at_once(self._peers.name, self._peers.line)
             self._archive.note_replicated(coordinator, *message.replicated)
 
-    def _report(self, entries: list[Save | Seal]) -> Report:
+    def _report(self) -> Report:
         archive, ready = self._archive, self._reader.ready
+        entries, self._entries, self._has_news = list(self._entries), {}, False
         waiting, running = [], []
         for ticket, request in self._requests.items():
             if not (answer := self._answers[ticket]).done():
