@@ -47,9 +47,9 @@ lint: install
 
 install: .venv/installed
 
-# The pump is optional, so an old one that was left would hide a new one's failure to compile.
-.venv/installed: pyproject.toml src/splitledger/transport/pump.c | $(BIN)/pip system-packages
-	rm -f src/splitledger/transport/_pump*.so
+# What is in C is optional, so an old library would hide a new one's failure to compile.
+.venv/installed: pyproject.toml $(shell find src -name '*.c') | $(BIN)/pip system-packages
+	find src -name '*.so' -delete
 	$(BIN)/pip install --quiet torch==2.13.0
 	$(BIN)/pip install --quiet --editable '.[dev]'
 	touch $@

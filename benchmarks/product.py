@@ -55,8 +55,8 @@ def source_of(version: str) -> Path:
     folder = BUILD / "versions" / version
     with tarfile.open(fileobj=io.BytesIO(git.stdout)) as archive:
         archive.extractall(folder, filter="data")
-    # Without its pump a version would still run, but not as it does once it is installed.
-    if (pump := folder / "src/splitledger/transport/pump.c").exists():
-        library = pump.with_name("_pump.so")
-        subprocess.run(["cc", "-O2", "-shared", "-fPIC", pump, "-o", library], check=True)
+    # Without what is in C a version would still run, but not as it does once it is installed.
+    for source in folder.glob("src/**/*.c"):
+        library = source.with_name(f"_{source.stem}.so")
+        subprocess.run(["cc", "-O2", "-shared", "-fPIC", source, "-o", library], check=True)
     return folder

@@ -14,6 +14,7 @@ from tests.repository import ROOT
 SOURCES = ("pyproject.toml", "MANIFEST.in", "README.md", "CHANGELOG.md", "LICENSE")
 LEFT_BY_INSTALLING = shutil.ignore_patterns("__pycache__", "*.egg-info", "*.so")
 PUMP = "splitledger/transport/_pump.abi3.so"
+FILTERS = "splitledger/learning/network/_filters.abi3.so"
 
 
 def unpacked_wheel(home: Path) -> Path:
@@ -35,7 +36,7 @@ def package_in(folder: Path) -> set[str]:
 
 def test_it_has_the_whole_package_and_the_compiled_pump(tmp_path: Path) -> None:
     wheel = unpacked_wheel(tmp_path)
-    assert package_in(wheel) == package_in(tmp_path / "src") | {PUMP}
+    assert package_in(wheel) == package_in(tmp_path / "src") | {PUMP, FILTERS}
     assert {path.name.partition("-")[0] for path in wheel.iterdir()} == {"splitledger"}
 
 

@@ -2,12 +2,9 @@
 
 import math
 from collections import OrderedDict
-from typing import Any
 
-import numpy as np
 import torch
-from torch import Tensor, nn
-from torch.nn import functional
+from torch import nn
 
 from splitledger.learning.network.definition import Setting, SplitNetwork
 from splitledger.learning.studies import SIDE_PIXELS
@@ -17,7 +14,7 @@ _NORM_GROUPS = 4
 
 
 def build(setting: Setting) -> SplitNetwork:
-    bottom = _layers(conv=_FirstConv(), relu=nn.ReLU(inplace=True))
+    bottom = _layers(conv=nn.Conv2d(1, 32, 5, stride=2, padding=2), relu=nn.ReLU(inplace=True))
     trunk = _layers(
         **_block(1, nn.Conv2d(32, 32, 4, stride=4)),
         **_block(2, nn.Conv2d(32, 64, 3, stride=2, padding=1)),
@@ -57,33 +54,3 @@ def _draw(setting: Setting, part: str, module: nn.Module, gain: float, bias: flo
             bound = gain / math.sqrt(math.prod(shape[1:]))
             layer.weight.copy_((2 * setting.uniform(shape, name) - 1) * bound)
             layer.get_parameter("bias").fill_(bias)
-
-
-class _FirstConv(nn.Conv2d):
-    def __init__(self) -> None:
-        super().__init__(1, 32, 5, stride=2, padding=2)
-
-    def forward(self, input: Tensor) -> Tensor:
-        maps: Tensor = _BottomConvolution.apply(  # type: ignore[no-untyped-call]
-            input, self.weight, self.bias
-        )
-        return maps
-
-
-class _BottomConvolution(torch.autograd.Function):
-    """`conv2d` with the same bits. NumPy sums the bias's gradient in a third of oneDNN's time."""
-
-    @staticmethod
-    def forward(context: Any, images: Tensor, weight: Tensor, bias: Tensor) -> Tensor:
-        context.save_for_backward(images, weight)
-        return functional.conv2d(images, weight, bias, stride=2, padding=2)
-
-    @staticmethod
-    def backward(context: Any, *gradients: Tensor) -> tuple[Tensor | None, Tensor, Tensor]:
-        (gradient,), (images, weight) = gradients, context.saved_tensors
-        wanted = [context.needs_input_grad[0], True, False]
-        of_images, of_weight, _ = torch.ops.aten.convolution_backward(
-            gradient, images, weight, None, [2, 2], [2, 2], [1, 1], False, [0, 0], 1, wanted
-        )
-        by_place = gradient.movedim(1, -1).flatten(0, 2).numpy()
-        return of_images, of_weight, torch.from_numpy(np.einsum("pc->c", by_place))
