@@ -76,7 +76,12 @@ def commit_after_the_lease(evidence: Evidence) -> None:
 
 def drop_gradients_at_once(evidence: Evidence) -> None:
     for life in evidence.lives_of("trunk"):
-        life.lines.sort(key=lambda line: line["what"] != "renamed")
+        life.lines.sort(key=lambda line: line["what"] != "freed")
+
+
+def write_over_gradients_at_once(evidence: Evidence) -> None:
+    for life in evidence.lives_of("trunk"):
+        life.lines.sort(key=lambda line: line["what"] not in ("slotted", "overwrote"))
 
 
 def leave_out_a_vote(evidence: Evidence) -> None:
@@ -149,6 +154,11 @@ FORGERIES = [
     ("leases", commit_after_the_lease),
     ("leases", lambda e: rewrite_saves(e, lambda save: save.__setitem__(2, "trunk-0"))),
     ("durable_at_the_trunk", lambda e: change(lines(e, "trunk", "synced"), "path", str.upper)),
+    ("durable_at_the_trunk", lambda e: change(lines(e, "trunk", "slotted"), "content", str.upper)),
+    (
+        "durable_at_the_trunk",
+        lambda e: change(lines(e, "trunk", "wrote"), "may_create", lambda _: 1),
+    ),
     (
         "durable_at_the_hospital",
         lambda e: change(lines(e, "hospital", "recorded"), "at_s", lambda s: s + 9),
@@ -159,6 +169,7 @@ FORGERIES = [
     ("boundary", share_a_score),
     ("recorded", lose_power_and_a_vote),
     ("kept", drop_gradients_at_once),
+    ("kept", write_over_gradients_at_once),
     ("sealed", leave_out_a_vote),
     ("recorded", leave_out_a_vote),
     ("recorded", send_half_a_payload),

@@ -1,17 +1,24 @@
 """Each of `verify`'s witnesses, spoiled in turn."""
 
+import asyncio
+import contextlib
 import dataclasses
 import shutil
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
 from splitledger.audit.log import read_facts
+from splitledger.audit.verify.blobs import check_blobs
+from splitledger.audit.verify.findings import Findings
 from splitledger.audit.verify.promises import broken_promises
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.entries import Closed, Join, Refused, Saved, encode
-from splitledger.storage.blobs import blob_path
+from splitledger.protocol.steps import digest
+from splitledger.storage.blobs import BlobFiles, blob_folder, blob_path
 from splitledger.storage.records import records_path
+from splitledger.storage.slots import slot_paths
 from tests.audit.forger import problems, under_next_id, with_flipped_bit
 
 SITE = "hospital-0"
@@ -110,6 +117,26 @@ def test_a_sum_that_is_damaged_scarce_or_lost(forger) -> None:
     for path in others:
         path.unlink()
     assert "the sum of round 1 is on no trunk server's disk" in problems(forger)
+
+
+def test_a_gradient_in_no_round_that_is_damaged_or_lost(forger) -> None:
+    step, data = forger.saved(SITE)[-1], b"a gradient"
+    step = replace(step, save=replace(step.save, trunk_digest=digest(data)))
+    forger.log.state.unapplied = [replace(step, index=forger.log.state.applied)]
+    states = [forger.folder.state(name) for name in step.save.shard]
+    for state in states:
+        with contextlib.closing(BlobFiles(state)) as files:
+            asyncio.run(files.write(step.save.blob, data))
+
+    def found_after_damage(*states: Path) -> str:
+        for path in (path for state in states for path in slot_paths(blob_folder(state))):
+            path.write_bytes(path.read_bytes().replace(data, b"a grodient"))
+        check_blobs(forger.folder, forger.log, findings := Findings())
+        return "\n".join(findings.problems)
+
+    assert not found_after_damage()
+    assert found_after_damage(states[0]).endswith(f"is damaged on {step.save.shard[0]}")
+    assert "is on no trunk server's disk" in found_after_damage(*states)
 
 
 def test_a_step_that_sent_less_than_its_activations(forger) -> None:

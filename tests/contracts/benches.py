@@ -47,7 +47,7 @@ class RealBench:
         return self._cleanup.enter_context(contextlib.closing(SqliteRecords(self.folder, Waits())))
 
     def blobs(self) -> Blobs:
-        return BlobStore(BlobFiles(self.folder))
+        return BlobStore(self._cleanup.enter_context(contextlib.closing(BlobFiles(self.folder))))
 
     def parts(self) -> Parts:
         return PartFiles(self.folder, Waits())

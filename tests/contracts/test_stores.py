@@ -142,20 +142,6 @@ async def test_a_blob_is_synced_before_it_is_named_and_its_folder_after(bench: R
 
 
 @on_real
-async def test_a_dropped_gradient_lends_its_file_to_the_next(bench: RealBench) -> None:
-    blobs, longer = bench.blobs(), DATA * 2
-    old = Blob("gradient", "hospital-0_1_0", digest(longer))
-    new = Blob("gradient", "hospital-0_1_1", digest(DATA))
-    await blobs.write(old, longer)
-    with blob_path(bench.folder, old).open("rb") as file:
-        await blobs.drop([old])
-        await blobs.write(new, DATA)
-        assert file.read() == DATA
-    assert await blobs.read(new) == DATA
-    assert blobs.held() == bench.blobs().held() == [new]
-
-
-@on_real
 async def test_a_failed_fsync_leaves_no_blob(bench: RealBench) -> None:
     blobs = bench.blobs()
     with mock.patch("os.fsync", side_effect=OSError(errno.EIO, "I/O")), pytest.raises(OSError):

@@ -26,7 +26,13 @@ from tests.fuzzing import records
 from tests.fuzzing.frames import Storm
 
 BATCH_CASES = 20_000
-SHARES = {"databases": 0.1, "blobs": 0.05, "progress records": 0.1, "egress records": 0.15}
+SHARES = {
+    "databases": 0.1,
+    "blobs": 0.05,
+    "slots": 0.02,
+    "progress records": 0.1,
+    "egress records": 0.15,
+}
 FRAMES_SHARE = 0.1  # each costs a handshake or two; log entries make up the rest
 
 

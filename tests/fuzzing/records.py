@@ -19,8 +19,9 @@ from splitledger.protocol.entries import Entry, Fact, Mark, Part, Retire, concer
 from splitledger.protocol.ports import DamagedError, Departure
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import Blob, digest
-from splitledger.storage.blobs import BlobFiles, BlobStore, blob_at, blob_path
+from splitledger.storage.blobs import BlobFiles, BlobStore, blob_at, blob_folder, blob_path
 from splitledger.storage.records import SqliteRecords, records_path, set_aside
+from splitledger.storage.slots import slot_paths
 from tests.fuzzing.frames import JOB, RUN
 from tests.fuzzing.mutation import Mutator
 
@@ -71,6 +72,20 @@ async def blobs(folder: Path, chance: random.Random, count: int) -> None:
         assert await files.read(blob) in (None, content)
 
 
+async def slots(folder: Path, chance: random.Random, count: int) -> None:
+    mutator, content = Mutator(chance), chance.randbytes(200)
+    blob = Blob("gradient", "hospital-0_1_2", digest(content))
+    with contextlib.closing(BlobFiles(folder)) as files:
+        await files.write(blob, content)
+    [path] = slot_paths(blob_folder(folder))
+    whole = path.read_bytes()
+    for _ in range(count):
+        path.write_bytes(mutator.raw(whole))
+        with contextlib.closing(BlobFiles(folder)) as files:
+            assert (store := BlobStore(files)).held() in ([], [blob])
+            assert await store.read(blob) in (None, content)
+
+
 async def progress_records(folder: Path, chance: random.Random, count: int) -> None:
     path, open_steps = folder / "history", chance.randbytes(100)
     with contextlib.closing(HistoryFile(path)) as history:
@@ -108,6 +123,7 @@ async def egress_records(folder: Path, chance: random.Random, count: int) -> Non
 ON_DISK = {
     "databases": databases,
     "blobs": blobs,
+    "slots": slots,
     "progress records": progress_records,
     "egress records": egress_records,
 }

@@ -134,19 +134,28 @@ def leases(evidence: Evidence, reading: Reading, _):
 
 
 def _durable_s(life: Life) -> dict[str, float]:
-    """When each blob, named LABEL.DIGEST, was first synced, renamed and synced into its folder."""
-    synced, renamed, durable = set(), {}, {}
-    for line in life.of("synced", "renamed"):
+    """When each blob, named LABEL.DIGEST, was first synced, in a file whose name was synced too."""
+    synced, named, durable = set(), {}, {}
+    made_s, listed_s = defaultdict(float), -math.inf  # of each slot, and of their folder
+    for line in life.of("synced", "renamed", "wrote", "slotted"):
         path = PurePath(line["path"])
-        if line["what"] == "renamed":
+        if line["what"] == "wrote":
+            if line["may_create"]:
+                made_s[path.name] = line["at_s"]
+        elif line["what"] == "slotted":
+            (durable if made_s[path.name] < listed_s else named).setdefault(
+                line["content"], line["at_s"]
+            )
+        elif line["what"] == "renamed":
             if path.parent.name == "blobs" and path.name in synced:
-                renamed[path.stem.partition(".")[2]] = line["at_s"]
+                named[path.stem.partition(".")[2]] = line["at_s"]
         elif path.name != "blobs":
             synced.add(path.name)
         else:
-            for content in [each for each, at_s in renamed.items() if at_s < line["began_s"]]:
+            listed_s = max(listed_s, line["began_s"])
+            for content in [each for each, at_s in named.items() if at_s < line["began_s"]]:
                 durable.setdefault(content, line["at_s"])
-                del renamed[content]
+                del named[content]
     return durable
 
 
@@ -267,18 +276,32 @@ def _needed_until(reading: Reading) -> dict[str, float]:
     return needed
 
 
+def _given_up(life: Life, reading: Reading):
+    """The blobs that a server let go of, each with how much of the log was then on two disks."""
+    slots = {}
+    whats = "removed", "renamed", "slotted", "overwrote", "freed"
+    for line, _, on_two in _replicating(life, reading, *whats):
+        path = PurePath(line.get("path", ""))
+        if line["what"] == "freed":
+            yield f"gradient.{line['content']}", on_two
+        elif line["what"] == "slotted":
+            slots[path.name] = line["content"]
+        elif path.suffix == ".safetensors":
+            yield path.stem, on_two
+        elif (content := slots.pop(path.name, None)) and content not in slots.values():
+            yield f"gradient.{content}", on_two
+
+
 def kept(evidence: Evidence, reading: Reading, _):
     """A blob is deleted, or written over, only once the entry that frees it is on two disks."""
     needed = _needed_until(reading)
     for life in evidence.lives_of("trunk"):
-        for line, _, on_two in _replicating(life, reading, "removed", "renamed"):
-            path = PurePath(line["path"])
-            is_early = path.suffix == ".safetensors" and needed.get(path.stem, 0) > on_two
-            if is_early and f"{path.name} is damaged" not in evidence.said.get(life.node, ""):
-                is_in_no_round = path.stem.startswith("gradient.") and needed[path.stem] == math.inf
+        for name, on_two in _given_up(life, reading):
+            if needed.get(name, 0) > on_two:
+                is_in_no_round = name.startswith("gradient.") and needed[name] == math.inf
                 is_lost = is_in_no_round and not reading.is_finished
                 why = "for an entry which the log has lost" if is_lost else f"at entry {on_two}"
-                yield f"{life.node} gave up {path.stem} {why}"
+                yield f"{life.node} gave up {name} {why}"
 
 
 def memory(evidence: Evidence, *_):

@@ -3,16 +3,18 @@
 import itertools
 import re
 from collections import Counter
+from pathlib import Path
 
 import safetensors.numpy
 
 from tests.independent.evidence import Evidence, digest, keyed
 from tests.independent.reading import Reading
 from tests.independent.retraining import Retraining
+from tests.independent.tap import gradient_in
 
 TRUNK_FILE = re.compile(
     r"|lock|waiting|owner(\.draft)?|records\.(sqlite(-shm|-wal)?|damaged)"
-    r"|(blobs/(gradient|sum|state)\.[^/]+|snapshots/\d+)\.(safetensors|draft)"
+    r"|(blobs/(sum|state)\.[^/]+|snapshots/\d+)\.(safetensors|draft)|blobs/gradient\.\d+\.slot"
 )
 
 
@@ -146,14 +148,20 @@ def replicas(evidence: Evidence, reading: Reading, _):
                 yield f"the {kind} of round {closing.version} is on {whole} disks"
 
 
+def _tensors_in(path: Path) -> dict:
+    if path.suffix == ".slot" and (held := gradient_in(path)):
+        return safetensors.numpy.load(held[1])
+    return safetensors.numpy.load_file(path) if path.suffix == ".safetensors" else {}
+
+
 def trunk_disks(evidence: Evidence, reading: Reading, _):
     """They hold nothing but the log and tensors of the trunk."""
     for server in set(evidence.job.servers) - reading.retired if reading.is_finished else ():
         for name, path in evidence.files[server].items():
             if not TRUNK_FILE.fullmatch(name):
                 yield f"{server} holds {name}"
-            elif name.endswith(".safetensors"):
-                for tensor in safetensors.numpy.load_file(path):
+            else:
+                for tensor in _tensors_in(path):
                     if "trunk." not in tensor and tensor != "optimiser.updates":
                         yield f"{server} holds {tensor} in {name}"
 

@@ -150,13 +150,52 @@ def tap_interpreter(notebook: Notebook) -> None:
         if event in ("socket.connect", "socket.bind", "socket.sendto", "socket.sendmsg"):
             notebook.note(event, address=arguments[1])
         elif event == "open" and arguments[2] & _WRITING and not isinstance(arguments[0], int):
-            notebook.note("wrote", path=os.fspath(arguments[0]))
+            notebook.note(
+                "wrote", path=os.fspath(arguments[0]), may_create=arguments[2] & os.O_CREAT
+            )
         elif event == "os.rename":
             notebook.note("renamed", path=os.fspath(arguments[0]), to=os.fspath(arguments[1]))
         elif event == "os.remove":
             notebook.note("removed", path=os.fspath(arguments[0]))
 
     sys.addaudithook(hear)
+
+
+def gradient_in(slot: Path) -> tuple[str, bytes] | None:
+    """The LABEL.DIGEST and the bytes of the gradient that a slot holds, if that is whole."""
+    stored = slot.read_bytes()
+    if blake3(stored[:112]).digest(16) != stored[112:128]:
+        return None
+    label, content, size = struct.unpack_from("!88s16sQ", stored)
+    data = stored[128 : 128 + size]
+    name = f"{label.decode().rstrip(chr(0))}.{content.hex()}"
+    return (name, data) if blake3(data).digest(16) == content else None
+
+
+def tap_slots(notebook: Notebook) -> None:
+    """A gradient is *slotted* if it lay whole in a slot before a sync of that, which succeeded."""
+    from splitledger.storage.blobs import BlobFiles
+
+    pwrite, fdatasync, remove = os.pwrite, os.fdatasync, BlobFiles.remove
+
+    def tapped_pwrite(descriptor: int, *arguments) -> int:
+        if (path := Path(f"/proc/self/fd/{descriptor}").readlink()).suffix == ".slot":
+            notebook.note("overwrote", path=str(path))
+        return pwrite(descriptor, *arguments)
+
+    def tapped_fdatasync(descriptor: int) -> None:
+        path = Path(f"/proc/self/fd/{descriptor}").readlink()
+        held = path.suffix == ".slot" and gradient_in(path)
+        fdatasync(descriptor)
+        if held:
+            notebook.note("slotted", path=str(path), content=held[0])
+
+    async def tapped_remove(self, blobs) -> None:
+        for blob in (blob for blob in blobs if blob.kind == "gradient"):
+            notebook.note("freed", content=f"{blob.label}.{blob.digest.hex()}")
+        await remove(self, blobs)
+
+    os.pwrite, os.fdatasync, BlobFiles.remove = tapped_pwrite, tapped_fdatasync, tapped_remove
 
 
 def tap_disk(notebook: Notebook) -> None:
@@ -221,6 +260,6 @@ if __name__ == "__main__":
         sys.dont_write_bytecode = True
         own = Notebook(taps / f"{Path(sys.argv[2]).stem}.{time.time_ns()}.jsonl")
         own.note("started", boot=Path("/proc/sys/kernel/random/boot_id").read_text().strip())
-        for tap in (tap_tls, tap_disk, tap_ledger, tap_interpreter):
+        for tap in (tap_tls, tap_disk, tap_slots, tap_ledger, tap_interpreter):
             tap(own)
     cli.main()

@@ -44,7 +44,4 @@ def damage(state: Path, chance: random.Random) -> None:
 
 
 def _link_or_copy(source: str, destination: str) -> None:
-    is_recycled = Path(source).name.startswith("gradient.")  # its file is later written over
-    (os.link if source.endswith(_WRITTEN_ONCE) and not is_recycled else shutil.copy2)(
-        source, destination
-    )
+    (os.link if source.endswith(_WRITTEN_ONCE) else shutil.copy2)(source, destination)

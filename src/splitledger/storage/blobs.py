@@ -1,15 +1,13 @@
-"""Gradients, sums and checkpoints of the trunk: one file each, named by its digest.
+"""Gradients, sums and checkpoints of the trunk, each known by its digest.
 
 `BlobStore` decides what a server holds, and `BlobFiles` only makes the system calls for it. No read
 ever deletes a file. One that cannot be read, or does not match its digest, is *in doubt*: it counts
 as no replica, and stays where it is until it reads well, a good one replaces it or it is dropped.
 
-A gradient lives for about a second, and all are of one size. So the file of one that is dropped is
-kept as a *spare*, and written over: that takes half the processor time of making a new one.
+A sum or a checkpoint is a file that is named by its digest. A gradient lies in a slot: `slots.py`.
 """
 
 import asyncio
-import itertools
 import logging
 from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -21,14 +19,18 @@ import msgspec
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.steps import Blob, digest
 from splitledger.storage.files import make_folder, sync_folder, write_durably
+from splitledger.storage.slots import Slots
 
 log = logging.getLogger(__name__)
 
-_MOST_SPARES = 64
+
+def blob_folder(state: Path) -> Path:
+    return state / "blobs"
 
 
 def blob_path(state: Path, blob: Blob) -> Path:
-    return state / "blobs" / f"{blob.kind}.{blob.label}.{blob.digest.hex()}.safetensors"
+    """Of a sum or a checkpoint."""
+    return blob_folder(state) / f"{blob.kind}.{blob.label}.{blob.digest.hex()}.safetensors"
 
 
 def blob_at(path: Path) -> Blob | None:
@@ -36,10 +38,10 @@ def blob_at(path: Path) -> Blob | None:
     try:
         kind, label, content, _ = path.name.split(".")
         blob = msgspec.convert((kind, label, bytes.fromhex(content)), Blob)
-        _ = blob.step if blob.kind == "gradient" else int(blob.label)
+        int(blob.label)
     except (ValueError, msgspec.ValidationError):
         return None
-    return blob if path.suffix == ".safetensors" else None
+    return blob if path.suffix == ".safetensors" and kind != "gradient" else None
 
 
 class Medium(Protocol):
@@ -52,7 +54,7 @@ class Medium(Protocol):
         """What is there, and its digest, which takes too long to make on the event loop."""
 
     async def write(self, blob: Blob, data: Buffer) -> None:
-        """Durable on return, and all or nothing. `data` must match the digest."""
+        """Durable on return, and harms no replica that is there. `data` must match the digest."""
 
     async def remove(self, blobs: Sequence[Blob]) -> None:
         """As far as it can. What is left is found again at the next start."""
@@ -114,53 +116,48 @@ class BlobFiles:
 
     def __init__(self, state: Path) -> None:
         self._state = state
-        self._folder = make_folder(state / "blobs")
+        self._folder = make_folder(blob_folder(state))
         self._threads = ThreadPoolExecutor(8, "blobs")
-        self._spares: list[Path] = []
-        self._spare_numbers = itertools.count()
         sync_folder(self._folder)  # a process that was killed may have left names unsynced
         for draft in self._folder.glob("*.draft"):
             draft.unlink()
+        self._slots = Slots(self._folder, self._threads)
 
     def found(self) -> Iterable[Blob]:
-        return filter(None, map(blob_at, self._folder.iterdir()))
+        return [*filter(None, map(blob_at, self._folder.iterdir())), *self._slots.found()]
 
     async def read(self, blob: Blob) -> tuple[bytes, bytes]:
+        if blob.kind == "gradient":
+            return await self._slots.read(blob)
         return await asyncio.wrap_future(self._threads.submit(self._read, blob))
 
     async def write(self, blob: Blob, data: Buffer) -> None:
-        spare = self._spares.pop() if self._spares and blob.kind == "gradient" else None
-        await asyncio.wrap_future(self._threads.submit(self._write, blob, data, spare))
+        if blob.kind == "gradient":
+            await self._slots.write(blob, data)
+        else:
+            await asyncio.wrap_future(self._threads.submit(self._write, blob, data))
 
     async def remove(self, blobs: Sequence[Blob]) -> None:
-        gradients = [blob for blob in blobs if blob.kind == "gradient"]
-        recycled = gradients[: max(0, _MOST_SPARES - len(self._spares))]
-        spares = await asyncio.wrap_future(self._threads.submit(self._remove, blobs, recycled))
-        self._spares += spares
+        await self._slots.remove(blobs)
+        if files := [blob for blob in blobs if blob.kind != "gradient"]:
+            await asyncio.wrap_future(self._threads.submit(self._remove, files))
+
+    def close(self) -> None:
+        """Waits for the writes under way, which must not land in a successor's slots."""
+        self._threads.shutdown()
 
     def _read(self, blob: Blob) -> tuple[bytes, bytes]:
         data = blob_path(self._state, blob).read_bytes()
         return data, digest(data)
 
-    def _write(self, blob: Blob, data: Buffer, spare: Path | None) -> None:
+    def _write(self, blob: Blob, data: Buffer) -> None:
         if digest(data) != blob.digest:
             raise OSError(f"{blob.kind} {blob.label} does not match its digest")
-        write_durably(blob_path(self._state, blob), data, spare)
+        write_durably(blob_path(self._state, blob), data)
 
-    def _remove(self, blobs: Sequence[Blob], recycled: list[Blob]) -> list[Path]:
-        folder, spares = self._folder, []
+    def _remove(self, blobs: Sequence[Blob]) -> None:
         for blob in blobs:
-            path = blob_path(self._state, blob)
             try:
-                if blob in recycled:
-                    name = f"gradient.spare-{next(self._spare_numbers)}.draft"
-                    spares.append(path.rename(folder / name))
-                else:
-                    path.unlink(missing_ok=True)
+                blob_path(self._state, blob).unlink(missing_ok=True)
             except OSError as error:
                 log.warning("could not delete a blob: %s", error)
-        try:
-            sync_folder(folder)  # or after a loss of power, new contents might have an old name
-        except OSError:
-            return []
-        return spares

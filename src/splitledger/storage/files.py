@@ -20,16 +20,13 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 
-def write_durably(path: Path, data: Buffer, spare: Path | None = None) -> None:
-    """Replaces `path` whole or not at all. A `spare` file that nobody needs is written over."""
+def write_durably(path: Path, data: Buffer) -> None:
+    """Replaces `path` whole or not at all."""
     draft = path.with_suffix(".draft")
     try:
-        if spare:
-            with contextlib.suppress(FileNotFoundError):
-                spare.rename(draft)
-        with os.fdopen(os.open(draft, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
+        with draft.open("wb") as file:
             file.write(data)
-            file.truncate()
+            file.flush()
             os.fsync(file.fileno())
         draft.replace(path)
     except OSError:

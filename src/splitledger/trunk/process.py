@@ -65,7 +65,8 @@ async def run_server(config: NodeConfig) -> None:
                 members, network.trust.revocations.guard(credentials.client_context())
             )
             stack.push_async_callback(ledger.close)
-            blobs, parts = BlobStore(BlobFiles(state)), PartFiles(state, waits)
+            files = stack.enter_context(contextlib.closing(BlobFiles(state)))
+            blobs, parts = BlobStore(files), PartFiles(state, waits)
             ports = ServerPorts(network, ledger, records, blobs, parts, passes, rounds, waits)
             credits = config.credits or 2 * config.threads
             server = TrunkServer(config.name, config.run, job, terms, model, credits, ports)

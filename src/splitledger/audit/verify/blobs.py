@@ -30,10 +30,24 @@ def check_blobs(folder: RunFolder, log: Log, findings: Findings) -> None:
                 findings.problems.append(f"{path} does not have the digest in its name")
 
     check_replicas(log, replicas, len(servers), log.is_settled, findings)
-    if unheld := [saved for saved in log.state.unapplied if not replicas[saved.save.blob]]:
+    _check_gradients(folder, log, servers, findings)
+
+
+def _check_gradients(folder: RunFolder, log: Log, servers: list[str], findings: Findings) -> None:
+    """Of those that are in no round yet. A slot that names any other is free, and may be torn."""
+    needed = {saved.save.blob for saved in log.state.unapplied}
+    slots = {name: disks.check_slots(folder.state(name), needed) for name in servers}
+    problems = []
+    for saved in log.state.unapplied:
+        what = f"the trunk gradient of step {saved.save.step.id.text(log.run)}"
+        is_whole = {name: slots[name].get(saved.save.blob) for name in servers}
+        damaged = (name for name in saved.save.shard if is_whole.get(name) is False)
+        problems += [(saved, f"{what} is damaged on {name}") for name in damaged]
+        if not any(is_whole.values()):
+            problems.append((saved, f"{what} {_LOST}"))
+    if problems:
         applied = read_facts(folder).state.applied  # a live run may have summed them meanwhile
-        steps = (saved.save.step.id.text(log.run) for saved in unheld if saved.index >= applied)
-        findings.problems += [f"the trunk gradient of step {step} {_LOST}" for step in steps]
+        findings.problems += [problem for saved, problem in problems if saved.index >= applied]
 
 
 def check_replicas(

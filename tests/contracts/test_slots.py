@@ -1,0 +1,149 @@
+"""What becomes of gradients in their slots, when writes tear, syncs fail and bits flip."""
+
+import asyncio
+import errno
+import os
+import time
+from pathlib import Path
+from unittest import mock
+
+import pytest
+
+from splitledger.protocol.steps import Blob, digest
+from splitledger.storage.blobs import BlobFiles, blob_folder
+from splitledger.storage.slots import HEADER_BYTES, MOST_FREE_SLOTS, slot_paths
+from tests.contracts.benches import RealBench, on_real
+
+
+def gradient(sequence: int, size_bytes: int = 40) -> tuple[Blob, bytes]:
+    data = bytes([sequence + 1]) * size_bytes
+    return Blob("gradient", f"hospital-0_1_{sequence}", digest(data)), data
+
+
+OLD, OLD_DATA = gradient(0, 80)
+NEW, NEW_DATA = gradient(1)
+
+
+def slots_of(bench: RealBench) -> list[Path]:
+    return slot_paths(blob_folder(bench.folder))
+
+
+@on_real
+async def test_a_slot_that_is_used_again_costs_one_sync(bench: RealBench) -> None:
+    blobs, synced = bench.blobs(), []
+
+    def note(descriptor: int) -> None:
+        path = Path(f"/proc/self/fd/{descriptor}").readlink()
+        synced.append("folder" if path.is_dir() else path.read_bytes()[HEADER_BYTES:][:40])
+
+    with mock.patch("os.fsync", note), mock.patch("os.fdatasync", note):
+        await blobs.write(OLD, OLD_DATA)
+        await blobs.drop([OLD])
+        await blobs.write(NEW, NEW_DATA)
+    assert synced == [OLD_DATA[:40], "folder", NEW_DATA]
+    assert len(slots_of(bench)) == 1
+    for each in (blobs, bench.blobs()):
+        assert (each.held(), await each.read(NEW)) == ([NEW], NEW_DATA)
+
+
+@on_real
+async def test_gradients_that_linger_keep_their_slots_and_few_stay_free(bench: RealBench) -> None:
+    blobs, many = bench.blobs(), dict(map(gradient, range(1, MOST_FREE_SLOTS + 9)))
+    await blobs.write(OLD, OLD_DATA)
+    for _ in range(2):
+        await asyncio.gather(*map(blobs.write, many, many.values()))
+        assert [await blobs.read(blob) for blob in many] == list(many.values())
+        await blobs.drop(list(many))
+        assert len(slots_of(bench)) == 1 + MOST_FREE_SLOTS
+    again = bench.blobs()
+    await again.drop([blob for blob in again.held() if blob != OLD])
+    await again.write(NEW, NEW_DATA)
+    assert (await again.read(OLD), len(slots_of(bench))) == (OLD_DATA, 1 + MOST_FREE_SLOTS)
+
+
+@on_real
+async def test_a_write_torn_anywhere_gives_nothing_wrong(bench: RealBench) -> None:
+    blobs, (kept, kept_data) = bench.blobs(), gradient(2)
+    await blobs.write(OLD, OLD_DATA)
+    [path] = slots_of(bench)
+    before = path.read_bytes()
+    await blobs.write(kept, kept_data)
+    await blobs.drop([OLD])
+    await blobs.write(NEW, NEW_DATA)
+    after = path.read_bytes()
+    for at in range(0, len(after), 4):
+        for torn in (after[:at] + before[at:], before[:at] + after[at:], after[:at]):
+            path.write_bytes(torn)
+            again = bench.blobs()
+            for blob in again.held():
+                assert (data := await again.read(blob)) is None or digest(data) == blob.digest
+            assert again.holds(kept) and set(again.held()) <= {OLD, NEW, kept}
+
+
+@on_real
+async def test_a_write_that_fails_leaves_nothing_and_harms_no_replica(bench: RealBench) -> None:
+    blobs = bench.blobs()
+    await blobs.write(OLD, OLD_DATA)
+    failure = {"side_effect": OSError(errno.EIO, "I/O")}
+    calls = {"os.fdatasync": failure, "os.fsync": failure, "os.pwrite": {"return_value": 1}}
+    for call, how in calls.items():
+        for blob, data in (OLD, OLD_DATA), (NEW, NEW_DATA):
+            with mock.patch(call, **how), pytest.raises(OSError):
+                await blobs.write(blob, data)
+    with pytest.raises(OSError, match="does not match"):
+        await blobs.write(NEW, OLD_DATA)
+    for each in (blobs, bench.blobs()):
+        assert (each.held(), await each.read(OLD)) == ([OLD], OLD_DATA)
+
+
+@pytest.mark.parametrize("spoilt", [0, 1])
+def test_of_two_slots_with_one_gradient_the_whole_one_is_read(tmp_path: Path, spoilt: int) -> None:
+    async def test(bench: RealBench) -> None:
+        blobs = bench.blobs()
+        for _ in range(5):
+            await blobs.write(OLD, OLD_DATA)
+        paths = slots_of(bench)
+        assert len(paths) == 2
+        paths[spoilt].write_bytes(paths[spoilt].read_bytes()[:-1])
+        assert await bench.blobs().read(OLD) == OLD_DATA
+
+    RealBench(tmp_path).run(test)
+
+
+@pytest.mark.parametrize("at", [3, HEADER_BYTES + 3])
+def test_a_damaged_slot_is_not_written_over(tmp_path: Path, at: int) -> None:
+    async def test(bench: RealBench) -> None:
+        await bench.blobs().write(OLD, OLD_DATA)
+        [path] = slots_of(bench)
+        damaged = bytearray(path.read_bytes())
+        damaged[at] ^= 1
+        path.write_bytes(damaged)
+        blobs = bench.blobs()
+        assert (await blobs.read(OLD), blobs.holds(OLD)) == (None, False)
+        await blobs.write(NEW, NEW_DATA)
+        await blobs.write(OLD, OLD_DATA)
+        assert (path.read_bytes(), await blobs.read(OLD)) == (damaged, OLD_DATA)
+
+    RealBench(tmp_path).run(test)
+
+
+@on_real
+async def test_a_slot_outlasts_a_read_that_fails(bench: RealBench) -> None:
+    blobs = bench.blobs()
+    await blobs.write(OLD, OLD_DATA)
+    with mock.patch("os.pread", side_effect=OSError(errno.EIO, "I/O")):
+        assert (await blobs.read(OLD), blobs.doubts(OLD)) == (None, True)
+        with pytest.raises(OSError):  # the node starts again, and does not take it for absent
+            bench.blobs()
+    assert (await blobs.read(OLD), await bench.blobs().read(OLD)) == (OLD_DATA, OLD_DATA)
+
+
+@on_real
+async def test_no_write_lands_after_closing(bench: RealBench) -> None:
+    files, pwrite = BlobFiles(bench.folder), os.pwrite
+    with mock.patch("os.pwrite", lambda *arguments: time.sleep(0.05) or pwrite(*arguments)):
+        writing = asyncio.create_task(files.write(OLD, OLD_DATA))
+        await asyncio.sleep(0)
+        files.close()
+        assert bench.blobs().held() == [OLD]
+        await writing
