@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from splitledger.audit import disks
 from splitledger.audit.log import read_facts
 from splitledger.audit.replay import tasks
-from splitledger.audit.verify.folder import verify
+from splitledger.audit.verify.command import verify
 from splitledger.concurrency import Waits, race
 from splitledger.config.folder import RunFolder
 from splitledger.data.opening import open_hospital
@@ -117,7 +117,7 @@ class Forger:
         job, values = self.log.job, {}
         secrets = {name: disks.secret_of(self.folder, name) for name in job.hospitals}
         models = {name: open_hospital(job, name, secret) for name, secret in secrets.items()}
-        performer = tasks.Performer(self.folder, job.servers, Trunk(job), models, secrets)
+        performer = tasks.Performer(Trunk(job), models, secrets)
         for task in tasks.plan(self.log, gone=set()):
             _, made = performer.perform(encode(task), [values[name] for name in task.needs])
             values |= zip(task.makes, made, strict=True)

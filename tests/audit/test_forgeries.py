@@ -6,9 +6,9 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from splitledger.audit.replay.folder import Replayed, replay
+from splitledger.audit.replay.command import Replayed, replay
 from splitledger.audit.snapshots import load_snapshot
-from splitledger.audit.verify.folder import verify
+from splitledger.audit.verify.command import verify
 from splitledger.errors import BadInputError, FatalError
 from splitledger.protocol.entries import TRUNK, Closed, Refuse, Retire, Saved
 from splitledger.protocol.state import State

@@ -5,13 +5,14 @@ The commands:
     log.py        `log`: the run's log, from which every check starts
     verify/       `verify`: do all records tell one story, which keeps the promises?
     replay/       `replay`: are the weights those that the log leads to?
-    kits/         those three on separate machines, where each party has only its own kit
     egress.py     `egress`: what has left a hospital?
     leakage/      `leakage`: what could a curious trunk server find out?
     baseline.py   `baseline`: the same network, trained in one process
 
 What they share:
 
+    sources/      a folder with everything in it, or one party's kit and the live servers
+    findings.py   problems and notes
     disks.py      the nodes' records, read without changing them
     snapshots.py  a snapshot, loaded only if the log vouches for it
     models.py     bottom, trunk and head, joined in one process

@@ -4,9 +4,9 @@ Any of it may be missing or damaged, so each reader says how it tells of that.
 """
 
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import msgspec
 
@@ -22,6 +22,16 @@ from splitledger.storage.records import RecordReader, records_path
 from splitledger.storage.slots import read_content, read_header, slot_paths
 
 T = TypeVar("T")
+
+
+class HospitalDisk(NamedTuple):
+    history: bytes = b""
+    checkpoint: HospitalState | DamagedError | None = None
+    parts: Sequence[int] = ()  # the snapshots of which it has a part
+
+    @property
+    def is_done(self) -> bool:
+        return isinstance(self.checkpoint, HospitalState) and self.checkpoint.scored
 
 
 def read_file(path: Path) -> bytes | None:
@@ -89,10 +99,11 @@ def read_markers(state: Path) -> Iterator[HospitalState]:
             yield msgspec.msgpack.decode(stored, type=HospitalState)
 
 
-def parts_held(state: Path) -> list[int]:
-    """The snapshots of which a node has a part."""
+def read_hospital(folder: RunFolder, name: str) -> HospitalDisk:
+    history, state = read_file(folder.history(name)) or b"", folder.state(name)
     paths = part_path(state, 0).parent.glob("*.safetensors")
-    return sorted(int(path.stem) for path in paths if path.stem.isdecimal())
+    parts = sorted(int(path.stem) for path in paths if path.stem.isdecimal())
+    return HospitalDisk(history, read_hospital_state(state), parts)
 
 
 def secret_of(folder: RunFolder, hospital: str) -> bytes:

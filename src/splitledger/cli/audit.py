@@ -26,13 +26,14 @@ _MOST_SHOWN = 20
 @app.command(rich_help_panel=_PANEL)
 def log(folder: Folder, as_json: AsJson = False) -> None:
     """Print the decided steps, in the log's order."""
+    from splitledger.audit.findings import Findings
     from splitledger.audit.log import decided_steps, read_facts
+    from splitledger.audit.sources.servers import TrunkServers
 
     run = RunFolder(folder)
-    if run.lone_node() and run.node_file(OPERATOR).exists():
-        from splitledger.audit.kits.checks import read_log
-
-        facts = read_log(run)
+    if (owner := run.lone_node()) and run.node_file(OPERATOR).exists():
+        with TrunkServers(owner) as servers:
+            facts = servers.read_log(Findings())
     else:
         facts = read_facts(run)
     for step in decided_steps(facts):
@@ -54,11 +55,10 @@ def verify(
 ) -> None:
     """Check the run's records against every promise."""
     numerics.pin()
-    from splitledger.audit.kits.checks import verify_kit
-    from splitledger.audit.verify.folder import verify
+    from splitledger.audit.verify.command import verify
 
     run = RunFolder(folder)
-    log, findings = verify_kit(run, history_lost) if run.lone_node() else verify(run)
+    log, findings = verify(run, history_lost)
     if as_json:
         print(json.dumps({"finished": log.state.finished, **vars(findings)}))
     else:
@@ -84,15 +84,12 @@ def replay(
 ) -> None:
     """Train again from the seed and the log, and compare every party's weights bit for bit."""
     numerics.pin()
-    from splitledger.audit.kits.checks import replay_kit
-    from splitledger.audit.replay.folder import replay
+    from splitledger.audit.replay.command import replay
 
     run, began_s = RunFolder(folder), time.monotonic()
+    is_kit = bool(run.lone_node())
     with _progress_bar("replaying") as show:
-        if is_kit := run.lone_node():
-            result = replay_kit(run, show)
-        else:
-            result = replay(run, workers or len(os.sched_getaffinity(0)), show)
+        result = replay(run, workers or len(os.sched_getaffinity(0)), show)
     if as_json:
         print(json.dumps(result.parties))
     else:

@@ -133,7 +133,7 @@ def _exported(model: "TrainedModel", trunk_part: bytes, out: Path | None) -> tup
 def _hand_out_trunk(operator: NodeConfig, number: int | None, out: Path | None) -> None:
     from splitledger.results.places import fetch_trunk_part
 
-    number, part = asyncio.run(fetch_trunk_part(operator, number))
+    number, part = fetch_trunk_part(operator, number)
     with _writing(path := out or Path(f"trunk-snapshot-{number}.safetensors"), "wb") as file:
         file.write(part)
     print("Wrote the trunk's part. A hospital that is sent it joins it to its own with")

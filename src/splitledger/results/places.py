@@ -4,10 +4,10 @@ A kit has one node's file, and reaches the trunk through the servers. A folder w
 run's, or kits copied over each other: there the user names a hospital, and the disks are at hand.
 """
 
-import contextlib
 from pathlib import Path
 
-from splitledger.audit.kits.servers import TrunkServers
+from splitledger.audit.findings import Findings
+from splitledger.audit.sources.servers import TrunkServers
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.node import NodeConfig, role_of
 from splitledger.errors import BadInputError
@@ -51,9 +51,9 @@ def has_stopped(folder: RunFolder) -> bool:
         return True
 
 
-async def fetch_trunk_part(operator: NodeConfig, number: int | None) -> tuple[int, bytes]:
+def fetch_trunk_part(operator: NodeConfig, number: int | None) -> tuple[int, bytes]:
     """The snapshot's number and the trunk's part of it, which only an operator may ask for."""
-    with contextlib.closing(TrunkServers(operator.own_job(), operator)) as servers:
-        number, snapshot = choose((await servers.read_log()).state.snapshots, number)
+    with TrunkServers(operator) as servers:
+        number, snapshot = choose(servers.read_log(Findings()).state.snapshots, number)
         assert snapshot.trunk_blob is not None
-        return number, await servers.fetch(snapshot.trunk_blob)
+        return number, servers.fetch(snapshot.trunk_blob)

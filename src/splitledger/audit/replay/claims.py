@@ -9,12 +9,13 @@ from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from splitledger.audit import disks
+from splitledger.audit.disks import HospitalDisk
 from splitledger.audit.log import Log
 from splitledger.audit.replay.tasks import gradients_of, served_at, state_of, sum_through
+from splitledger.audit.sources.source import Source
 from splitledger.config.folder import RunFolder
 from splitledger.hospital.state import HospitalState
 from splitledger.protocol.entries import TRUNK, Closed, Filed, Saved
-from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.steps import digest, private_digest
 from splitledger.storage.blobs import blob_path
 from splitledger.storage.files import part_path
@@ -27,11 +28,11 @@ class Claim(NamedTuple):
     what: str  # who claims it, in words
 
 
-def in_log(log: Log, gone: set[str]) -> Iterator[Claim]:
+def in_log(log: Log) -> Iterator[Claim]:
     for item in log.items:
         at = f"at position {item.position} of the log"
         match item.fact:
-            case Saved(save=save, index=index) if save.step.id.hospital not in gone:
+            case Saved(save=save, index=index):
                 step = f"step {save.step.id.text(log.run)} (batch {save.step.batch}, {at})"
                 private, shared = gradients_of(index)
                 yield Claim(private, save.private_digest, f"{step}: the hospital's gradient")
@@ -42,43 +43,42 @@ def in_log(log: Log, gone: set[str]) -> Iterator[Claim]:
                 yield Claim(served_at(version), closing.served_digest, f"{name}: its trunk")
                 if kept := closing.state_digest:
                     yield Claim(state_of(TRUNK, version), kept, f"{name}: its checkpoint")
-            case Filed(part=part) if part.party not in gone:
+            case Filed(part=part):
                 what = f"snapshot {part.snapshot} ({at}): the part of {part.party}"
-                yield Claim(_part_of(log, part.snapshot, part.party), part.digest, what)
+                yield Claim(part_of(log, part.snapshot, part.party), part.digest, what)
 
 
-def on_hospital(
-    folder: RunFolder,
-    log: Log,
-    name: str,
-    secret: bytes,
-    hospital_state: HospitalState | DamagedError | None,
-    parts: list[int],
-) -> Iterator[Claim]:
+def on_disk(source: Source, node: str) -> Iterator[Claim]:
+    if disk := source.hospitals.get(node):
+        return _on_hospital(source.folder, source.log, node, disk)
+    return _on_server(source.folder, source.log, node)
+
+
+def _on_hospital(folder: RunFolder, log: Log, name: str, disk: HospitalDisk) -> Iterator[Claim]:
     """Its parts of snapshots, and then the weights in its checkpoint, the newest last."""
-    state = folder.state(name)
+    state, secret, checkpoint = folder.state(name), disks.secret_of(folder, name), disk.checkpoint
     due = [number for number, each in enumerate(log.state.snapshots) if name in each.parts]
-    for snapshot in due if log.is_settled else parts:
+    for snapshot in due if log.is_settled else disk.parts:
         data = disks.read_file(path := part_path(state, snapshot))
         found = None if data is None else private_digest(secret, data)
-        yield Claim(_part_of(log, snapshot, name), found, f"{name}: {path}")
+        yield Claim(part_of(log, snapshot, name), found, f"{name}: {path}")
     what = f"{name}: the checkpoint in {records_path(state)}"
     last = state_of(name, log.state.accounts[name].batches.saved)
-    if isinstance(hospital_state, HospitalState):
-        for back, weights in enumerate(hospital_state.states, start=1 - len(hospital_state.states)):
-            value = state_of(name, hospital_state.applied + back)
+    if isinstance(checkpoint, HospitalState):
+        for back, weights in enumerate(checkpoint.states, start=1 - len(checkpoint.states)):
+            value = state_of(name, checkpoint.applied + back)
             yield Claim(value, private_digest(secret, weights), what)
-        if log.is_settled and state_of(name, hospital_state.applied) != last:
-            yield Claim(last, private_digest(secret, hospital_state.states[-1]), what)
-    elif hospital_state or log.is_settled:
+        if log.is_settled and state_of(name, checkpoint.applied) != last:
+            yield Claim(last, private_digest(secret, checkpoint.states[-1]), what)
+    elif checkpoint or log.is_settled:
         yield Claim(last, None, what)
 
 
-def on_server(folder: RunFolder, log: Log, name: str) -> Iterator[Claim]:
+def _on_server(folder: RunFolder, log: Log, name: str) -> Iterator[Claim]:
     """Its parts of snapshots and, until the run has settled, its newest checkpoint."""
     state, snapshots = folder.state(name), log.state.snapshots
     filed = [number for number, snapshot in enumerate(snapshots) if snapshot.trunk_blob]
-    paths = [(_part_of(log, number, TRUNK), part_path(state, number)) for number in filed]
+    paths = [(part_of(log, number, TRUNK), part_path(state, number)) for number in filed]
     if not log.is_settled:
         blobs = filter(None, (closed.round.state_blob for closed in log.facts(Closed)))
         kept = [(state_of(TRUNK, int(blob.label)), blob_path(state, blob)) for blob in blobs]
@@ -89,7 +89,7 @@ def on_server(folder: RunFolder, log: Log, name: str) -> Iterator[Claim]:
             yield Claim(value, None if data is None else digest(data), f"{name}: {path}")
 
 
-def _part_of(log: Log, snapshot: int, party: str) -> str:
+def part_of(log: Log, snapshot: int, party: str) -> str:
     """Names the weights that belong in a part. No task makes those of a snapshot never marked."""
     is_marked = snapshot < len(log.state.snapshots)
     updates = log.updates_at(snapshot, party) if is_marked else None

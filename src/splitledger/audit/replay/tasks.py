@@ -2,7 +2,7 @@
 
 The log says which versions each step read, so a step need wait for nothing else. Only the rounds
 and each hospital's updates form chains. No task reads anything that the run computed, except
-`Recall`, which stands in for the steps of a hospital that is gone.
+`Recall`, which stands in for the steps of a hospital that is gone, or for pruned history.
 """
 
 import collections
@@ -13,10 +13,8 @@ from typing import assert_never
 
 import msgspec
 
-from splitledger.audit.disks import find_blob
 from splitledger.audit.log import Log
 from splitledger.audit.models import train_step
-from splitledger.config.folder import RunFolder
 from splitledger.protocol.entries import TRUNK, Closed, Saved, Tagged, encode
 from splitledger.protocol.models import HospitalModel, NonFiniteError, RoundFacts, TrunkModel
 from splitledger.protocol.rounds import by_partial_aggregator
@@ -74,7 +72,7 @@ class Add(_Task, frozen=True):
 
 
 class Recall(_Task, frozen=True):
-    """Takes a round's sum from a server's disk."""
+    """Takes a round's sum or checkpoint from a server. No worker does this."""
 
     blob: Blob
 
@@ -85,8 +83,9 @@ class Advance(_Task, frozen=True):
     facts: RoundFacts
 
 
-Task = Start | Pass | Update | Add | Recall | Advance
-_decode_task = msgspec.msgpack.Decoder(Task).decode
+_Computing = Start | Pass | Update | Add | Advance
+Task = _Computing | Recall
+_decode_task = msgspec.msgpack.Decoder(_Computing).decode
 decode_digests = msgspec.msgpack.Decoder(list[bytes]).decode
 
 
@@ -99,8 +98,12 @@ def rounds_with_steps(log: Log) -> Iterator[tuple[Closed | None, list[Saved]]]:
     yield None, saved[start:]
 
 
-def plan(log: Log, gone: set[str]) -> Iterator[Task]:
-    yield Start(TRUNK, (), (state_of(TRUNK, 0), served_at(0)))
+def plan(log: Log, gone: set[str], first: int = 0) -> Iterator[Task]:
+    """It can begin at a `first` version other than 0 only if all the hospitals are `gone`."""
+    if kept := first and log.facts(Closed)[first - 1].round.state_blob:
+        yield Recall(TRUNK, (), (state_of(TRUNK, first),), kept)
+    else:
+        yield Start(TRUNK, (), (state_of(TRUNK, 0), served_at(0)))
     yield from (
         Start(name, (), (state_of(name, 0),)) for name in log.job.hospitals if name not in gone
     )
@@ -110,7 +113,7 @@ def plan(log: Log, gone: set[str]) -> Iterator[Task]:
             if (hospital := saved.save.step.id.hospital) not in gone:
                 yield from _step(saved, applied[hospital])
                 applied[hospital] += 1
-        if closed:
+        if closed and closed.round.version > first:
             version, total = closed.round.version, sum_through(steps[-1].index)
             if any(saved.save.step.id.hospital in gone for saved in steps):
                 yield Recall(TRUNK, (), (total,), closed.round.sum_blob)
@@ -152,14 +155,12 @@ def _additions(weights: dict[str, float], result: str) -> Iterator[Add]:
 class Performer:
     """Does tasks in a worker, and replies with the digest of each value made, as the log has it."""
 
-    _folder: RunFolder
-    _servers: list[str]
     _trunk: TrunkModel
     _hospitals: dict[str, HospitalModel]
     _secrets: dict[str, bytes]
 
     def perform(self, encoded: bytes, needed: list[bytes]) -> tuple[bytes, list[bytes]]:
-        task: Task = _decode_task(encoded)
+        task: _Computing = _decode_task(encoded)
         # An empty value stands for one that could not be made, as does all that follows from it.
         made = [b""] * len(task.makes)
         if all(needed):
@@ -170,7 +171,7 @@ class Performer:
             digests[0] = private_digest(self._secrets[task.party], made[0])
         return encode(digests), made
 
-    def _make(self, task: Task, needed: list[bytes]) -> list[bytes]:
+    def _make(self, task: _Computing, needed: list[bytes]) -> list[bytes]:
         trunk = self._trunk
         match task:
             case Start() if task.party == TRUNK:
@@ -186,8 +187,6 @@ class Performer:
                 total = needed[0] if len(needed) > len(task.weights) else None
                 gradients = needed[-len(task.weights) :]
                 return [trunk.add(total, list(zip(task.weights, gradients, strict=True)))]
-            case Recall():
-                return [find_blob(self._folder, self._servers, task.blob) or b""]
             case Advance():
                 state = trunk.advance(needed[0], needed[1], task.facts)
                 return [state, trunk.served(state)]

@@ -19,33 +19,27 @@ import selectors
 import signal
 import socket
 from collections.abc import Callable, Iterator, Sequence
-from typing import Generic, Protocol, TypeVar
 
+from splitledger.audit.replay.tasks import Task
 from splitledger.errors import FatalError
+from splitledger.protocol.entries import encode
 
 _AHEAD_TASKS = 24  # for each worker
 _MESSAGE_BYTES = 1 << 16
 _MOST_VALUES = 64  # that one task may need or make
 
 
-class Task(Protocol):
-    @property
-    def needs(self) -> Sequence[str]: ...
-
-    @property
-    def makes(self) -> Sequence[str]: ...
-
-
-T = TypeVar("T", bound=Task)
-
 # In a worker: from an encoded task and the values that it needs, to a reply and those it makes.
 Perform = Callable[[bytes, list[bytes]], tuple[bytes, list[bytes]]]
 
 
 def run_tasks(
-    tasks: Sequence[T], encode: Callable[[T], bytes], perform: Perform, workers: int
-) -> Iterator[tuple[T, bytes]]:
-    """Yields each task with its reply, as they finish."""
+    tasks: Sequence[Task], recall: Callable[[Task], bytes | None], perform: Perform, workers: int
+) -> Iterator[tuple[Task, bytes]]:
+    """Yields each task that a worker finishes, with its reply.
+
+    A task for which `recall` has the value needs no worker: this process has the connections.
+    """
     with (
         _forked(perform, workers) as idle,
         selectors.DefaultSelector() as selector,
@@ -56,6 +50,9 @@ def run_tasks(
             selector.register(worker, selectors.EVENT_READ, worker)
         while True:
             while idle and (number := schedule.take()) is not None:
+                if (value := recall(tasks[number])) is not None:
+                    schedule.finish(number, [_in_memory(value)])
+                    continue
                 running[worker := idle.pop()] = number
                 socket.send_fds(worker, [encode(tasks[number])], schedule.needed_by(number))
             if not running:
@@ -69,10 +66,10 @@ def run_tasks(
                 yield tasks[number], reply
 
 
-class _Schedule(Generic[T]):
+class _Schedule:
     """Which tasks are ready, by their numbers in the list, and which values are still needed."""
 
-    def __init__(self, tasks: Sequence[T], ahead: int) -> None:
+    def __init__(self, tasks: Sequence[Task], ahead: int) -> None:
         self._tasks = tasks
         self._ahead = ahead
         self._readers = collections.Counter(name for task in tasks for name in task.needs)

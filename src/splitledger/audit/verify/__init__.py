@@ -1,7 +1,7 @@
 """Checks all that a run has left against the promises, without computing a step.
 
 The log is one witness among several. The others were each written apart from it, and all must tell
-the same story. `folder.py` calls one module for each:
+the same story. `command.py` calls one module for each:
 
     promises.py     the log's own facts
     histories.py    what each hospital submitted and was told

@@ -11,8 +11,8 @@ from pathlib import Path
 import msgspec
 
 from splitledger.audit import disks
+from splitledger.audit.findings import Findings
 from splitledger.audit.log import Log
-from splitledger.audit.verify.findings import Findings
 from splitledger.config.folder import RunFolder
 from splitledger.protocol.entries import Closed, Marked, encode
 from splitledger.protocol.ports import DamagedError

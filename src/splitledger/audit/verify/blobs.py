@@ -5,8 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from splitledger.audit import disks
+from splitledger.audit.findings import Findings
 from splitledger.audit.log import Log, read_facts
-from splitledger.audit.verify.findings import Findings
 from splitledger.config.folder import RunFolder
 from splitledger.protocol.entries import Closed
 from splitledger.protocol.rounds import checkpoint_of
@@ -29,7 +29,7 @@ def check_blobs(folder: RunFolder, log: Log, findings: Findings) -> None:
             elif found is not None and path.exists():  # a live server may have dropped it meanwhile
                 findings.problems.append(f"{path} does not have the digest in its name")
 
-    check_replicas(log, replicas, len(servers), log.is_settled, findings)
+    check_replicas(log, replicas, len(servers), findings)
     _check_gradients(folder, log, servers, findings)
 
 
@@ -51,11 +51,7 @@ def _check_gradients(folder: RunFolder, log: Log, servers: list[str], findings: 
 
 
 def check_replicas(
-    log: Log,
-    replicas: collections.Counter[Blob],
-    servers: int,
-    is_settled: bool,
-    findings: Findings,
+    log: Log, replicas: collections.Counter[Blob], servers: int, findings: Findings
 ) -> None:
     """Each sum and checkpoint that is not pruned must be on three of the `servers`, or all."""
     first = checkpoint_of(log.state.pruned)
@@ -71,7 +67,7 @@ def check_replicas(
     findings.problems += [f"{what} {_LOST}" for what in lost]
     if scarce:
         others = f", and so are {len(scarce) - 1} more blobs" if scarce[1:] else ""
-        findings.lag(f"{scarce[0]} is on fewer than {wanted} disks{others}", is_settled)
+        findings.lag(f"{scarce[0]} is on fewer than {wanted} disks{others}", log.is_settled)
 
 
 def _digest_of(path: Path) -> bytes | None:

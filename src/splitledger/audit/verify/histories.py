@@ -13,8 +13,8 @@ from pathlib import Path
 
 import msgspec
 
+from splitledger.audit.findings import Findings
 from splitledger.audit.log import Log
-from splitledger.audit.verify.findings import Findings
 from splitledger.protocol.entries import Refused, Save, Saved
 from splitledger.protocol.ports import HistoryLine
 from splitledger.protocol.steps import StepId

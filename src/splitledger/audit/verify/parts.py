@@ -3,9 +3,9 @@
 import safetensors
 
 from splitledger.audit import disks
+from splitledger.audit.findings import Findings
 from splitledger.audit.log import Log
 from splitledger.audit.snapshots import describe_pending, part_digest
-from splitledger.audit.verify.findings import Findings
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import role_of
 from splitledger.learning import optimisers, tensors

@@ -32,9 +32,8 @@ from splitledger.trunk.replicas.placement import FEWEST_REPLICAS
 def broken_promises(log: Log, cut: Cut) -> Iterator[str]:
     if log.state.terms and log.state.terms.job != log.job.identity():
         yield "job.toml is not the job that the log was begun with"
-    yield from decided_once_and_in_order(log)
+    yield from broken_in_a_feed(log)
     yield from _committed_within_the_lease(log)
-    yield from _each_batch_saved_once(log)
     yield from _read_only_what_was_saved(log)
     yield from _rounds_cover_the_steps(log)
     yield from _pauses_are_heeded(log)
@@ -42,7 +41,13 @@ def broken_promises(log: Log, cut: Cut) -> Iterator[str]:
     yield from _recorded_on_enough_disks(log)
 
 
-def decided_once_and_in_order(log: Log) -> Iterator[str]:
+def broken_in_a_feed(log: Log) -> Iterator[str]:
+    """Those that one hospital's facts are enough to judge."""
+    yield from _decided_once_and_in_order(log)
+    yield from _each_batch_saved_once(log)
+
+
+def _decided_once_and_in_order(log: Log) -> Iterator[str]:
     decided: set[StepId] = set()
     due: dict[str, StepId] = {}
     for item in log.items:
@@ -88,7 +93,7 @@ def _each_batch_saved_once(log: Log) -> Iterator[str]:
             yield f"step {step.id.text(log.run)} trains batch {step.batch} once too often"
         own.add(step.batch)
     if any(marked.final for marked in log.facts(Marked)):
-        for hospital in log.remaining(log.job.hospitals):
+        for hospital in log.remaining([*log.state.accounts]):
             if missing := set(range(log.job.steps_of(hospital))) - batches[hospital]:
                 yield f"the run ended, but batch {min(missing)} of {hospital} was never saved"
 

@@ -1,4 +1,4 @@
-"""What `verify` has to say."""
+"""What a check has to say."""
 
 from dataclasses import dataclass, field
 

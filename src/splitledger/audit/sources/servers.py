@@ -3,12 +3,13 @@
 import asyncio
 import collections
 import contextlib
+import dataclasses
 from pathlib import Path
 
 import msgspec
 
+from splitledger.audit.findings import Findings
 from splitledger.audit.log import Log, decide
-from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig
 from splitledger.errors import FatalError
 from splitledger.identity.credentials import Credentials
@@ -20,24 +21,38 @@ from splitledger.transport.network import TlsNetwork
 from splitledger.trunk.log.archive import Logged
 
 
-class TrunkServers:
-    def __init__(self, job: Job, config: NodeConfig) -> None:
-        self._job, self._run = job, config.run
+class TrunkServers(contextlib.ExitStack):
+    def __init__(self, config: NodeConfig) -> None:
+        super().__init__()
+        self._job, self._run = config.own_job(), config.run
         credentials = Credentials(Path(config.credentials))
+        self._loop = self.enter_context(asyncio.Runner())
         self._network = TlsNetwork(credentials, config.servers, proxy=config.proxy)
+        self.callback(self._network.close)
         # `read_log` fills these.
         self.statuses: dict[str, Status] = {}  # of the servers that answer
         self.holders: dict[Blob, list[str]] = collections.defaultdict(list)
-        self.forks: list[str] = []  # in words, each server whose log is another
 
-    def close(self) -> None:
-        self._network.close()
+    def read_log(self, findings: Findings) -> Log:
+        """As far as it is final, with its hash chain made afresh and held to each server's."""
+        log = decide(self._job, self._run, self._loop.run(self._read_rows(findings)))
+        names = log.remaining(log.job.servers)
+        if silent := [name for name in names if name not in self.statuses]:
+            findings.notes.append(f"{', '.join(silent)} did not answer: nothing there is checked")
+        is_settled = not silent and all(self.statuses[name].settled for name in names)
+        return dataclasses.replace(log, is_settled=is_settled)
 
-    async def read_log(self) -> Log:
-        """The log as far as it is final, with its hash chain made afresh and held to each server's.
+    def fetch(self, blob: Blob) -> bytes:
+        """From a server that has listed it, or else from any that answers."""
+        for server in dict.fromkeys([*self.holders[blob], *self.statuses]):
+            with contextlib.suppress(LinkError):
+                _, data = self._loop.run(self._ask(server, Fetch(blob), Content))
+                if digest(data) == blob.digest:
+                    return data
+        raise FatalError(f"No trunk server that answers has the {blob.kind} of round {blob.label}.")
 
-        What the servers hold is asked last, so that in a live run it lacks nothing that is named.
-        """
+    async def _read_rows(self, findings: Findings) -> list[Logged]:
+        """What the servers hold is asked last, so that in a live run it lacks nothing named."""
         asked: set[str] = set()  # each answer may name servers that were added to the run
         while unasked := [name for name in self._network.servers if name not in asked]:
             asked.update(unasked)
@@ -53,18 +68,9 @@ class TrunkServers:
             raise FatalError(f"This check needs {needed}.")
         for server, (position, chain_hash) in final.items():
             if position and rows[position - 1].chain_hash != chain_hash:
-                self.forks.append(f"{server} has another log, by position {position}")
+                findings.problems.append(f"{server} has another log, by position {position}")
         await asyncio.gather(*map(self._take_stock, final))
-        return decide(self._job, self._run, rows[:length])
-
-    async def fetch(self, blob: Blob) -> bytes:
-        """From a server that has listed it, or else from any that answers."""
-        for server in dict.fromkeys([*self.holders[blob], *self.statuses]):
-            with contextlib.suppress(LinkError):
-                _, data = await self._ask(server, Fetch(blob), Content)
-                if digest(data) == blob.digest:
-                    return data
-        raise FatalError(f"No trunk server that answers has the {blob.kind} of round {blob.label}.")
+        return rows[:length]
 
     async def _inspect(self, server: str) -> None:
         with contextlib.suppress(LinkError):

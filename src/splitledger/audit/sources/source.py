@@ -1,0 +1,65 @@
+"""Reads the log, and finds out whose disks are at hand to hold to it.
+
+                    its log          its disks       blobs
+a run's folder      from the disks   every node's    from the disks
+an operator's kit   from `servers`   none            from `servers`
+a hospital's kit    from its `feed`  its own         none
+"""
+
+import contextlib
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from splitledger.audit.disks import HospitalDisk, find_blob, read_hospital
+from splitledger.audit.findings import Findings
+from splitledger.audit.log import Log, hospitals_in, read_facts
+from splitledger.audit.sources.feed import Feed
+from splitledger.audit.sources.servers import TrunkServers
+from splitledger.config.folder import RunFolder
+from splitledger.config.node import role_of
+from splitledger.errors import BadInputError
+from splitledger.protocol.steps import Blob
+
+
+@dataclass(frozen=True)
+class Source:
+    folder: RunFolder
+    log: Log
+    findings: Findings  # of reading the log
+    # As they were before the log was read, so that in a live run it has all that they know of.
+    hospitals: dict[str, HospitalDisk]
+    nodes: list[str]  # those that should have a state folder here
+    servers: TrunkServers | None = None
+    feed: Feed | None = None
+
+    @property
+    def is_kit(self) -> bool:
+        return bool(self.servers or self.feed)
+
+    def fetch(self, blob: Blob) -> bytes:
+        """Empty if no disk in a folder has it whole."""
+        if self.servers:
+            return self.servers.fetch(blob)
+        return find_blob(self.folder, self.log.job.servers, blob) or b""
+
+
+@contextlib.contextmanager
+def open_source(folder: RunFolder) -> Iterator[Source]:
+    owner, findings = folder.lone_node(), Findings()
+    if owner is None:
+        early = {name: read_hospital(folder, name) for name in hospitals_in(folder)}
+        log = read_facts(folder)
+        held = {name: early.get(name, HospitalDisk()) for name in log.job.hospitals}
+        yield Source(folder, log, findings, held, log.remaining([*held, *log.job.servers]))
+    elif role_of(owner.name) == "operator":
+        with TrunkServers(owner) as servers:
+            yield Source(folder, servers.read_log(findings), findings, {}, [], servers=servers)
+    elif role_of(owner.name) == "hospital":
+        with Feed(owner) as feed:
+            own = read_hospital(folder, owner.name)
+            log = feed.read_log(findings, own.is_done)
+            yield Source(folder, log, findings, {owner.name: own}, [owner.name], feed=feed)
+    else:
+        raise BadInputError(
+            f"{folder.root} is {owner.name}'s kit. Name a hospital's or an operator's."
+        )

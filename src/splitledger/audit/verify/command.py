@@ -1,0 +1,57 @@
+"""`verify` holds every record that its source has at hand to the log."""
+
+import collections
+
+from splitledger.audit.findings import Findings
+from splitledger.audit.log import Log
+from splitledger.audit.sources.source import Source, open_source
+from splitledger.audit.verify.archives import check_archives
+from splitledger.audit.verify.blobs import check_blobs, check_replicas
+from splitledger.audit.verify.checkpoints import check_checkpoint
+from splitledger.audit.verify.histories import check_history
+from splitledger.audit.verify.parts import check_parts, check_snapshots
+from splitledger.audit.verify.promises import broken_in_a_feed, broken_promises, changes
+from splitledger.config.folder import RunFolder
+from splitledger.learning.trunk import Trunk
+
+
+def verify(folder: RunFolder, is_history_lost: bool = False) -> tuple[Log, Findings]:
+    with open_source(folder) as source:
+        log, findings = source.log, source.findings
+    if source.feed:
+        findings.problems += broken_in_a_feed(log)
+    else:
+        _check_whole_log(folder, log, findings)
+    if is_history_lost and source.feed:
+        findings.notes.append("what it was told is NOT checked, as its history is lost")
+    else:
+        _check_histories(source, findings)
+    for node in source.nodes:
+        if disk := source.hospitals.get(node):
+            check_checkpoint(folder, log, node, disk.checkpoint, findings)
+        check_parts(folder, log, node, findings)
+    if servers := source.servers:
+        replicas = collections.Counter({blob: len(at) for blob, at in servers.holders.items()})
+        check_replicas(log, replicas, len(log.remaining([*servers.statuses])), findings)
+    elif not source.is_kit:
+        check_archives(folder, log, findings)
+        check_blobs(folder, log, findings)
+    return log, findings
+
+
+def _check_whole_log(folder: RunFolder, log: Log, findings: Findings) -> None:
+    if not log.rows:
+        findings.problems.append(f"no trunk server under {folder.root} has a log")
+    elif not log.state.finished:
+        findings.notes.append(f"the run is unfinished, with {log.state.steps_left} steps to train")
+    findings.notes += changes(log)
+    findings.problems += broken_promises(log, Trunk(log.job).cut)
+    check_snapshots(log, findings)
+
+
+def _check_histories(source: Source, findings: Findings) -> None:
+    before = len(findings.problems)
+    for name, disk in source.hospitals.items():
+        check_history(source.log, name, source.folder.history(name), disk.history, findings)
+    if source.feed and len(findings.problems) > before:
+        findings.notes.append("if its history went with a machine, give `--history-lost`")
