@@ -143,7 +143,7 @@ def order_to_retire_outlasts_its_command(patch: Patch) -> None:
     async def _(true, self, operator, server):
         self.given_up = (*getattr(self, "given_up", ()), server)
 
-    @around(patch, HighWaterMarks, "report_high_water_mark")
+    @around(patch, HighWaterMarks, "answer")
     def _(true, self, question):
         said = true(question)
         retired = (*said.retired_servers, *getattr(self, "given_up", ()))
