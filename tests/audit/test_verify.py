@@ -8,10 +8,10 @@ from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
+from splitledger.audit.verify.findings import Findings
 
 from splitledger.audit.log import read_facts
 from splitledger.audit.verify.blobs import check_blobs
-from splitledger.audit.verify.findings import Findings
 from splitledger.audit.verify.promises import broken_promises
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.entries import Closed, Join, Refused, Saved, encode

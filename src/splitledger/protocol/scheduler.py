@@ -27,6 +27,8 @@ from typing import NamedTuple
 
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.messages import Report, Request
+from splitledger.protocol.state import State
+from splitledger.protocol.steps import StepId
 from splitledger.protocol.timing import LONGEST_SPACING_S, OVERDUE_S
 
 OVERDUE_TIMES = 3  # as long as steps usually take
@@ -43,8 +45,12 @@ class Waiting(NamedTuple):
 
 class Running(NamedTuple):
     server: str
-    hospital: str
+    step: StepId
     since_s: float
+
+    @property
+    def hospital(self) -> str:
+        return self.step.hospital
 
 
 class Situation(NamedTuple):
@@ -111,7 +117,7 @@ class Scheduler:
     def __init__(self, in_flight: int, staleness_steps: int) -> None:
         self._in_flight, self._most_running = in_flight, max(FEWEST_RUNNING, staleness_steps)
         self._reports: dict[str, Report] = {}
-        # By server and ticket: the requests that have been answered. None if one was sent away.
+        # By server and ticket: the requests that have been answered. None if one holds no credit.
         self._answered: dict[str, dict[int, Running | None]] = collections.defaultdict(dict)
         self._started_s: dict[str, float] = {}
         self._uploading: set[str] = set()  # sites that have not asked again since their last credit
@@ -124,7 +130,7 @@ class Scheduler:
             if ended := answered.pop(ticket):
                 self._steps_s.append(now_s - ended.since_s)
         for request in report.running:  # on an earlier coordinator's credit, if it is not known
-            answered.setdefault(request.ticket, Running(server, request.step.hospital, now_s))
+            answered.setdefault(request.ticket, Running(server, request.step, now_s))
         for request in report.waiting:
             if (hospital := request.step.hospital) in self._uploading and (
                 request.ticket not in answered
@@ -136,12 +142,17 @@ class Scheduler:
         self._reports.pop(server, None)
         self._answered.pop(server, None)
 
-    def decide(self, batches: Mapping[str, Batches], now_s: float) -> dict[Waiting, str]:
-        starts = schedule(self._situation(batches), now_s)
+    def decide(self, state: State, now_s: float) -> dict[Waiting, str]:
+        for answered in self._answered.values():
+            for ticket, running in answered.items():
+                if running and state.is_over(running.step):
+                    self._steps_s.append(now_s - running.since_s)
+                    answered[ticket] = None
+        starts = schedule(self._situation(state.batches_by_hospital()), now_s)
         for (asked_at, request), server in starts.items():
             hospital, running = request.step.hospital, None
             if server == asked_at:
-                running, self._started_s[hospital] = Running(server, hospital, now_s), now_s
+                running, self._started_s[hospital] = Running(server, request.step, now_s), now_s
                 self._uploading.add(hospital)
             self._answered[asked_at][request.ticket] = running
         return starts

@@ -139,7 +139,7 @@ class TrunkServer:
                 self._network.serve(self._answer),
                 self._reader.run(),
                 self.archive.keep_writing(written=self._link.report_soon),
-                self._versions.run(renewed=self._link.report_soon),
+                self._versions.run(renewed=self._link.report_credits),
                 self._admission.run(),
                 self._aggregator.watch(),
                 self._snapshots.keep_holding(),

@@ -44,6 +44,7 @@ class Attachment:
         self._requests: dict[int, Request] = {}
         self._answers: dict[int, asyncio.Future[str]] = {}  # by ticket: where the step may start
         self._entries: dict[Save | Seal, None] = {}
+        self._offered = 0
         self._has_news = False
         self._news = Signal()
 
@@ -73,12 +74,17 @@ class Attachment:
             yield answer
         finally:
             del self._requests[ticket], self._answers[ticket]
-            self.report_soon()
+            if not self._archive.state.is_over(step):  # or the coordinator has read that itself
+                self.report_soon()
 
     def hand_in(self, entry: Save | Seal) -> None:
         """For the next group commit. It may be lost on the way, or land at any later time."""
         self._entries[entry] = None
         self.report_soon()
+
+    def report_credits(self) -> None:
+        if self._credits() != self._offered:
+            self.report_soon()
 
     def report_soon(self) -> None:
         self._has_news = True
@@ -123,7 +129,7 @@ class Attachment:
     def _report(self) -> Report:
         archive, ready = self._archive, self._reader.ready
         entries, self._entries, self._has_news = list(self._entries), {}, False
-        waiting, running = [], []
+        waiting, running, self._offered = [], [], self._credits() if ready else 0
         for ticket, request in self._requests.items():
             if not (answer := self._answers[ticket]).done():
                 waiting.append(request)
@@ -132,7 +138,7 @@ class Attachment:
         return Report(
             Health(archive.durable, ready),
             archive.chain_hash_at(archive.durable),
-            credits=self._credits() if ready else 0,
+            credits=self._offered,
             waiting=waiting,
             running=running,
             entries=entries,

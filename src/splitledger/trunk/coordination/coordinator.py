@@ -53,6 +53,7 @@ class Coordinator:
         self._silences: collections.Counter[str] = collections.Counter()  # in looks
         self._committing_since_s = math.inf
         self._entries: dict[Save | Seal, None] = {}
+        self._replicated = 0
         self._reports = 0  # how many have come
         self._reported = Signal()
 
@@ -106,10 +107,13 @@ class Coordinator:
             await asyncio.sleep(HEARTBEAT_S)
 
     def _take(self, server: str, report: Report) -> None:
-        self._archive.require_same_log(server, report.health.durable, report.chain_hash)
+        if report.health.durable > self._replicated or server not in self._heard:
+            self._archive.require_same_log(server, report.health.durable, report.chain_hash)
         if server not in self._heard and server != self._name:
             log.info("%s is live", server)
         self._heard[server], self._silences[server] = report, 0
+        if report.health.durable > self._replicated:
+            self._note_durable()
         self._scheduler.note(server, report, now_s())
         self._attendance.seen(report.hospitals)
         own = (each for each in report.entries if isinstance(each, Seal) or each.server == server)
@@ -133,7 +137,7 @@ class Coordinator:
 
     async def _schedule(self) -> None:
         while True:
-            starts = self._scheduler.decide(self._state.batches_by_hospital(), now_s())
+            starts = self._scheduler.decide(self._state, now_s())
             answers: dict[str, dict[int, str]] = collections.defaultdict(dict)
             for (asked_at, request), server in starts.items():
                 answers[asked_at][request.ticket] = server
@@ -174,20 +178,30 @@ class Coordinator:
                     self._lose(server, f"it has not reported for {LIVE_S} s")
 
     async def _beat(self) -> None:
-        """At once when more of the log is replicated, since hospitals are waiting to hear of it."""
+        """To all now and then, and at once to a server that has news for a hospital."""
         counting = self._state.roster.at("serving", "draining")
         await self._reported.until(lambda: self._heard.keys() >= set(counting), HEARTBEAT_S / 2)
+        news_at, replicated, all_at_s = self._archive.news_at, 0, now_s()
         while True:
+            if now_s() >= all_at_s:
+                due, all_at_s = list(self._posts), now_s() + HEARTBEAT_S
+            else:
+                due = [
+                    server
+                    for server, report in self._heard.items()
+                    if any(news_at.get(hospital, 0) > replicated for hospital in report.hospitals)
+                ]
             heartbeat = self._heartbeat()
-            for server in list(self._posts) if self.hears_others else []:
+            for server in due if self.hears_others else []:
                 self._post(server, heartbeat)
-            await self._until_replicated_past(heartbeat.replicated[0])
+            replicated = heartbeat.replicated[0]
+            await self._until_replicated_past(replicated, all_at_s - now_s())
 
-    async def _until_replicated_past(self, position: int) -> None:
-        await self._reported.until(lambda: self._replicated() > position, HEARTBEAT_S)
+    async def _until_replicated_past(self, position: int, within_s: float) -> None:
+        await self._reported.until(lambda: self._replicated > position, within_s)
 
     def _heartbeat(self) -> Heartbeat:
-        state, heard, replicated = self._state, self._heard, self._replicated()
+        state, heard, replicated = self._state, self._heard, self._replicated
         commits = now_s() - self._committing_since_s < LIVE_S
         live = filter(heard.__contains__, state.roster.places)
         return Heartbeat(
@@ -198,9 +212,8 @@ class Coordinator:
             members=tuple(move.client for move in state.moves.values()),
         )
 
-    def _replicated(self) -> int:
+    def _note_durable(self) -> None:
         """One disk will do only if the run has no other server."""
-        counting = self._state.roster.at("serving", "draining")
-        heard = map(self._heard.get, counting)
+        heard = map(self._heard.get, self._state.roster.at("serving", "draining"))
         durable = (each.health.durable if each else 0 for each in heard)
-        return min([self._state.position, *sorted(durable)[-2:]])
+        self._replicated = max(self._replicated, min([self._state.position, *sorted(durable)[-2:]]))

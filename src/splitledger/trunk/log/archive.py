@@ -62,6 +62,7 @@ class Archive:
         self._read = Signal()  # more of the log
         self._stored = Signal()  # more of it, here or on two disks
         self._replicated = 0
+        self.news_at: dict[str, int] = {}  # where each feed has last grown, since the start
         self._run = run
         self._records = records
         self._recent: dict[tuple[str, int], bytes] = {}  # the records since the checkpoint
@@ -124,6 +125,7 @@ class Archive:
             if hospital in self.feed_lengths:
                 self._recent[hospital, self.feed_lengths[hospital]] = item
                 self.feed_lengths[hospital] += 1
+                self.news_at[hospital] = self.state.position
 
     async def keep_writing(self, written: Callable[[], None]) -> None:
         """`written` is called after each write that somebody may be waiting for."""
@@ -138,7 +140,8 @@ class Archive:
                 await self._write([("log", at, self._recent["log", at]) for at in new])
             self.durable = position
             self._stored.notify()
-            written()
+            if self.syncs_at_once:
+                written()
 
     async def _write_checkpoint(self) -> None:
         keys = list(self._recent)
