@@ -19,6 +19,7 @@ from pathlib import Path
 # The outermost coroutine of a task that is in one of these modules decides its stage.
 STAGES = {
     "rounds": (
+        "trunk/aggregation/",
         "trunk/aggregator",
         "trunk/sums",
         "trunk/tally",
@@ -35,6 +36,8 @@ STAGES = {
     "ledger": (
         "splitledger/ledger/",
         "aiohttp/",
+        "trunk/coordination/",
+        "trunk/log/",
         "trunk/log_reader",
         "trunk/archive",
         "trunk/peers",

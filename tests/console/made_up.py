@@ -63,9 +63,9 @@ class MadeUp:
 
     def look(self, after_s: float = 2) -> Overview:
         self.time += after_s
-        vitals = dict.fromkeys(self.job.servers, Vitals(0, 0, True, 0.5, 0, 0, self.waiting))
-        members = dict.fromkeys(self.job.members, "follower")
-        around = Surroundings(list(self.connected), members)
+        each = Vitals(0, 0, True, 0.5, 0, 0, self.waiting, list(self.connected))
+        vitals = dict.fromkeys(self.job.servers, each)
+        around = Surroundings(dict.fromkeys(self.job.members, "follower"))
         self.chronicle.note_all_read(self.time)
         overview = survey(self.job, "run", self.chronicle, Look(self.time, vitals, around))
         overview.notices = list(notices(overview, None))

@@ -7,7 +7,7 @@ import struct
 import pytest
 
 from splitledger.identity.authorities import Authorities
-from splitledger.protocol.messages import Attach, Content, Done, Grant, Inspect, Message
+from splitledger.protocol.messages import Attach, Content, Credits, Done, Grant, Inspect, Message
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Network
 from splitledger.protocol.timing import DEAF_S, SILENCE_S
 from splitledger.transport.channel import MAX_MESSAGE_BYTES
@@ -42,6 +42,54 @@ async def test_payloads_arrive_whole_and_the_peer_is_named(bench: Bench) -> None
     async with bench.served_by(echo) as network:
         for payload in (b"", b"small", BULK, b"again"):
             assert await echoed(network, payload) == CLIENT.encode() + payload
+
+
+@on_both
+async def test_either_end_may_post_while_it_is_receiving(bench: Bench) -> None:
+    sent = [Attach(1), Grant(), Attach(2), Done()]
+
+    async def post_back(channel: Channel, opening: Message) -> None:
+        channel.post(opening)
+        while True:
+            channel.post(await channel.receive_any())
+
+    async def hear_all(channel: Channel) -> list[Message]:
+        return [await channel.receive_any() for _ in sent]
+
+    async with bench.served_by(post_back) as network, network.dial(SERVER) as channel:
+        hearing = asyncio.create_task(hear_all(channel))
+        for message in sent:
+            channel.post(message)
+            await asyncio.sleep(0.01)
+        assert await hearing == sent
+
+
+@on_both
+async def test_a_no_is_raised_whatever_was_to_be_received(bench: Bench) -> None:
+    async def decline(channel: Channel, opening: Message) -> None:
+        channel.post(Grant())
+        raise DeclinedError("fenced")
+
+    async with bench.served_by(decline) as network:
+        with pytest.raises(DeclinedError, match="fenced"):
+            async with network.dial(SERVER) as channel:
+                channel.post(Attach(1))
+                assert await channel.receive_any() == Grant()
+                await channel.receive_any()
+
+
+@on_real
+async def test_posting_to_a_peer_that_does_not_read_ends_the_conversation(bench: Bench) -> None:
+    """Rather than wait, or queue without a bound."""
+
+    async def read_nothing(channel: Channel, opening: Message) -> None:
+        await asyncio.Future()
+
+    async with bench.served_by(read_nothing) as network:
+        with pytest.raises(LinkError, match="stopped reading"):
+            async with network.dial(SERVER) as channel:
+                for _ in range(1000):
+                    channel.post(Credits({0: "x" * 100_000}))
 
 
 @on_both

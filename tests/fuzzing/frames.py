@@ -132,7 +132,7 @@ class Storm:
         async with asyncio.timeout(600):
             await self._spoilt.until(lambda: counts.total() >= frames)
             saved = witnessed.saved
-            await server.archive.changed.until(lambda: witnessed.saved > saved + JOB.in_flight)
+            await server.archive.until(lambda: witnessed.saved > saved + JOB.in_flight)
 
     def _spoiling(self, send):
         async def spoiling(channel: TlsChannel, message: Message, payload=b"") -> None:

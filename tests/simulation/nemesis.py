@@ -82,12 +82,12 @@ class Nemesis:
 
     async def stall(self, role: Role) -> None:
         """Stops one node in the middle of a step, for longer than others may be kept waiting."""
-        alliance, job = self._alliance, self._alliance.shape.job
+        alliance = self._alliance
         while not all(history.saved_s for history in alliance.oracle.histories.values()):
             await asyncio.sleep(0.05)
         faults = list(self.stalls)
-        if role == "hospital" and job.trunk_memory_mib > job.in_flight:
-            faults.append(self.hang)  # it keeps its room, as it is not silent
+        if role == "hospital":
+            faults.append(self.hang)  # its connections live, so it is not silent
         if role == "trunk":
             faults += [self.hang_disk, self.lose_the_ledger, self.lose_the_peers, self.wipe]
         of_steps = [point for point in POINTS if point.startswith(role) and "part" not in point]

@@ -98,6 +98,8 @@ class Oracle:
                 self._told(message)
             case messages.Grant():
                 self._granted(end)
+            case messages.Redirect():
+                self._world.seen["step redirected"] += message.server is not None
             case messages.ActivationGradient():
                 self._held_bytes[end.process].pop(end, None)
             case messages.Vote():

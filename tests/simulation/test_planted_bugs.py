@@ -11,8 +11,6 @@ from typing import Any
 
 import msgspec
 import pytest
-from splitledger.protocol.room import Room
-from splitledger.trunk.replication import Replication
 
 from splitledger.hospital.history import History
 from splitledger.hospital.home import HomeServer
@@ -20,15 +18,19 @@ from splitledger.hospital.node import Hospital
 from splitledger.hospital.snapshots import OwnParts
 from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import Store
+from splitledger.protocol.budget import Budget
 from splitledger.protocol.entries import Refuse, Refused, Saved
 from splitledger.protocol.lease import Lease
 from splitledger.protocol.rounds import by_partial_aggregator
 from splitledger.protocol.state import State
 from splitledger.storage.blobs import BlobStore
-from splitledger.trunk import replicas, sums
+from splitledger.trunk.aggregation import sums
 from splitledger.trunk.aggregation.sums import Sums
+from splitledger.trunk.coordination.coordinator import Coordinator
+from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.high_water_mark import HighWaterMarks
-from splitledger.trunk.membership.peers import Peers
+from splitledger.trunk.log.reader import LogReader
+from splitledger.trunk.replicas import placement
 from splitledger.trunk.replicas.placement import Replicas
 from splitledger.trunk.replicas.repair import Repair
 from tests.simulation.disk import Shelf
@@ -87,7 +89,7 @@ def vote_before_record(patch: Patch) -> None:
 
 @breaks("durable")
 def one_replica_will_do(patch: Patch) -> None:
-    patch.setattr(replicas, "FEWEST_REPLICAS", 1)
+    patch.setattr(placement, "FEWEST_REPLICAS", 1)
 
 
 @breaks("durable")
@@ -104,12 +106,20 @@ def gradients_dropped_before_their_step_is_decided(patch: Patch) -> None:
 
 @breaks("durable")
 def ledger_trimmed_before_it_is_archived(patch: Patch) -> None:
-    patch.setattr(Peers, "archived_on", lambda self, replicas: self._archive.state.position)
+    @around(patch, LogReader, "keep_trimming")
+    async def _(true, self):
+        self._peers.archived_on = lambda replicas: self._archive.state.position
+        await true()
 
 
 @breaks("replicated")
 def told_before_replicated(patch: Patch) -> None:
-    patch.setattr(Replication, "replicated", property(lambda self: self._archive.durable))
+    patch.setattr(Archive, "replicated", property(lambda self: self.durable))
+
+
+@breaks("replicated")
+def coordinator_takes_one_disk_for_two(patch: Patch) -> None:
+    patch.setattr(Coordinator, "_replicated", lambda self: self._archive.durable)
 
 
 @breaks("repair")
@@ -284,12 +294,17 @@ def private_gradient_in_the_vote(patch: Patch) -> None:
 
 @breaks("memory")
 def no_budget(patch: Patch) -> None:
-    patch.setattr(Room, "_fits", lambda self, claim: True)
+    patch.setattr(Budget, "_fits", lambda self, claim: True)
 
 
 @breaks("stall", seeds=STALL_SEEDS)
-def silent_hospital_keeps_its_room(patch: Patch) -> None:
-    patch.setattr(Room, "to_reclaim", lambda self: [])
+def silent_hospital_keeps_its_memory(patch: Patch) -> None:
+    patch.setattr(Budget, "to_reclaim", lambda self, now_s: [])
+
+
+@breaks("stall", seeds=STALL_SEEDS)
+def hung_hospital_keeps_its_memory(patch: Patch) -> None:
+    patch.setattr(Budget, "_is_hung", lambda self, claim, now_s: False)
 
 
 @breaks("progress")

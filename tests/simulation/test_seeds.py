@@ -15,6 +15,7 @@ SEEDS = range(400)
 
 # A run that passes shows nothing about the branches that it never took.
 RECOVERIES = [
+    "Elect that came second",
     "Round that came second",
     "Save of a step that is fenced",
     "Save of a step that is refused",
@@ -22,6 +23,7 @@ RECOVERIES = [
     "command cut short",
     "command given twice",
     "committed entry lost at a bootstrap",
+    "coordinator elected",
     "damaged blob read",
     "damaged records set aside",
     "entry stopped by a fence",
@@ -52,6 +54,7 @@ RECOVERIES = [
     "server drained",
     "server enlisted",
     "state fetched",
+    "step redirected",
     "sum fetched",
     "superseded hospital stopped",
     "tail carried over by a bootstrap",

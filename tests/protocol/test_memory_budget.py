@@ -1,0 +1,97 @@
+"""Who is given a trunk server's memory, and who loses it."""
+
+from splitledger.protocol.budget import Budget, Claim
+from splitledger.protocol.timing import RECLAIM_S
+
+IN_FLIGHT = 4
+
+
+def for_passes(passes: int, site_share: float = 1.0) -> Budget:
+    return Budget(40 * passes + 20, site_share, IN_FLIGHT)
+
+
+def ask(budget: Budget, hospital: str = "a", silent_s: float = 0) -> Claim:
+    budget.waiting.append(claim := Claim(hospital, 40, lambda: silent_s))
+    return claim
+
+
+def test_held_bytes_never_pass_the_budget() -> None:
+    budget = for_passes(2)
+    claims = [ask(budget) for _ in range(3)]
+    budget.grant(now_s=1000)
+    assert (budget.held, budget.peak_bytes) == (claims[:2], 80)
+    budget.release(claims[0])
+    budget.grant(now_s=1001)
+    assert budget.held == claims[1:]
+
+
+def test_sites_take_turns_so_that_none_starves() -> None:
+    budget, turns = for_passes(1), ""
+    for hospital in "aaabbc":
+        ask(budget, hospital)
+    for now_s in range(1, 7):
+        budget.grant(now_s)
+        turns += budget.held[0].hospital
+        budget.release(budget.held[0])
+    assert turns == "abcaba"
+
+
+def test_one_site_cannot_take_more_than_its_share_nor_hold_up_the_queue() -> None:
+    budget = for_passes(4, site_share=0.5)
+    greedy = [ask(budget) for _ in range(4)]
+    budget.grant(now_s=1)
+    other = ask(budget, "b")
+    budget.grant(now_s=2)
+    assert budget.held == [*greedy[:2], other]
+
+
+def test_a_pass_that_is_larger_than_a_share_is_still_granted() -> None:
+    budget = for_passes(1, site_share=0.5)
+    claim = ask(budget)
+    budget.grant(now_s=1)
+    assert budget.held == [claim]
+
+
+def test_a_silent_hospital_loses_its_memory_only_when_another_needs_it() -> None:
+    budget = for_passes(2)
+    silent, _ = ask(budget, silent_s=RECLAIM_S), ask(budget, "b")
+    budget.grant(now_s=1)
+    assert budget.to_reclaim(now_s=1) == []
+    ask(budget, "c")
+    assert budget.to_reclaim(now_s=1) == [silent]
+
+
+def test_a_hung_hospital_loses_its_memory_only_to_another_site() -> None:
+    budget = for_passes(1)
+    hung, own = ask(budget), ask(budget)
+    budget.grant(now_s=1)
+    hung.awaited_since_s = 1
+    assert budget.to_reclaim(now_s=100) == []
+    budget.release(own)
+    ask(budget, "b")
+    assert budget.to_reclaim(now_s=1 + 0.9 * RECLAIM_S) == []
+    assert budget.to_reclaim(now_s=1 + 1.1 * RECLAIM_S) == [hung]
+
+
+def test_a_pass_that_waits_for_the_server_is_never_reclaimed() -> None:
+    budget = for_passes(1)
+    ask(budget), ask(budget, "b")
+    budget.grant(now_s=1)
+    assert budget.to_reclaim(now_s=100) == []
+
+
+def test_a_site_that_is_only_slow_is_given_ever_more_time_and_then_forgotten() -> None:
+    budget = for_passes(1)
+
+    def loses_its_memory(now_s: float) -> bool:
+        slow = ask(budget)
+        budget.grant(now_s)
+        slow.awaited_since_s, other = now_s, ask(budget, "b")
+        reclaimed = budget.to_reclaim(now_s + 1.5 * RECLAIM_S)
+        budget.release(slow)
+        budget.release(other)
+        return reclaimed == [slow]
+
+    assert all(loses_its_memory(now_s) for now_s in range(IN_FLIGHT + 1))
+    assert not loses_its_memory(now_s=10)
+    assert loses_its_memory(now_s=1000)

@@ -1,0 +1,209 @@
+"""When a step may start, and where."""
+
+import collections
+import itertools
+
+from splitledger.protocol.accounts import Batches
+from splitledger.protocol.messages import Health, Report, Request
+from splitledger.protocol.scheduler import Running, Scheduler, Situation, Waiting, schedule
+from splitledger.protocol.steps import StepId
+from splitledger.protocol.timing import LONGEST_SPACING_S, OVERDUE_S
+
+NOW_S, CYCLE_S = 100.0, 0.1
+EQUALS = {f"site-{number}": Batches(10_000, 5000) for number in range(20)}
+UNEVEN = {"large": Batches(1000, 100), "twin": Batches(1000, 100), "small": Batches(100, 10)}
+_tickets = itertools.count()
+
+
+def request(hospital: str, may_move: bool = True) -> Request:
+    ticket = next(_tickets)
+    return Request(ticket, StepId(hospital, 1, ticket), may_move)
+
+
+def situation(batches: dict[str, Batches], waited_s: float = 50, **changes) -> Situation:
+    """Every site asks at one server, and has waited so long since its last start."""
+    return Situation(
+        waiting=[Waiting("here", request(name)) for name in batches],
+        running=[],
+        credits={"here": 100},
+        most_running=100,
+        batches=batches,
+        started_s=dict.fromkeys(batches, NOW_S - waited_s),
+        step_s=0.3,
+        cycle_s=CYCLE_S,
+    )._replace(**changes)
+
+
+def starting(now: Situation, now_s: float = NOW_S) -> list[str]:
+    return [step.request.step.hospital for step in schedule(now, now_s)]
+
+
+# Few steps run at once.
+
+
+def test_no_more_steps_run_than_the_servers_offer_or_the_job_bears() -> None:
+    running = [Running("here", "site-0", NOW_S)] * 2
+    assert len(starting(situation(EQUALS))) == 20
+    assert len(starting(situation(EQUALS, running=running, credits={"here": 5}))) == 3
+    assert len(starting(situation(EQUALS, running=running, most_running=6))) == 4
+    assert not starting(situation(EQUALS, credits={"here": 0}))
+
+
+def test_an_overdue_step_holds_no_credit_nor_do_the_later_steps_of_its_site() -> None:
+    running = [Running("here", "site-0", NOW_S), Running("here", "site-0", NOW_S + OVERDUE_S)]
+    now = situation(EQUALS, running=running, most_running=2)
+    assert not starting(now, NOW_S + 0.9 * OVERDUE_S)
+    assert len(starting(now, NOW_S + 1.1 * OVERDUE_S)) == 2
+
+
+def test_one_site_cannot_fill_the_credits_against_another() -> None:
+    waiting = [Waiting("here", request(name)) for name in ["large"] * 8 + ["small"]]
+    assert "small" in starting(situation(UNEVEN, waiting=waiting, credits={"here": 2}))
+
+
+def test_a_sites_steps_start_in_the_order_in_which_they_asked() -> None:
+    waiting = [Waiting("here", request("large")) for _ in range(3)]
+    assert next(iter(schedule(situation(UNEVEN, waiting=waiting), NOW_S))) == waiting[0]
+
+
+# In proportion to work left.
+
+
+def test_the_most_work_left_goes_first_but_waiting_wins_in_the_end() -> None:
+    now = situation(UNEVEN, waited_s=1.5, credits={"here": 1})
+    assert starting(now) != ["small"]
+    started_s = {"large": NOW_S - CYCLE_S, "twin": NOW_S - CYCLE_S, "small": NOW_S - 3}
+    assert starting(now._replace(started_s=started_s)) == ["small"]
+
+
+def test_scarce_credits_are_shared_in_proportion_to_work_left() -> None:
+    batches = {"large": Batches(4000), "middle": Batches(2000), "small": Batches(1000)}
+    now, starts = situation(batches, credits={"here": 1}), collections.Counter()
+    for turn in range(700):
+        (name,) = starting(now, now_s := NOW_S + turn * CYCLE_S)
+        now = now._replace(started_s={**now.started_s, name: now_s})
+        starts[name] += 1
+    assert starts["large"] > 1.4 * starts["middle"] > 2 * starts["small"] > 0
+
+
+# No faster than the largest site could go.
+
+
+def test_only_a_site_with_less_left_waits_while_credits_are_free() -> None:
+    assert sorted(starting(situation(UNEVEN, waited_s=0.01))) == ["large", "twin"]
+    assert "small" not in starting(situation(UNEVEN, waited_s=5 * CYCLE_S))
+    assert "small" in starting(situation(UNEVEN, waited_s=10 * CYCLE_S))
+
+
+def test_a_site_that_is_ahead_waits_for_the_many_that_are_behind() -> None:
+    batches = EQUALS | {"ahead": Batches(10_000, 7500)}
+    assert set(starting(situation(batches, waited_s=CYCLE_S))) == set(EQUALS)
+
+
+def test_a_small_lead_is_no_reason_to_wait() -> None:
+    batches = EQUALS | {"ahead": Batches(10_000, 5100)}
+    assert "ahead" in starting(situation(batches, waited_s=CYCLE_S))
+
+
+def test_nobody_waits_for_long() -> None:
+    batches = UNEVEN | {"tiny": Batches(1)}
+    assert "tiny" in starting(situation(batches, waited_s=LONGEST_SPACING_S))
+
+
+def test_nobody_waits_for_a_few_that_trail() -> None:
+    batches = EQUALS | {f"trailing-{number}": Batches(10_000, 1000) for number in range(3)}
+    assert set(starting(situation(batches, waited_s=CYCLE_S))) == set(batches)
+
+
+def test_nobody_waits_for_a_largest_site_that_is_absent_or_has_stalled() -> None:
+    batches = {"large": Batches(1000, 100), "small": Batches(100, 21)}
+    now = situation(batches, waited_s=CYCLE_S, waiting=[Waiting("here", request("small"))])
+    assert starting(now) == ["small"]
+    assert not starting(now._replace(running=[Running("here", "large", NOW_S)]))
+    assert starting(now._replace(running=[Running("here", "large", NOW_S - 9)])) == ["small"]
+
+
+# Where.
+
+
+def place(running_here: int, offered_here: int, may_move: bool = True) -> str:
+    now = situation(
+        EQUALS,
+        waiting=[Waiting("here", request("site-0", may_move))],
+        running=[Running("here", "site-1", NOW_S)] * running_here,
+        credits={"here": offered_here, "small": 1, "large": 8},
+    )
+    (server,) = schedule(now, NOW_S).values()
+    return server
+
+
+def test_a_step_stays_where_it_asked_unless_that_server_is_full() -> None:
+    assert place(running_here=1, offered_here=2) == "here"
+    assert place(running_here=4, offered_here=2) == "large"
+
+
+def test_a_step_is_sent_away_twice_only_by_a_server_that_offers_nothing() -> None:
+    assert place(running_here=4, offered_here=2, may_move=False) == "here"
+    assert place(running_here=0, offered_here=0, may_move=False) == "large"
+
+
+# The books.
+
+
+class Server:
+    """It has one credit. Sites of one size ask there."""
+
+    def __init__(self) -> None:
+        self.scheduler = Scheduler(in_flight=4, staleness_steps=100)
+
+    def report(self, now_s: float, waiting=(), running=()) -> list[Request]:
+        """Returns the requests that are answered."""
+        report = Report(Health(0, True), b"", 1, list(waiting), list(running), [], [])
+        self.scheduler.note("here", report, now_s)
+        return [step.request for step in self.scheduler.decide(EQUALS, now_s)]
+
+    def run_a_step(self, now_s: float, takes_s: float) -> None:
+        assert self.report(now_s, [request("site-0")])
+        self.report(now_s + takes_s)
+
+
+def test_a_credit_is_given_once_and_is_free_when_its_step_is_decided() -> None:
+    server, first, second = Server(), request("site-0"), request("site-1")
+    assert server.report(0.0, [first]) == [first]
+    assert server.report(0.1, [first, second]) == []  # it crossed the answer
+    assert server.report(0.2, [second], running=[first]) == []
+    assert server.report(0.3, [second]) == [second]
+
+
+def test_a_new_coordinator_counts_the_steps_that_run_already() -> None:
+    assert Server().report(0.0, [request("site-0")], running=[request("site-1")]) == []
+
+
+def test_a_server_that_has_failed_is_given_no_steps() -> None:
+    server = Server()
+    server.report(0.0, [request("site-0"), request("site-1")])
+    server.scheduler.forget("here")
+    assert not server.scheduler.decide(EQUALS, now_s=10.0)
+
+
+def holds_its_credit(server: Server, since_s: float, for_s: float) -> bool:
+    stalled = request("site-1")
+    assert server.report(since_s, [stalled])
+    return not server.report(since_s + for_s, [request("site-2")], running=[stalled])
+
+
+def test_a_site_keeps_a_credit_no_longer_for_having_stalled_often() -> None:
+    server = Server()
+    for number in range(50):
+        for step in range(3):
+            server.run_a_step(20.0 * number + step, takes_s=0.1)
+        assert not holds_its_credit(server, 20.0 * number + 3, for_s=1.1 * OVERDUE_S)
+        server.report(20.0 * number + 13)
+
+
+def test_slow_steps_hold_credits_when_most_are_slow_but_not_when_few_are() -> None:
+    for slow_in_four, holds in ((1, False), (3, True)):
+        server = Server()
+        for number in range(40):
+            server.run_a_step(10.0 * number, 4.0 if number % 4 < slow_in_four else 0.3)
+        assert holds_its_credit(server, 400.0, for_s=3.0) == holds
