@@ -14,6 +14,7 @@ from splitledger.protocol.entries import (
     Admit,
     Begin,
     Drain,
+    Elect,
     Enlist,
     Entry,
     Join,
@@ -63,6 +64,7 @@ class Outcome:
 class Replay:
     def __init__(self, world: World, job: Job) -> None:
         self.position = 0
+        self._term = 0
         self.sites: dict[str, Site] = {}
         self.job = job  # which grows
         for name in job.hospitals:
@@ -109,6 +111,11 @@ class Replay:
                 self._close(entry)
             case Round():
                 self._world.seen["Round that came second"] += 1
+            case Elect() if entry.term == self._term + 1:
+                self._term += entry.server in self.servers_at("serving", "draining")
+                self._world.seen["coordinator elected"] += self._term == entry.term
+            case Elect():
+                self._world.seen["Elect that came second"] += 1
             case Mark() if entry.snapshot == len(self.markers) and not self.is_closing:
                 self._mark()
             case Part():
