@@ -439,3 +439,16 @@ the code of its day, since any change to the nodes moves every later random draw
   does not, and the fuzzer fails on that log line, so both still find such bugs.
 - **Siblings,** found by reading: a stored blob whose label is no number or step, a `Save` with an empty shard, and
   a heartbeat with a negative position. Each is now turned away before a background task can trip over it.
+
+## A retired hospital left its last steps unreported
+
+- **Symptom.** In the simulator, a hospital that was retired as it began to score stopped with three steps open.
+- **Cause.** A server declined it the trunk as `fenced`, which ended it before its history had been written.
+- **Fix.** It then reads its feed on until every open step has its outcome.
+
+## A new server stopped, saying that more disks were lost than the ledger can survive
+
+- **Symptom.** In the simulator, one seed of 7,000, with one ledger disk lost.
+- **Cause.** It had read its own `Add` before any other server. So a bootstrap did not ask for its high-water mark,
+  and rightly dropped the `Add`, which was not replicated.
+- **Fix.** Until the log names it, a server copies only what two others have on disk, or the one that is in reach.

@@ -98,6 +98,12 @@ class Disk:
             self.errors.append(MemoryError() if is_memory else OSError(code, os.strerror(code)))
             raise self.errors[-1]
 
+    async def wait_out_errors(self, port: str) -> None:
+        """For the ports that try again by themselves."""
+        while self.starved and self.world.chance.random() < 0.3:
+            self.world.seen[f"passing error in {port}"] += 1
+            await asyncio.sleep(0.5)
+
     def lose_power(self) -> None:
         for shelf in self.shelves:
             shelf.lose_power(self.world)

@@ -127,6 +127,10 @@ class Machine:
             self._world.note(self.host, "starts")
             self.start()
 
+    @property
+    def has_finished(self) -> bool:
+        return not self.process and not self._outages
+
     def _end_process(self) -> None:
         if self.process:
             self.process.kill()
@@ -207,7 +211,7 @@ class Machine:
             records=FakeRecords(process, self.disk),
             parts=FakeParts(process, self.disk),
             diary=FakeDiary(process, self, self._oracle),
-            egress=FakeEgress(self._world, alliance.shape.sync_s),
+            egress=FakeEgress(self.disk, alliance.shape.sync_s),
             passes=workers,
             updates=workers,
             waits=Waits(),
@@ -245,11 +249,12 @@ class FakeWorkers:
 class FakeEgress:
     """Keeps nothing, but takes as long."""
 
-    def __init__(self, world: World, sync_s: float) -> None:
-        self._world = world
+    def __init__(self, disk: Disk, sync_s: float) -> None:
+        self._disk, self._world = disk, disk.world
         self._sync_s = sync_s
 
     async def note(self, departure: Departure, durable: bool) -> None:
+        await self._disk.wait_out_errors("egress")
         if durable:
             await asyncio.sleep(self._world.about(self._sync_s))
 
@@ -267,6 +272,7 @@ class FakeDiary:
 
     async def tell(self, lines: Sequence[HistoryLine], open_steps: bytes) -> None:
         machine = self._machine
+        await machine.disk.wait_out_errors("diary")
         await asyncio.sleep(machine.disk.delay_s() / 2)
         if self._process.alive:
             machine.open_steps = open_steps

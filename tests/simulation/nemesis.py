@@ -55,6 +55,7 @@ class Nemesis:
             ),
             *(self.admit, self.add_server, self.drain, self.pause_run, self.prune),
             *(self.retire_with_steps_on_their_way, self.starve, self.starve_the_servers),
+            self.outlast_a_lease,
         ]
         of_the_ledger = [self.strike_a_member, self.break_the_quorum, self.half_retire]
         if is_against_the_ledger:
@@ -298,6 +299,15 @@ class Nemesis:
 
     def flaky_ledger(self, _: Machine) -> None:
         self._for_a_while(self._alliance.log, "flakiness", 0.25)
+
+    def outlast_a_lease(self, _: Machine) -> None:
+        """The ledger stalls with a `Save` on its way, until about when its lease ends."""
+
+        def stall(_: Machine) -> None:
+            lasts_s = self._alliance.shape.job.lease_s * self._chance.uniform(0.8, 1.3)
+            self._for_a_while(self._alliance.log, "outages", 1, lasts_s)
+
+        self._armed["trunk.voted"] = stall
 
     def strike_a_member(self, _: Machine) -> None:
         faults = [self.kill, self.power, self.pause, self.isolate, self.cut_link, self.slow_link]

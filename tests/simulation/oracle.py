@@ -404,9 +404,11 @@ class Oracle:
             holders = [(TRUNK, [disk]) for disk in disks] + [(h, self.disks[h]) for h in hospitals]
             holders = [(party, own) for party, own in holders if party in {TRUNK, *marker.states}]
             for party, own in holders:
+                held = [disk.parts.visible.get(number, b"") for disk in own]
+                if party != TRUNK and replay.pruned:  # what a fault took cannot be made again
+                    held += [disk.parts.lost.get(number, b"") for disk in own]
                 self._require(
-                    replay.state_at(marker, party)
-                    in [d.parts.visible.get(number, b"") for d in own],
+                    replay.state_at(marker, party) in held,
                     f"snapshots: {party} does not hold its part of snapshot {number}",
                 )
         for name in hospitals:

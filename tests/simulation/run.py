@@ -15,7 +15,7 @@ from tests.simulation.world import World
 
 STALLED: dict[int, Role] = {8: "trunk", 9: "hospital"}  # by the seed's last digit
 AGAINST_THE_LEDGER = 7  # likewise
-LARGE_EVERY = 250  # seeds, of which one has 40 hospitals and 16 servers
+LARGE_SEEDS = range(125, 1 << 62, 250)  # which have 40 hospitals and 16 servers
 STALL_COST_S = {"hospital": 2.0, "trunk": 5.0}
 RESUME_S = 15.0  # from the end of the last fault to the next saved step
 FINISH_S = 90.0  # and to the end of the job
@@ -33,7 +33,7 @@ class Result:
 
 def simulate(seed: int, tracing: bool = False) -> Result:
     world = World(seed, tracing)
-    shape = Shape.draw(world.chance, STALLED.get(seed % 10), seed % LARGE_EVERY == 125)
+    shape = Shape.draw(world.chance, STALLED.get(seed % 10), seed in LARGE_SEEDS)
     world.note("shape", shape)
     alliance = Alliance(world, shape)
     operator = Operator(alliance)
@@ -83,7 +83,7 @@ async def _awaited(alliance: Alliance, operator: Operator) -> list[str]:
         each.name for each in alliance.in_the_run(alliance.servers) if each.name in changing
     ]:
         return moving
-    hospitals = [each.host for each in alliance.in_the_run(alliance.hospitals) if each.process]
+    hospitals = [h.host for h in alliance.in_the_run(alliance.hospitals) if not h.has_finished]
     if awaited := hospitals or await operator.unsettled():
         return awaited
     # The others cannot know yet that a server which has vanished will not be back with its

@@ -4,13 +4,17 @@ import asyncio
 import contextlib
 from collections.abc import Iterator
 
+import pytest
+
 from splitledger.config.job import Job
 from splitledger.hospital.attempt import Attempts
-from splitledger.protocol.entries import Drain, encode
+from splitledger.hospital.scoring import Scorer
+from splitledger.protocol.entries import Add, Drain, Retire, encode
 from splitledger.protocol.messages import FetchLog, Grant, Log, Recompute
-from splitledger.protocol.ports import LinkError
+from splitledger.protocol.ports import DeclinedError, LinkError
 from tests.simulation.machines import Alliance
 from tests.simulation.network import FakeNetwork
+from tests.simulation.raft import MEMBERS
 from tests.simulation.shape import Shape
 from tests.simulation.world import World
 
@@ -18,8 +22,8 @@ JOB = Job(studies=(32, 32), trunk_servers=3, retire_after_s=6.0)
 
 
 @contextlib.contextmanager
-def training_without_hospital_1() -> Iterator[Alliance]:
-    alliance = Alliance(World(seed=0), Shape(JOB, 4, 0.002, 0.002, 0.03, 0, 0, "hospital", {}))
+def training_without_hospital_1(job: Job = JOB) -> Iterator[Alliance]:
+    alliance = Alliance(World(seed=0), Shape(job, 4, 0.002, 0.002, 0.03, 0, 0, "hospital", {}))
     for machine in alliance.servers + alliance.hospitals[:1]:
         machine.start()
     try:
@@ -51,6 +55,38 @@ def test_a_hospital_that_only_recomputes_the_trunk_is_not_absent() -> None:
         gone_s = world.now_s
         world.run(lambda: world.now_s > gone_s + 2 * JOB.retire_after_s)
         assert list(retired) == ["hospital-1"]
+
+
+def test_a_hospital_told_by_a_server_that_it_is_retired_reports_its_open_steps(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """Scoring uses the trunk, and may be turned away before the feed has said why."""
+
+    async def score(server: str) -> None:
+        while not alliance.oracle.replay.retired:
+            await asyncio.sleep(0.001)
+        assert alliance.oracle.histories["hospital-0"].open["hospital-0"]
+        raise DeclinedError("fenced")
+
+    monkeypatch.setattr(Scorer, "run", lambda self: self._home.insist("the trunk", score))
+    with training_without_hospital_1(Job(studies=(3200, 32), trunk_servers=3)) as alliance:
+        alliance.world.after(2.0, alliance.log.land, encode(Retire("hospital-0")))
+        alliance.world.run(lambda: alliance.hospitals[0].is_gone)
+
+
+def test_a_new_server_reads_nothing_that_a_bootstrap_could_drop_without_asking_it() -> None:
+    with training_without_hospital_1() as alliance:
+        world, replay = alliance.world, alliance.oracle.replay
+        world.run(lambda: world.now_s > 1)
+        links = [(member, server) for member in MEMBERS for server in JOB.servers]
+        alliance.wires.cuts.update(links)
+        added = alliance.log.land(encode(Add("trunk-3", "trunk-3:1")))
+        alliance.welcome("trunk-3")
+        world.run(lambda: world.now_s > 3)
+        assert not alliance.servers[3].disk.records.kept(("log", added))
+        alliance.wires.cuts.subtract(links)
+        world.run(lambda: world.now_s > 8)
+        assert "trunk-3" in replay.servers_at("serving")
 
 
 def test_asking_for_entries_before_the_first_does_not_cost_a_server_its_records() -> None:

@@ -9,7 +9,7 @@ import pytest
 
 from tests.repository import ROOT
 from tests.simulation.nemesis import POINTS
-from tests.simulation.run import simulate
+from tests.simulation.run import LARGE_SEEDS, simulate
 
 SEEDS = range(400)
 
@@ -60,7 +60,8 @@ RECOVERIES = [
     "tail carried over by a bootstrap",
     "unsynced write lost",
     "write waited for the disk",
-    *(f"passing error in {port}" for port in ["blobs", "parts", "records", "workers"]),
+    "passing error in workers",
+    *(f"passing error in {port}" for port in ["blobs", "diary", "egress", "parts", "records"]),
     *(f"struck at {point}" for point in POINTS),
 ]
 
@@ -70,6 +71,12 @@ def test_every_seed_keeps_the_promises_and_every_recovery_runs() -> None:
     assert {result.seed: result.failure for result in results if result.failure} == {}
     seen = sum((result.seen for result in results), collections.Counter[str]())
     assert [recovery for recovery in RECOVERIES if not seen[recovery]] == []
+
+
+def test_some_seeds_are_as_large_as_the_main_job() -> None:
+    trace = "\n".join(simulate(LARGE_SEEDS[0], tracing=True).trace or [])
+    assert "hospital-39  reports" in trace
+    assert "trunk-15     to hospital" in trace
 
 
 @pytest.mark.parametrize("seed", [41869, 43089, 50872, 58181, 68719, 93918])

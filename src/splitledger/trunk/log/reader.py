@@ -123,6 +123,7 @@ class LogReader:
         await channel.send(Log(entries, chain_hash))
 
     async def _follow(self) -> None:
+        await self._until_named()
         while True:
             try:
                 async for entries in self._ledger.follow(self._state.position):
@@ -132,6 +133,14 @@ class LogReader:
                 await asyncio.sleep(0.05)
             except TrimmedError as trimmed:
                 await self._copy_from_peers(trimmed.through)
+
+    async def _until_named(self) -> None:
+        """No bootstrap asks a server that nobody knows of, so it must not read ahead of others."""
+        with self._waits.on("the other trunk servers to have it in their log (`add-server`)"):
+            while self._peers.name not in self._state.roster.places:
+                on_disk = sorted(map(self._peers.durable_on, self._peers.in_reach()))
+                await self._copy_from_peers(min(on_disk[-2:], default=0))
+                await asyncio.sleep(0.1)
 
     async def _take(self, entries: list[bytes]) -> None:
         archive, state = self._archive, self._state
