@@ -138,8 +138,7 @@ class LogReader:
         """No bootstrap asks a server that nobody knows of, so it must not read ahead of others."""
         with self._waits.on("the other trunk servers to have it in their log (`add-server`)"):
             while self._peers.name not in self._state.roster.places:
-                on_disk = sorted(map(self._peers.durable_on, self._peers.in_reach()))
-                await self._copy_from_peers(min(on_disk[-2:], default=0))
+                await self._copy_from_peers(self._peers.kept_in_reach())
                 await asyncio.sleep(0.1)
 
     async def _take(self, entries: list[bytes]) -> None:

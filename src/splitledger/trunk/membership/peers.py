@@ -95,5 +95,10 @@ class Peers:
         others = (server for server in self.keepers(0) if server != self.name)
         return min(sorted(map(self._durable_on, others))[-2:], default=0)
 
+    def kept_in_reach(self) -> int:
+        """Likewise of those that answer, for a server whose roster may be long out of date."""
+        live = filter(self.is_live, self.others())
+        return min(sorted(map(self._durable_on, live))[-2:], default=0)
+
     def _durable_on(self, server: str) -> int:
         return self._healths[server].durable if server in self._healths else 0
