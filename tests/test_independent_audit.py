@@ -134,6 +134,24 @@ def lose_power_and_a_vote(evidence: Evidence) -> None:
         life.lines.append({"what": "lost power", "at_s": 0})
 
 
+def forget_what_was_heard(evidence: Evidence, kind: str, field: int) -> None:
+    for line in lines(evidence, "trunk", "got", kind):
+        line["message"][field][0] = 0
+
+
+def ask_again_after_a_grant(evidence: Evidence) -> None:
+    life = evidence.lives_of("hospital")[0]
+    granted = next(talk for talk in life.conversations() if talk.frame("Grant"))
+    ask = granted.frames[0]
+    life.lines += [ask, ask | {"what": "got", "message": ["Redirect", None]}]
+
+
+def report_a_save_without_its_vote(evidence: Evidence) -> None:
+    for line in lines(evidence, "trunk", "sent", "Report"):
+        for save in (entry for entry in line["message"][6] if entry[0] == "Save"):
+            save[8] = "00" * 16
+
+
 FORGERIES = [
     ("one_log", lambda e: e.logs["trunk-1"].pop(3)),
     ("printed_log", lambda e: e.printed[-1].update(studies=31)),
@@ -164,6 +182,10 @@ FORGERIES = [
         lambda e: change(lines(e, "hospital", "recorded"), "at_s", lambda s: s + 9),
     ),
     ("replicated", lambda e: change(lines(e, "trunk", "archived"), "position", lambda p: p - 1)),
+    ("replicated", lambda e: forget_what_was_heard(e, "Report", 1)),
+    ("replicated", lambda e: forget_what_was_heard(e, "Heartbeat", 3)),
+    ("payloads", ask_again_after_a_grant),
+    ("durable_at_the_trunk", report_a_save_without_its_vote),
     ("shut_out", revoke_unheeded),
     ("absences", retire_one_that_is_there),
     ("boundary", share_a_score),
@@ -194,7 +216,7 @@ def test_it_passes_a_true_record_and_fails_each_forgery(tmp_path: Path) -> None:
 
     for check, doctor in FORGERIES:
         doctor(forged := copy.deepcopy(evidence))
-        assert check in judge(forged, Reading(forged), retraining).broken
+        assert check in judge(forged, Reading(forged), retraining).broken, doctor
 
     rewrite_saves(evidence, lambda save: save.__setitem__(4, 0))  # every step read version 0
     reading = Reading(evidence)

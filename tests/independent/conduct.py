@@ -5,6 +5,7 @@ import math
 import re
 from collections import defaultdict
 from pathlib import PurePath
+from typing import NamedTuple
 
 from tests.independent.evidence import Conversation, Evidence, Life, Note
 from tests.independent.reading import Reading, Round, Save, step_id
@@ -20,7 +21,7 @@ RSS_SLACK_MIB = 256  # versions, sums and kernels, none of which grow with the l
 _STEP = r"\[\[H N N\] N\]"
 _STEPS = rf"\[({_STEP} ?){{0,64}}\]"
 _SAYINGS = re.compile(
-    rf"\[(Ask {_STEP} N S|Recompute N N (True|False)|Activations|FeatureGradient"
+    rf"\[(Ask {_STEP} N (True|False) S|Recompute N N (True|False)|Activations|FeatureGradient"
     rf"|Vote {_STEP} N N D D S"
     r"|Follow N N D|AskRevoked|AskSnapshots|Failure R"
     rf"|Propose \[(Refuse {_STEP} R|Part N H N D|Join H N D {_STEPS} (None|\[K DER DER\])) S\])\]"
@@ -32,6 +33,28 @@ _REASONS = {
     *("fenced", "non-finite", "not-durable", "not-found", "forbidden", "forked"),
     "model-failed",
 }
+
+
+class Report(NamedTuple):
+    health: list
+    chain_hash: str
+    credits: int
+    waiting: list
+    running: list
+    entries: list
+    hospitals: list[str]
+
+    @property
+    def durable(self) -> int:
+        return self.health[0]
+
+
+class Heartbeat(NamedTuple):
+    is_fit: bool
+    servers: dict
+    replicated: list
+    addresses: dict
+    members: list
 
 
 def _shape(value, hospital: str) -> str:
@@ -48,12 +71,20 @@ def _shape(value, hospital: str) -> str:
     return "H" if word == hospital else "R" if word in _REASONS else word
 
 
+def _is_turned_away(talk: Conversation) -> bool:
+    """Before any Grant. Only then may a step ask again."""
+    return [frame["message"][0] for frame in talk.frames[1:]] in (["Redirect"], ["Failure"])
+
+
 def _steps(evidence: Evidence, role: str) -> dict[str, list[tuple[Life, Conversation]]]:
+    """Each step's conversations, from the first in which it was not turned away."""
     found = defaultdict(list)
     for life in evidence.lives_of(role):
         for talk in life.conversations():
             if talk.opening[0] == "Ask":
-                found[step_id(evidence.run, talk.opening[1])].append((life, talk))
+                talks = found[step_id(evidence.run, talk.opening[1])]
+                if talks or not _is_turned_away(talk):
+                    talks.append((life, talk))
     return found
 
 
@@ -92,26 +123,28 @@ def payloads(evidence: Evidence, reading: Reading, retraining: Retraining):
 
 
 def _proposals(life: Life) -> list[dict]:
-    """With a line for each entry in a group commit. To hand one to a scribe is to propose it."""
+    """With a line for each entry in a group commit. To report one is to propose it."""
     found = []
     for line in life.of("proposed", "posted", "read", "sent"):
         kind, *fields = line.get("entry") or line["message"]
         if kind == "GroupCommit":
             found += [line | {"entry": each} for each in fields[0]]
-        elif kind == "HandIn":
-            found.append({"what": "proposed", "entry": fields[0], "at_s": line["began_s"]})
+        elif kind == "Report":
+            handed_in = {"what": "proposed", "at_s": line["began_s"]}
+            found += [handed_in | {"entry": each} for each in Report(*fields).entries]
         elif "entry" in line:
             found.append(line)
     return found
 
 
 def _handed(life: Life) -> set[str]:
-    """The Saves that their granters gave to this scribe."""
-    talks = (talk for talk in life.conversations() if talk.opening[0] == "HandIn")
+    """The Saves that their granters gave to this coordinator."""
+    peers = {line["line"]: line["peer"] for line in life.of("opened")}
     return {
-        str(talk.opening[1])
-        for talk in talks
-        if talk.frames[0]["what"] == "got" and talk.opening[1][2] == talk.peer
+        str(entry)
+        for frame in life.frames("got", "Report")
+        for entry in Report(*frame["message"][1:]).entries
+        if entry[0] == "Save" and entry[2] == peers[frame["line"]]
     }
 
 
@@ -123,8 +156,8 @@ def leases(evidence: Evidence, reading: Reading, _):
             if line["what"] == "read" and line["entry"][0] == "Save":
                 read_s.setdefault((id(life), step_id(evidence.run, line["entry"][1])), line["at_s"])
     for step in reading.saved:
-        grants = [(life, talk.frame("Grant")) for life, talk in asked[step.step_id]]
-        if len(grants) != 1 or not grants[0][1] or grants[0][0].node != step.save.server:
+        grants = [(life, it) for life, talk in asked[step.step_id] if (it := talk.frame("Grant"))]
+        if len(grants) != 1 or grants[0][0].node != step.save.server:
             yield f"{step.step_id} was not granted once, by {step.save.server}"
             continue
         [(life, grant)] = grants
@@ -222,16 +255,24 @@ def durable_at_the_hospital(evidence: Evidence, reading: Reading, retraining: Re
 
 
 def _replicating(life: Life, reading: Reading, *whats: str):
-    """Those lines, each with how much of the log was then on its disk, and how much on two."""
-    here = elsewhere = 0
+    """Those lines, each with how much of the log was then on its disk, and how much on two.
+
+    It knows the second from the disks of two servers, or from a coordinator that knew it so.
+    """
+    peers = {line["line"]: line["peer"] for line in life.of("opened")}
+    here, told, reported = 0, 0, defaultdict(int)
     for line in life.of("archived", "got", *whats):
         if line["what"] == "archived":
             here = max(here, line["position"])
         elif line["what"] != "got":
-            is_alone = {life.node} in reading.lineups_from(elsewhere)
-            yield line, here, here if is_alone else min(here, elsewhere)
+            is_alone = {life.node} in reading.lineups_from(max([told, *reported.values()]))
+            on_two = sorted([0, here, *reported.values()])[-2]
+            yield line, here, max(told, on_two, here if is_alone else 0)
+        elif line["message"][0] == "Report":
+            peer = peers[line["line"]]
+            reported[peer] = max(reported[peer], Report(*line["message"][1:]).durable)
         elif line["message"][0] == "Heartbeat":
-            elsewhere = max(elsewhere, line["message"][1])
+            told = max(told, Heartbeat(*line["message"][1:]).replicated[0])
 
 
 def replicated(evidence: Evidence, reading: Reading, _):
@@ -239,8 +280,10 @@ def replicated(evidence: Evidence, reading: Reading, _):
     for life in evidence.lives_of("trunk"):
         for line, here, on_two in _replicating(life, reading, "sent"):
             kind, *fields = line["message"]
-            if kind == "Heartbeat" and fields[0] > here:
-                yield f"{life.node} claimed {fields[0]} entries on its disk, which had {here}"
+            if kind == "Report" and (claimed := Report(*fields).durable) > here:
+                yield f"{life.node} claimed {claimed} entries on its disk, which had {here}"
+            elif kind == "Heartbeat" and (claimed := Heartbeat(*fields).replicated[0]) > on_two:
+                yield f"{life.node} called {claimed} entries replicated, and knew of {on_two}"
             elif kind == "News" and fields[0] and fields[0][-1][0] > on_two:
                 yield f"{life.node} told of entry {fields[0][-1][0]} before it was replicated"
     chain_hashes = {

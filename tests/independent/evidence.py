@@ -30,7 +30,7 @@ _OPENINGS = {
         "Locate",
     ),
     *("AskSnapshots", "Examine", "LookAround"),
-    *("HandIn", "Store", "Fetch", "FetchVersion", "FetchLog", "AddUp", "Replicate"),
+    *("Attach", "PreVote", "Store", "Fetch", "Version", "FetchVersion", "FetchLog", "AddUp"),
 }
 
 

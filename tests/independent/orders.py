@@ -109,15 +109,16 @@ class Deeds:
             async with getattr(self._cluster.nodes[name], how)():
                 await meanwhile(name)
 
-        patterns = [self._aggregator()] if target == "aggregator" else target.split("+")
+        patterns = [self._coordinator()] if target == "coordinator" else target.split("+")
         names = [name for pattern in patterns for name in self._cluster.job.targets(pattern)]
         await asyncio.gather(*map(strike, names))
 
-    def _aggregator(self) -> str:
-        """The server that last proposed a round, as the taps show."""
-        rounds = [(0.0, "trunk-0")]
+    def _coordinator(self) -> str:
+        """The server that has dialled the others in the latest term, as the taps show."""
+        terms = [(0, "trunk-0")]
         for path in self._folder.root.glob("taps/trunk-*"):
             lines = path.read_text().split("\n")[:-1]
-            if found := [line for line in lines if '"entry": ["Round"' in line]:
-                rounds.append((json.loads(found[-1])["at_s"], path.name.partition(".")[0]))
-        return max(rounds)[1]
+            frames = (json.loads(line) for line in lines if '"message": ["Attach"' in line)
+            name = path.name.partition(".")[0]
+            terms += [(frame["message"][1], name) for frame in frames if frame["what"] == "sent"]
+        return max(terms)[1]

@@ -160,6 +160,9 @@ class Reading:
             self.rounds.append(closing)
             self._count("round", closing.version)
 
+    def _elect(self, server: str, term: int) -> None:
+        """It decides nothing, so no check may rest on which server coordinates."""
+
     def _mark(self, number: int) -> None:
         if number == len(self.snapshots) and not self.is_trained:
             parties = {"trunk", *self.cursors} - self.retired

@@ -37,7 +37,8 @@ class Schedule:
 
 
 _USUAL = "studies = [1600, 1000, 650]\n"  # 103 steps, and two short last batches
-# Three groups. At first trunk-0 closes, 3, 4 and 5 sum, 6 and 7 are hubs, and 8 is the scribe.
+# At first trunk-0 coordinates, 1 and 2 sync the log with it, and 6, 7 and 8 are partial
+# aggregators. A coordinator that fails is followed by the next in number.
 _WIDE = "studies = [2400, 2000, 1600, 1300, 970]\ntrunk_servers = 9\nlease_s = 3.0\n"
 _LONG_ROUNDS = "[training]\nround_steps = 8"
 _CHANGING = "studies = [4800, 3200, 1610]\n"
@@ -117,36 +118,36 @@ SCHEDULES = {
         "0.8 wipe trunk-1, 0.8 wipe ledger-1, 0.8 kill *, 0.85 snapshot, 0.9 rollback trunk-1,"
         "0.9 kill ledger-*, 0.95 wipe trunk-1",
     ),
-    "scribes": Schedule(
+    "coordinators": Schedule(
         _WIDE + _LONG_ROUNDS,
-        "0.1 kill trunk-8 1, 0.25 pause trunk-8 5, 0.4 mute trunk-8 4, 0.5 deafen trunk-8 4,"
-        "0.6 pause trunk-8 5, 0.6 pause trunk-7 5, 0.75 pause trunk-8 7, 0.75 kill ledger-* 4,"
-        "0.9 wipe trunk-8 0",
+        "0.1 kill trunk-0 1, 0.25 pause trunk-1 5, 0.4 mute trunk-2 4, 0.5 deafen trunk-3 4,"
+        "0.6 pause trunk-4 5, 0.6 pause trunk-5 5, 0.75 kill ledger-* 4",
+        "0.75 stop coordinator 7, 0.9 wipe coordinator",
     ),
-    "sleeping-scribe": Schedule(
+    "sleeping-coordinator": Schedule(
         _USUAL + "trunk_servers = 6\nlease_s = 2.0",
         orders=", ".join(
-            f"{at} stop trunk-5 4 & wait 0.2; stop trunk-* 4" for at in (0.1, 0.3, 0.5, 0.7)
+            f"{at} stop coordinator 4 & wait 0.2; stop trunk-* 4" for at in (0.1, 0.3, 0.5, 0.7)
         ),
     ),
     "partial-aggregators": Schedule(
         _WIDE + _LONG_ROUNDS,
-        "0.1 kill trunk-3 2, 0.2 pause trunk-4 5, 0.3 mute trunk-3 4, 0.3 deafen trunk-4 4,"
-        "0.45 kill trunk-3 3, 0.45 kill trunk-4 3, 0.45 kill trunk-5 3, 0.45 snapshot,"
-        "0.65 wipe trunk-3 0, 0.65 kill trunk-0 0, 0.65 wipe ledger-0 0,"
-        "0.8 kill trunk-0 5, 0.8 kill trunk-3 5, 0.8 kill trunk-6 5, 0.9 wipe hospital-4 0",
+        "0.1 kill trunk-6 2, 0.2 pause trunk-7 5, 0.3 mute trunk-6 4, 0.3 deafen trunk-7 4,"
+        "0.45 kill trunk-6 3, 0.45 kill trunk-7 3, 0.45 kill trunk-8 3, 0.45 snapshot,"
+        "0.65 wipe trunk-6 0, 0.65 kill trunk-0 0, 0.65 wipe ledger-0 0,"
+        "0.8 kill trunk-1 5, 0.8 kill trunk-2 5, 0.8 kill trunk-7 5, 0.9 wipe hospital-4 0",
     ),
     "aggregators": Schedule(
         _WIDE + _LONG_ROUNDS,
         "0.1 pause trunk-0 6, 0.25 mute trunk-1 5, 0.4 deafen trunk-2 5, 0.4 snapshot",
-        "0.5 kill aggregator 1, 0.6 stop aggregator 5, 0.7 snapshot & kill aggregator 0,"
-        "0.8 stop aggregator 6 & wait 1.8; stop aggregator 4, 0.95 kill aggregator 0",
+        "0.5 kill coordinator 1, 0.6 stop coordinator 5, 0.7 snapshot & kill coordinator 0,"
+        "0.8 stop coordinator 6 & wait 1.8; stop coordinator 4, 0.95 kill coordinator 0",
     ),
-    "hubs": Schedule(
+    "log-syncers": Schedule(
         _WIDE.replace("= 9", "= 12") + _LONG_ROUNDS,
-        "0.1 kill trunk-9 3, 0.1 kill trunk-10 3, 0.3 pause trunk-9 5, 0.3 pause trunk-10 5,"
-        "0.5 mute trunk-9 4, 0.5 deafen trunk-10 4, 0.65 isolate trunk-1 4, 0.65 snapshot,"
-        "0.8 vanish trunk-10 3, 0.8 kill * 0",
+        "0.1 kill trunk-1 3, 0.1 kill trunk-2 3, 0.3 pause trunk-1 5, 0.3 pause trunk-2 5,"
+        "0.5 mute trunk-1 4, 0.5 deafen trunk-2 4, 0.65 isolate trunk-9 4, 0.65 snapshot,"
+        "0.8 vanish trunk-2 3, 0.8 kill * 0",
     ),
     "growing": Schedule(
         _CHANGING + "trunk_servers = 1",
@@ -181,12 +182,12 @@ SCHEDULES = {
         "prune --snapshot 0 --yes; restore trunk-1+hospital-0; wait 2; kill * 0;"
         "add-server trunk-4; restore hospital-1; drain trunk-0; restore hospital-2",
     ),
-    # More hospitals than a hub can tell of in one answer. Two of them sleep until they are retired.
+    # Two of many hospitals sleep until they are retired, while one coordinator follows another.
     "many-sites": Schedule(
         f"studies = {[1] * 4 + [65] * 40}\nepochs = 5\nin_flight = 1\ntrunk_servers = 6\n"
         "retire_after_s = 45.0\n[data]\nheld_out = 1",
-        "0.2 kill trunk-3 2, 0.2 wipe hospital-42, 0.3 pause trunk-4 5, 0.3 wipe hospital-0,"
-        "0.4 snapshot, 0.4 mute trunk-3 4, 0.5 wipe trunk-4, 0.5 wipe ledger-0,"
+        "0.2 kill trunk-0 2, 0.2 wipe hospital-42, 0.3 pause trunk-1 5, 0.3 wipe hospital-0,"
+        "0.4 snapshot, 0.4 mute trunk-2 4, 0.5 wipe trunk-3, 0.5 wipe ledger-0,"
         "0.6 rollback hospital-41, 0.7 kill trunk-*",
         "0.1 oversleep hospital-4+hospital-43",
     ),

@@ -13,7 +13,7 @@ from tests.independent.schedules import SCHEDULES
 _CORES_A_RUN = 2.5
 _LONGEST = (
     *("long-log", "revoking", "many-sites", "replacing", "stale-files", "own-scans"),
-    *("hubs", "aggregators", "partial-aggregators", "scribes"),
+    *("log-syncers", "aggregators", "partial-aggregators", "coordinators"),
 )
 
 
