@@ -3,21 +3,39 @@
 import collections
 import itertools
 
+import pytest
+
+from splitledger.config.job import Job
 from splitledger.protocol.accounts import Batches
+from splitledger.protocol.entries import Begin, Join
 from splitledger.protocol.messages import Health, Report, Request
-from splitledger.protocol.scheduler import Running, Scheduler, Situation, Waiting, schedule
+from splitledger.protocol.scheduler import (
+    FEWEST_RUNNING,
+    Running,
+    Scheduler,
+    Situation,
+    Waiting,
+    schedule,
+)
+from splitledger.protocol.state import State
 from splitledger.protocol.steps import StepId
 from splitledger.protocol.timing import LONGEST_SPACING_S, OVERDUE_S
+from tests.protocol.scripts import DIGEST, A, land, save, step
 
 NOW_S, CYCLE_S = 100.0, 0.1
-EQUALS = {f"site-{number}": Batches(10_000, 5000) for number in range(20)}
+EQUALS = {f"hospital-{number}": Batches(10_000, 5000) for number in range(20)}
 UNEVEN = {"large": Batches(1000, 100), "twin": Batches(1000, 100), "small": Batches(100, 10)}
+JOB = Job(studies=(32_000,) * 20)
 _tickets = itertools.count()
 
 
 def request(hospital: str, may_move: bool = True) -> Request:
     ticket = next(_tickets)
     return Request(ticket, StepId(hospital, 1, ticket), may_move)
+
+
+def runs(hospital: str, since_s: float) -> Running:
+    return Running("here", request(hospital).step, since_s)
 
 
 def situation(batches: dict[str, Batches], waited_s: float = 50, **changes) -> Situation:
@@ -42,7 +60,7 @@ def starting(now: Situation, now_s: float = NOW_S) -> list[str]:
 
 
 def test_no_more_steps_run_than_the_servers_offer_or_the_job_bears() -> None:
-    running = [Running("here", "site-0", NOW_S)] * 2
+    running = [runs("hospital-0", NOW_S)] * 2
     assert len(starting(situation(EQUALS))) == 20
     assert len(starting(situation(EQUALS, running=running, credits={"here": 5}))) == 3
     assert len(starting(situation(EQUALS, running=running, most_running=6))) == 4
@@ -50,7 +68,7 @@ def test_no_more_steps_run_than_the_servers_offer_or_the_job_bears() -> None:
 
 
 def test_an_overdue_step_holds_no_credit_nor_do_the_later_steps_of_its_site() -> None:
-    running = [Running("here", "site-0", NOW_S), Running("here", "site-0", NOW_S + OVERDUE_S)]
+    running = [runs("hospital-0", NOW_S), runs("hospital-0", NOW_S + OVERDUE_S)]
     now = situation(EQUALS, running=running, most_running=2)
     assert not starting(now, NOW_S + 0.9 * OVERDUE_S)
     assert len(starting(now, NOW_S + 1.1 * OVERDUE_S)) == 2
@@ -119,8 +137,8 @@ def test_nobody_waits_for_a_largest_site_that_is_absent_or_has_stalled() -> None
     batches = {"large": Batches(1000, 100), "small": Batches(100, 21)}
     now = situation(batches, waited_s=CYCLE_S, waiting=[Waiting("here", request("small"))])
     assert starting(now) == ["small"]
-    assert not starting(now._replace(running=[Running("here", "large", NOW_S)]))
-    assert starting(now._replace(running=[Running("here", "large", NOW_S - 9)])) == ["small"]
+    assert not starting(now._replace(running=[runs("large", NOW_S)]))
+    assert starting(now._replace(running=[runs("large", NOW_S - 9)])) == ["small"]
 
 
 # Where.
@@ -129,8 +147,8 @@ def test_nobody_waits_for_a_largest_site_that_is_absent_or_has_stalled() -> None
 def place(running_here: int, offered_here: int, may_move: bool = True) -> str:
     now = situation(
         EQUALS,
-        waiting=[Waiting("here", request("site-0", may_move))],
-        running=[Running("here", "site-1", NOW_S)] * running_here,
+        waiting=[Waiting("here", request("hospital-0", may_move))],
+        running=[runs("hospital-1", NOW_S)] * running_here,
         credits={"here": offered_here, "small": 1, "large": 8},
     )
     (server,) = schedule(now, NOW_S).values()
@@ -154,49 +172,70 @@ class Server:
     """It has one credit. Sites of one size ask there."""
 
     def __init__(self) -> None:
+        self.state = State.initial(JOB, "run")
         self.scheduler = Scheduler(in_flight=4, staleness_steps=100)
 
     def report(self, now_s: float, waiting=(), running=()) -> list[Request]:
         """Returns the requests that are answered."""
         report = Report(Health(0, True), b"", 1, list(waiting), list(running), [], [])
         self.scheduler.note("here", report, now_s)
-        return [step.request for step in self.scheduler.decide(EQUALS, now_s)]
+        return [step.request for step in self.scheduler.decide(self.state, now_s)]
 
     def run_a_step(self, now_s: float, takes_s: float) -> None:
-        assert self.report(now_s, [request("site-0")])
+        assert self.report(now_s, [request("hospital-0")])
         self.report(now_s + takes_s)
 
 
 def test_a_credit_is_given_once_and_is_free_when_its_step_is_decided() -> None:
-    server, first, second = Server(), request("site-0"), request("site-1")
+    server, first, second = Server(), request("hospital-0"), request("hospital-1")
     assert server.report(0.0, [first]) == [first]
     assert server.report(0.1, [first, second]) == []  # it crossed the answer
     assert server.report(0.2, [second], running=[first]) == []
     assert server.report(0.3, [second]) == [second]
 
 
+def test_a_credit_is_free_as_soon_as_the_log_shows_the_decision() -> None:
+    server, second = Server(), request("hospital-1")
+    land(server.state, Begin("job", "numerics"), Join(A, 1, DIGEST, ()))
+    first = Request(-1, step(0).id, may_move=True)
+    assert server.report(0.0, [first]) == [first]
+    assert server.report(0.1, [second], running=[first]) == []
+    land(server.state, save(step(0)))
+    assert server.report(0.2, [second], running=[first]) == [second]
+
+
+@pytest.mark.parametrize(("unapplied", "running"), [(0, 16), (4, 12), (30, FEWEST_RUNNING)])
+def test_fewer_steps_run_while_rounds_are_behind(unapplied: int, running: int) -> None:
+    state, scheduler = State.initial(JOB, "run"), Scheduler(in_flight=4, staleness_steps=16)
+    land(state, Begin("job", "numerics"), Join(A, 1, DIGEST, ()))
+    land(state, *(save(step(number), private_version=number) for number in range(unapplied)))
+    waiting = list(map(request, JOB.hospitals))
+    scheduler.note("here", Report(Health(0, True), b"", 100, waiting, [], [], []), NOW_S)
+    assert len(scheduler.decide(state, NOW_S)) == running
+
+
 def test_a_new_coordinator_counts_the_steps_that_run_already() -> None:
-    assert Server().report(0.0, [request("site-0")], running=[request("site-1")]) == []
+    assert Server().report(0.0, [request("hospital-0")], running=[request("hospital-1")]) == []
 
 
 def test_a_server_that_has_failed_is_given_no_steps() -> None:
     server = Server()
-    server.report(0.0, [request("site-0"), request("site-1")])
+    server.report(0.0, [request("hospital-0"), request("hospital-1")])
     server.scheduler.forget("here")
-    assert not server.scheduler.decide(EQUALS, now_s=10.0)
+    assert not server.scheduler.decide(server.state, now_s=10.0)
 
 
 def holds_its_credit(server: Server, since_s: float, for_s: float) -> bool:
-    stalled = request("site-1")
+    stalled = request("hospital-1")
     assert server.report(since_s, [stalled])
-    return not server.report(since_s + for_s, [request("site-2")], running=[stalled])
+    return not server.report(since_s + for_s, [request("hospital-2")], running=[stalled])
 
 
 def test_a_site_keeps_a_credit_no_longer_for_having_stalled_often() -> None:
     server = Server()
     for number in range(50):
-        for step in range(3):
-            server.run_a_step(20.0 * number + step, takes_s=0.1)
+        for second in range(3):
+            server.run_a_step(20.0 * number + second, takes_s=0.1)
         assert not holds_its_credit(server, 20.0 * number + 3, for_s=1.1 * OVERDUE_S)
         server.report(20.0 * number + 13)
 

@@ -119,7 +119,9 @@ def told_before_replicated(patch: Patch) -> None:
 
 @breaks("replicated")
 def coordinator_takes_one_disk_for_two(patch: Patch) -> None:
-    patch.setattr(Coordinator, "_replicated", lambda self: self._archive.durable)
+    @around(patch, Coordinator, "_note_durable")
+    def _(true, self):
+        self._replicated = self._archive.durable
 
 
 @breaks("repair")

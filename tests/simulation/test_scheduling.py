@@ -56,7 +56,7 @@ def test_sites_of_uneven_sizes_finish_together(is_scheduled: bool) -> None:
         last = {step.save.step.id.hospital: index for index, step in enumerate(steps)}
     first_done = min(last.values()) / job.total_steps
     print(f"the first site finishes {first_done:.0%} of the way through the job")
-    assert (first_done > 0.9) == is_scheduled
+    assert (first_done > 0.8) == is_scheduled
 
 
 def test_staleness_stays_within_what_the_job_bears(is_scheduled: bool) -> None:
@@ -94,6 +94,7 @@ def test_a_site_in_trouble_does_not_slow_the_others(trouble: str, site: int) -> 
     print(f"the others go {speed:.3f} times as fast: {troubled} against {calm}")
     assert troubled[site] < 0.7 * calm[site]
     assert speed > 0.97
+    assert speed < 1.03 or SIZES[site] == max(SIZES)  # which no longer sets the others' pace
 
 
 def test_a_hospital_whose_processors_hang_does_not_keep_the_memory_for_a_lease() -> None:

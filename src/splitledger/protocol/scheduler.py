@@ -115,7 +115,7 @@ def _place(step: Waiting, loads: Mapping[str, int], credits: Mapping[str, int]) 
 
 class Scheduler:
     def __init__(self, in_flight: int, staleness_steps: int) -> None:
-        self._in_flight, self._most_running = in_flight, max(FEWEST_RUNNING, staleness_steps)
+        self._in_flight, self._staleness_steps = in_flight, staleness_steps
         self._reports: dict[str, Report] = {}
         # By server and ticket: the requests that have been answered. None if one holds no credit.
         self._answered: dict[str, dict[int, Running | None]] = collections.defaultdict(dict)
@@ -148,7 +148,7 @@ class Scheduler:
                 if running and state.is_over(running.step):
                     self._steps_s.append(now_s - running.since_s)
                     answered[ticket] = None
-        starts = schedule(self._situation(state.batches_by_hospital()), now_s)
+        starts = schedule(self._situation(state), now_s)
         for (asked_at, request), server in starts.items():
             hospital, running = request.step.hospital, None
             if server == asked_at:
@@ -157,7 +157,8 @@ class Scheduler:
             self._answered[asked_at][request.ticket] = running
         return starts
 
-    def _situation(self, batches: Mapping[str, Batches]) -> Situation:
+    def _situation(self, state: State) -> Situation:
+        batches = state.batches_by_hospital()
         waiting = [
             Waiting(server, request)
             for server, report in self._reports.items()
@@ -170,7 +171,8 @@ class Scheduler:
             waiting,
             running=[step for step in answered if step and step.hospital in batches],
             credits={server: report.credits for server, report in self._reports.items()},
-            most_running=self._most_running,
+            # A step starts out stale by those that are saved, but in no version yet.
+            most_running=max(FEWEST_RUNNING, self._staleness_steps - len(state.unapplied)),
             batches=batches,
             started_s=self._started_s,
             step_s=step_s,

@@ -52,4 +52,6 @@ def _servers(overview: Overview, metrics: Metrics) -> None:
             metrics.gauge("trunk_ready", "1 if it takes steps", not server.trouble, server=name)
         if vitals:
             metrics.gauge("trunk_held_bytes", "Held for steps", vitals.held_bytes, server=name)
-            metrics.gauge("trunk_load", "Steps running or waiting, a credit", vitals.load, server=name)
+            metrics.gauge(
+                "trunk_load", "Steps running or waiting, a credit", vitals.load, server=name
+            )
