@@ -92,9 +92,8 @@ class Forger:
                 archive.extend([encode(self._signed(entry))])
                 if isinstance(entry, Save):
                     archive.extend([encode(Seal(entry.step.id, self.lease_left_ms.get(entry, 1)))])
-            archive.hurry(archive.state.position)
-            written = archive.changed.until(lambda: archive.durable == archive.state.position)
-            await race(archive.keep_writing(), written)
+            written = archive.until_durable(archive.state.position)
+            await race(archive.keep_writing(written=lambda: None), written)
 
     def _signed(self, entry: Entry) -> Entry:
         hospital = hospital_of(entry)

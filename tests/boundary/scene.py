@@ -82,7 +82,7 @@ class Scene:
     async def paused_midway(self) -> AsyncIterator[Save]:
         """Yields a `Save` of the step that the hospital would submit next."""
         training = asyncio.create_task(self.hospital())
-        await self.server.archive.changed.until(lambda: self.state.saved >= 4)
+        await self.server.archive.until(lambda: self.state.saved >= 4)
         await self.ledger.append(encode(Pause(0)))
         await self.until(lambda: len(self.record.lines) == 2 * len(self.record.steps("submitted")))
         account = self.state.accounts[SITE]

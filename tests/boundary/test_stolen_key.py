@@ -44,8 +44,8 @@ def test_news_of_a_step_that_it_never_voted_for_is_not_acted_on(
         feeds = scene.server._feeds
         async with scene.paused_midway() as forged:
 
-            async def lie(hospital: str, follow: Follow) -> News:
-                news, saved = await truth(hospital, follow), Saved(forged, 0, 1.0, 0.5)
+            async def lie(hospital: str, follow: Follow, is_newcomer: bool) -> News:
+                news, saved = await truth(hospital, follow, is_newcomer), Saved(forged, 0, 1.0, 0.5)
                 return replace(news, items=news.items or [Item(follow.position, DIGEST, saved)])
 
             truth, feeds.news = feeds.news, lie

@@ -54,9 +54,8 @@ def test_a_node_starts_again_with_its_records(tmp_path: Path, shortage: str) -> 
 
 def test_a_draining_server_waits_for_a_copy_that_it_cannot_read(tmp_path: Path) -> None:
     blob, copies_kept = Blob("sum", "1", digest(b"sum")), mock.AsyncMock(return_value=["trunk-1"])
-    peers = mock.Mock(
-        keepers=lambda _: ["trunk-1"], is_absent=lambda _: False, live=lambda _: [], others=dict
-    )
+    peers = mock.Mock(keepers=lambda _: ["trunk-1"], is_absent=lambda _: False, others=list)
+    peers.ring = peers.best_first = lambda _: []
 
     async def drain() -> None:
         await (blobs := BlobStore(BlobFiles(tmp_path))).write(blob, b"sum")

@@ -113,7 +113,8 @@ def serve(folder: Path, story: Callable[[Bench], Awaitable[None]]) -> None:
     """Raises whatever ends the server."""
 
     async def once_ready(bench: Bench) -> None:
-        await bench.server.archive.changed.until(lambda: bench.server.archive.durable)
+        while not bench.server._link.is_in_touch:
+            await asyncio.sleep(0.01)
         await story(bench)
 
     async def live() -> None:
@@ -136,7 +137,7 @@ def test_an_exception_in_the_trunk_ends_only_its_pass(tmp_path: Path, studies: i
 def test_a_retired_hospital_recomputes_nothing(tmp_path: Path) -> None:
     async def story(bench: Bench) -> None:
         await bench.ledger.append(encode(Retire("hospital-1")))
-        await bench.server.archive.changed.until(lambda: bench.server.archive.state.retired)
+        await bench.server.archive.until(lambda: bench.server.archive.state.retired)
         with pytest.raises(DeclinedError, match="fenced"):
             await bench.recompute(2)
 
@@ -226,7 +227,7 @@ def test_a_step_whose_pass_raises_is_refused_and_trained_again(
     async def story(scene: Scene) -> None:
         await scene.hospital()
         assert scene.refusals()[0] in reasons
-        assert not scene.server._proposals.has_open
+        assert not scene.server._passes._proposals._open
 
     monkeypatch.setattr(TrunkHashes, "forward", failing_once)
     monkeypatch.setattr("splitledger.hospital.servers.SUSPECT_S", -1)
