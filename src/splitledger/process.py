@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from splitledger.concurrency import Waits, first_cause, race, to_the_end
+from splitledger.config.timing import LOOK_S
 from splitledger.errors import is_passing
 from splitledger.heap import Heap
 from splitledger.protocol.ports import Args, DamagedError, R
@@ -94,7 +95,7 @@ async def _publish(waits: Waits, path: Path) -> None:
     say_waiting(path, said)
     try:
         while True:
-            await asyncio.sleep(0.5)
+            await asyncio.sleep(LOOK_S)
             if (saying := waits.describe()) != said:
                 said = saying
                 log.info(f"waiting for {said}" if said else "no longer waiting")

@@ -133,7 +133,7 @@ def test_a_kit_finds_the_networks_code_wherever_it_lands(tmp_path: Path) -> None
 def test_a_stalled_name_server_holds_up_no_host_that_is_known(monkeypatch) -> None:
     answering = threading.Event()
     monkeypatch.setattr(socket, "gethostbyname", lambda _: answering.wait() and "127.0.0.1")
-    monkeypatch.setattr(routes, "_FRESH_S", 0)
+    monkeypatch.setattr(routes, "NAME_FRESH_S", 0)
 
     async def dial(port: int) -> None:
         known = routes.Routes(None)

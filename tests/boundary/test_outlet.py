@@ -90,7 +90,7 @@ def test_a_score_stays_unless_the_policy_lets_it_go() -> None:
 
 
 def test_a_server_that_never_answers_is_given_up_on(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr("splitledger.hospital.boundary._LONGEST_WAIT_S", 0)
+    monkeypatch.setattr("splitledger.hospital.boundary.LONGEST_CONVERSATION_S", 0)
     boundary = Boundary(NAME, witness := Witness(), witness, Cut(8, 8), 0.01, Policy())
     with pytest.raises(LinkError, match="has not finished"):
         asyncio.run(boundary.propose("trunk-0", Refuse(STEP, "no-room")))

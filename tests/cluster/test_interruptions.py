@@ -119,7 +119,7 @@ def test_orders_end_when_the_ledger_or_the_servers_go_away(
             await cluster.operator.until_final(lambda now: any(s.parts for s in now.snapshots))
             for name in cluster.job.members:
                 await faults.enter_async_context(cluster.nodes[name].down())
-            monkeypatch.setattr(orders, "PATIENCE_S", 5)
+            monkeypatch.setattr(orders, "ORDER_PATIENCE_S", 5)
             with pytest.raises(FatalError, match="may or may not take effect"):
                 await asyncio.to_thread(orders.give, folder, orders.retire, "hospital-0")
             for name in cluster.job.servers:

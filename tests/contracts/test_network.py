@@ -6,10 +6,10 @@ import struct
 
 import pytest
 
+from splitledger.config.timing import timing
 from splitledger.identity.authorities import Authorities
 from splitledger.protocol.messages import Attach, Content, Credits, Done, Grant, Inspect, Message
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Network
-from splitledger.protocol.timing import DEAF_S, SILENCE_S
 from splitledger.transport.channel import MAX_MESSAGE_BYTES
 from splitledger.transport.network import TlsNetwork
 from tests.contracts.benches import CLIENT, SERVER, Bench, RealBench, on_both, on_real
@@ -132,7 +132,7 @@ async def test_a_message_of_the_wrong_shape_never_reaches_the_handler(bench: Ben
 @on_both
 async def test_a_busy_peer_is_not_taken_for_a_silent_one(bench: Bench) -> None:
     async def dawdle(channel: Channel, opening: Message) -> None:
-        await asyncio.sleep(SILENCE_S + DEAF_S + 1)
+        await asyncio.sleep(timing().silence_s + timing().deaf_s + 1)
         await echo(channel, opening)
 
     async with bench.served_by(dawdle) as network:
@@ -165,7 +165,7 @@ async def test_a_peer_that_cannot_hear_is_given_up(bench: Bench) -> None:
 
 @on_both
 async def test_a_short_cut_only_delays(bench: Bench) -> None:
-    await talk_across_a_cut(bench, [CLIENT, SERVER], for_s=DEAF_S + 0.3)
+    await talk_across_a_cut(bench, [CLIENT, SERVER], for_s=timing().deaf_s + 0.3)
 
 
 @on_both
@@ -235,5 +235,5 @@ async def test_one_server_out_of_reach_is_no_obstacle_while_another_answers(benc
         assert "a connection to trunk-9" in (await obstacle_after_calling_it() or "")
         await echoed(network)
         assert await obstacle_after_calling_it() is None
-        await asyncio.sleep(SILENCE_S)
+        await asyncio.sleep(timing().silence_s)
         assert "a connection to trunk-9" in (await obstacle_after_calling_it() or "")

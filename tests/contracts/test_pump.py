@@ -5,8 +5,8 @@ from pathlib import Path
 
 import pytest
 
+from splitledger.config.timing import timing
 from splitledger.protocol.ports import LinkError
-from splitledger.protocol.timing import SILENCE_S
 from splitledger.transport import pump
 from tests.contracts.benches import CLIENT, RealBench
 from tests.contracts.test_network import echo, echoed
@@ -36,7 +36,7 @@ class Cutting(Meddler):
 
 class Slow(RealBench):
     async def on_the_way(self, data: bytes) -> bytes:
-        await asyncio.sleep(2 * SILENCE_S * len(data) / len(PAYLOAD))
+        await asyncio.sleep(2 * timing().silence_s * len(data) / len(PAYLOAD))
         return data
 
 

@@ -230,5 +230,5 @@ def test_a_step_whose_pass_raises_is_refused_and_trained_again(
         assert not scene.server._passes._proposals._open
 
     monkeypatch.setattr(TrunkHashes, "forward", failing_once)
-    monkeypatch.setattr("splitledger.hospital.servers.SUSPECT_S", -1)
+    monkeypatch.setattr("splitledger.hospital.servers.AVOID_S", -1)
     play(tmp_path, story)

@@ -112,7 +112,7 @@ class Storm:
         """Raises whatever a node fails of."""
         with (
             mock.patch.object(TlsChannel, "send", self._spoiling(TlsChannel.send)),
-            mock.patch("splitledger.hospital.servers.SUSPECT_S", -1),
+            mock.patch("splitledger.hospital.servers.AVOID_S", -1),
             # A server would outlive these, but each is a bug.
             mock.patch("splitledger.transport.network.log.exception", side_effect=AssertionError),
             contextlib.closing(SqliteRecords(self._folder, Waits())) as records,

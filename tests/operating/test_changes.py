@@ -10,11 +10,11 @@ import pytest
 from splitledger.cluster.launcher import Cluster, launch
 from splitledger.concurrency import Waits
 from splitledger.config.folder import RunFolder
+from splitledger.config.timing import timing
 from splitledger.errors import FatalError
 from splitledger.operations import orders
 from splitledger.process import waiting_path
 from splitledger.protocol.messages import Status
-from splitledger.protocol.timing import SILENCE_S
 from tests.clusters import Run, splitledger, wait_until, write_job
 
 QUICK_ROUNDS = "[training]\nround_steps = 1"  # so that there is history to prune
@@ -155,7 +155,7 @@ def test_no_server_says_that_it_waits_for_one_that_has_left(tmp_path: Path) -> N
             await orders.pause(cluster.operator)
             await say(cluster, "drain", "trunk-0")
             await say(cluster, "retire", "trunk-1")
-            await asyncio.sleep(SILENCE_S + 2 * Waits.NOTICE_S)
+            await asyncio.sleep(timing().silence_s + 2 * Waits.NOTICE_S)
             waiting = waiting_path(cluster.folder.state("trunk-2"))
             assert not waiting.exists(), waiting.read_text()
 

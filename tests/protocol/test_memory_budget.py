@@ -1,7 +1,7 @@
 """Who is given a trunk server's memory, and who loses it."""
 
+from splitledger.config.timing import timing
 from splitledger.protocol.budget import Budget, Claim
-from splitledger.protocol.timing import RECLAIM_S
 
 IN_FLIGHT = 4
 
@@ -54,7 +54,7 @@ def test_a_pass_that_is_larger_than_a_share_is_still_granted() -> None:
 
 def test_a_silent_hospital_loses_its_memory_only_when_another_needs_it() -> None:
     budget = for_passes(2)
-    silent, _ = ask(budget, silent_s=RECLAIM_S), ask(budget, "b")
+    silent, _ = ask(budget, silent_s=timing().reclaim_s), ask(budget, "b")
     budget.grant(now_s=1)
     assert budget.to_reclaim(now_s=1) == []
     ask(budget, "c")
@@ -69,8 +69,8 @@ def test_a_hung_hospital_loses_its_memory_only_to_another_site() -> None:
     assert budget.to_reclaim(now_s=100) == []
     budget.release(own)
     ask(budget, "b")
-    assert budget.to_reclaim(now_s=1 + 0.9 * RECLAIM_S) == []
-    assert budget.to_reclaim(now_s=1 + 1.1 * RECLAIM_S) == [hung]
+    assert budget.to_reclaim(now_s=1 + 0.9 * timing().reclaim_s) == []
+    assert budget.to_reclaim(now_s=1 + 1.1 * timing().reclaim_s) == [hung]
 
 
 def test_a_pass_that_waits_for_the_server_is_never_reclaimed() -> None:
@@ -87,7 +87,7 @@ def test_a_site_that_is_only_slow_is_given_ever_more_time_and_then_forgotten() -
         slow = ask(budget)
         budget.grant(now_s)
         slow.awaited_since_s, other = now_s, ask(budget, "b")
-        reclaimed = budget.to_reclaim(now_s + 1.5 * RECLAIM_S)
+        reclaimed = budget.to_reclaim(now_s + 1.5 * timing().reclaim_s)
         budget.release(slow)
         budget.release(other)
         return reclaimed == [slow]

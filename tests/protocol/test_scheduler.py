@@ -6,6 +6,7 @@ import itertools
 import pytest
 
 from splitledger.config.job import Job
+from splitledger.config.timing import LONGEST_SPACING_S, OVERDUE_S
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import Begin, Join
 from splitledger.protocol.messages import Health, Report, Request
@@ -19,7 +20,6 @@ from splitledger.protocol.scheduler import (
 )
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import StepId
-from splitledger.protocol.timing import LONGEST_SPACING_S, OVERDUE_S
 from tests.protocol.scripts import DIGEST, A, land, save, step
 
 NOW_S, CYCLE_S = 100.0, 0.1

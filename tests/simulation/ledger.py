@@ -8,8 +8,8 @@ others have bootstrapped a new cluster without it. Only a fence stops that.
 import asyncio
 from collections.abc import AsyncIterator, Iterable
 
+from splitledger.config.timing import GIVE_UP_S, HEDGE_S, WATCH_QUIET_S, WATCH_STUCK_S
 from splitledger.errors import FatalError
-from splitledger.ledger.client import GIVE_UP_S, HEDGE_S, QUIET_S, STUCK_S
 from splitledger.protocol.messages import RaftRole
 from splitledger.protocol.ports import LedgerUnavailableError, TrimmedError
 from tests.simulation.raft import MEMBERS, Etcd, Log
@@ -116,7 +116,9 @@ class _Watch:
             now_s, other = self._world.now_s, self._ledger._in_touch()
             in_touch_s = now_s if other else in_touch_s
             level_s = level_s if other and len(other.cluster.entries) > self._position else now_s
-            is_stuck = now_s - level_s > STUCK_S or now_s - in_touch_s > QUIET_S + GIVE_UP_S
+            is_stuck = (
+                now_s - level_s > WATCH_STUCK_S or now_s - in_touch_s > WATCH_QUIET_S + GIVE_UP_S
+            )
             if is_stuck or not etcd.runs:
                 self._ledger._members.sort(key=lambda name: name == etcd.process.name)
                 raise LedgerUnavailableError("the watch is stuck")

@@ -16,16 +16,16 @@ from unittest import mock
 
 from splitledger.concurrency import first_cause, now_s, race
 from splitledger.config import node
+from splitledger.config.timing import MEMBER_PATIENCE_S, MEMBER_RETRY_S
 from splitledger.ledger.member import progress
 from splitledger.ledger.member import whereabouts as whereabouts_module
-from splitledger.ledger.member.process import PATIENCE_S
 from splitledger.ledger.member.recovery_endpoint import (
     Invitation,
     RecoveryEndpoint,
     RecoveryEndpoints,
 )
 from splitledger.ledger.member.rules import Copy
-from splitledger.ledger.member.supervisor import RETRY_S, Admission, Supervisor
+from splitledger.ledger.member.supervisor import Admission, Supervisor
 from splitledger.ledger.member.whereabouts import Whereabouts
 from tests.simulation.network import FakeNetwork
 from tests.simulation.oracle import RUN
@@ -188,7 +188,7 @@ class Member:
             others = [each for each in self.members if each is not self and self.hears(each)]
             has_moved_on = self.log.committing() and self.log.cluster is not etcd.cluster
             turns = 1 if has_moved_on or any(each.endpoint for each in others) else _TURNS_APART
-            if others and now_s() - committed_s > turns * PATIENCE_S:
+            if others and now_s() - committed_s > turns * MEMBER_PATIENCE_S:
                 return
 
     def say_waiting(self, on: str) -> None:
@@ -211,7 +211,7 @@ class _Supervisor(Supervisor):
             return any(member.hears(other) for other in member.members if other.process in quorum)
 
         while True:
-            await asyncio.sleep(RETRY_S)
+            await asyncio.sleep(MEMBER_RETRY_S)
             if is_welcome():
                 with contextlib.suppress(TimeoutError):
                     await self._refresh()

@@ -12,11 +12,11 @@ from collections.abc import AsyncIterator, Callable, Iterable, Mapping
 
 import msgspec
 
+from splitledger.config.timing import SERVER_SILENCE_S, timing
 from splitledger.protocol.entries import encode
 from splitledger.protocol.messages import Failure, Message
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.ports import DeclinedError, Handler, LinkError, M
-from splitledger.protocol.timing import DEAF_S, SERVER_SILENCE_S, SILENCE_S
 from tests.simulation.world import Process, World, wake
 
 Frame = tuple[bytes, bytes] | None  # a message and its payload; None hangs up
@@ -171,11 +171,11 @@ class End:
     def _note_blocked(self, is_blocked: bool) -> None:
         if is_blocked != (self._blocked_since_s is not None):
             self._blocked_since_s = self._world.now_s if is_blocked else None
-            self._world.after(DEAF_S if is_blocked else 0, self.refresh)
+            self._world.after(timing().deaf_s if is_blocked else 0, self.refresh)
 
     def _is_deaf(self) -> bool:
         since_s = self._blocked_since_s
-        return since_s is not None and self._world.now_s - since_s >= DEAF_S
+        return since_s is not None and self._world.now_s - since_s >= timing().deaf_s
 
     def _post(self, frame: Frame) -> None:
         self._outbox.append(frame)
@@ -235,15 +235,15 @@ class FakeNetwork:
         listener = wires.listeners.get(peer)
         if not (process.alive and listener and listener._listening and listener._process.alive):
             is_refused = peer not in wires.dark and wires.reaches(peer, process.host)
-            await asyncio.sleep(0.005 if is_refused else SILENCE_S)
+            await asyncio.sleep(0.005 if is_refused else timing().silence_s)
             raise LinkError(f"cannot reach {peer}")
         if (
             wires.starved[process.host] or wires.starved[peer]
         ) and wires.world.chance.random() < 0.5:
             wires.world.seen["no descriptor for a connection"] += 1  # and none to use again
-            await asyncio.sleep(0.001 if wires.starved[process.host] else SILENCE_S)
+            await asyncio.sleep(0.001 if wires.starved[process.host] else timing().silence_s)
             raise LinkError(f"cannot reach {peer}: too many open files")
-        near = End(wires, process, peer, SILENCE_S)
+        near = End(wires, process, peer, timing().silence_s)
         far = End(wires, listener._process, process.name, SERVER_SILENCE_S)
         near.other, far.other, far.on_first_frame = far, near, listener._accept
         near.open()

@@ -11,7 +11,9 @@ import typer
 
 from splitledger.cli.arguments import Kit
 from splitledger.config.folder import load_kit
+from splitledger.config.job import load_job
 from splitledger.config.node import NodeConfig, role_of
+from splitledger.config.timing import adopt
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import numerics
 from splitledger.monitoring.logs import LogFormat, start_logging
@@ -82,6 +84,7 @@ def _started(role: str, kit: Path, form: LogFormat) -> Iterator[NodeConfig]:
     from splitledger.identity.credentials import Credentials
 
     start_logging(config.name, form)
+    adopt(load_job(Path(config.job)).timing)
     try:
         Credentials(Path(config.credentials)).require_valid(config.name)
         yield config

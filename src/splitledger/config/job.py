@@ -15,6 +15,7 @@ from splitledger.config import training
 from splitledger.config.files import Section, read_toml
 from splitledger.config.network import NetworkChoice
 from splitledger.config.scans import Scans
+from splitledger.config.timing import Timing
 from splitledger.config.training import Training
 from splitledger.errors import BadInputError
 
@@ -82,6 +83,7 @@ class Job(Section, frozen=True, kw_only=True):
     scans: Scans | None = None  # for one machine: a hospital has its own, in its node file
     privacy: Privacy = Privacy()
     training: Training = Training()
+    timing: Timing = Timing()
     pace: tuple[Pace, ...] = ()
     event: tuple[Event, ...] = ()
     # Who has come since the run began. The log says so, and never a job file: see `grown`.

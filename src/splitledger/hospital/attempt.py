@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 
 from splitledger.concurrency import Signal, Waits, now_s
 from splitledger.config.job import Job
+from splitledger.config.timing import RETRY_SOON_S, timing
 from splitledger.hospital.boundary import Boundary, Exchange, Parcel, begin_pass
 from splitledger.hospital.home import HomeServer
 from splitledger.hospital.servers import Servers
@@ -21,9 +22,7 @@ from splitledger.protocol.models import HospitalModel, HospitalPass
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import DeclinedError, LinkError, Workers, declined_if_non_finite
 from splitledger.protocol.steps import Reason, Step
-from splitledger.protocol.timing import SILENCE_S
 
-_ASK_AGAIN_S = 0.05
 # A step that is declined for one of these is better tried at another server.
 _SERVERS_FAULT: tuple[Reason, ...] = (
     "not-ready",
@@ -88,7 +87,7 @@ class Attempts:
             while redirect := await self._try(server, may_move, attempt, own, activations, wait):
                 server, may_move = self._servers.choose(redirect.server), not redirect.server
                 if server != redirect.server:
-                    await asyncio.sleep(_ASK_AGAIN_S)
+                    await asyncio.sleep(RETRY_SOON_S)
 
     async def _try(
         self,
@@ -108,7 +107,7 @@ class Attempts:
                     return redirect
                 wait.close()
                 try:
-                    async with asyncio.timeout(self._job.lease_s + SILENCE_S):
+                    async with asyncio.timeout(self._job.lease_s + timing().silence_s):
                         await self._compute_and_vote(attempt, own, activations, exchange)
                 except TimeoutError:
                     raise DeclinedError("lease-expired") from None

@@ -15,6 +15,7 @@ from typing import Self
 import msgspec
 
 from splitledger.config.policy import Policy
+from splitledger.config.timing import LONGEST_CONVERSATION_S
 from splitledger.errors import FatalError
 from splitledger.protocol.entries import Join, Part, Refuse, Score, encode
 from splitledger.protocol.messages import (
@@ -58,7 +59,6 @@ Outgoing = (
 )
 
 _decode = msgspec.msgpack.Decoder(Outgoing).decode
-_LONGEST_WAIT_S = 60.0  # beyond two leases: one to wait for room, and one to use it
 
 
 @dataclass(frozen=True)
@@ -205,7 +205,7 @@ class Boundary:
         self._egress = egress
         self._cut = cut
         self._policy = policy
-        self._longest_s = 2 * lease_s + _LONGEST_WAIT_S
+        self._longest_s = 2 * lease_s + LONGEST_CONVERSATION_S
 
     @contextlib.asynccontextmanager
     async def exchange(self, server: str, studies: int) -> AsyncIterator[Exchange]:

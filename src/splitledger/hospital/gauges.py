@@ -8,6 +8,7 @@ from pathlib import Path
 
 from splitledger.concurrency import Waits
 from splitledger.config.node import NodeConfig
+from splitledger.config.timing import METRICS_EVERY_S
 from splitledger.hospital.diary import DiaryFiles
 from splitledger.hospital.state import HospitalState
 from splitledger.monitoring.metrics import Metrics
@@ -15,8 +16,6 @@ from splitledger.storage.files import write_durably
 from splitledger.transport.trust import Trust
 
 log = logging.getLogger(__name__)
-
-_WRITE_EVERY_S = 10.0
 
 
 @dataclass
@@ -33,7 +32,7 @@ class Gauges:
         try:
             while True:
                 await asyncio.to_thread(self._write, self._exposition())
-                await asyncio.sleep(_WRITE_EVERY_S)
+                await asyncio.sleep(METRICS_EVERY_S)
         finally:
             self._write(self._exposition())
 

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from typing import TypeVar
 
 from splitledger.concurrency import Signal, Waits
+from splitledger.config.timing import ANSWER_S, RETRY_SOON_S
 from splitledger.errors import FatalError
 from splitledger.hospital.boundary import Boundary, Parcel
 from splitledger.hospital.servers import Servers
@@ -48,7 +49,7 @@ class HomeServer:
 
         while not is_settled():
             await self.insist("the ledger to take an entry", unless_settled)
-            await self._changed.until(is_settled, 1.0)
+            await self._changed.until(is_settled, ANSWER_S)
 
     async def share(self, score: Score) -> None:
         what = "the ledger to take its score"
@@ -70,7 +71,7 @@ class HomeServer:
                 except LinkError as error:
                     _stop_if_hopeless(server, error)
                     self._servers.failed(server, error)
-                    await asyncio.sleep(0.05)
+                    await asyncio.sleep(RETRY_SOON_S)
 
 
 def _stop_if_hopeless(server: str, error: LinkError) -> None:

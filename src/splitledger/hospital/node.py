@@ -18,6 +18,7 @@ from dataclasses import dataclass
 from splitledger.concurrency import Signal, Waits, both, now_s, race
 from splitledger.config.job import Job
 from splitledger.config.policy import Policy
+from splitledger.config.timing import ANSWER_S, FOLLOW_APART_S
 from splitledger.errors import FatalError
 from splitledger.hospital.attempt import Attempt, Attempts
 from splitledger.hospital.boundary import Boundary
@@ -52,8 +53,6 @@ from splitledger.protocol.ports import Diary, Egress, Network, Parts, Records, W
 from splitledger.protocol.steps import Step, StepId
 
 log = logging.getLogger(__name__)
-
-_FOLLOW_S = 0.005  # however fast a server answers, it gets no more requests than one in this time
 
 
 @dataclass(frozen=True)
@@ -229,7 +228,7 @@ class Hospital:
                 self._end_rebuild_wait()
             self._changed.notify()
             # It yields in any case, so that the steps submitted on this news are in the next sync.
-            await asyncio.sleep(max(0, asked_s + _FOLLOW_S - now_s()))
+            await asyncio.sleep(max(0, asked_s + FOLLOW_APART_S - now_s()))
 
     async def _hear(self, items: Iterable[Item]) -> None:
         state, self._unheard = self.state, collections.deque(items)
@@ -316,7 +315,7 @@ class Hospital:
                 self._history.hear(item.fact)
                 follow = Follow(follow.heard + 1, item.position, item.chain_hash)
             more = news.more
-            await asyncio.sleep(_FOLLOW_S)
+            await asyncio.sleep(FOLLOW_APART_S)
         await self._history.sync()
 
     def _begin_rebuild_wait(self) -> None:
@@ -382,4 +381,4 @@ class Hospital:
     async def _distrust_home(self) -> None:
         log.warning("%s tells of what cannot have happened", self._servers.home)
         self._servers.failed(self._servers.home, "it is not to be believed")
-        await asyncio.sleep(1)
+        await asyncio.sleep(ANSWER_S)

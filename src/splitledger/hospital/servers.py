@@ -10,11 +10,10 @@ import math
 import random
 
 from splitledger.concurrency import now_s
+from splitledger.config.timing import AVOID_S
 from splitledger.protocol.ports import Network
 
 log = logging.getLogger(__name__)
-
-SUSPECT_S = 3.0  # by then the other servers have noticed too, and no longer list it as ready
 
 
 class Servers:
@@ -54,5 +53,5 @@ class Servers:
         return self._chance.choice(self._trusted() or [longest_ago])
 
     def _trusted(self) -> list[str]:
-        since_s, known = now_s() - SUSPECT_S, set(self._network.servers)
+        since_s, known = now_s() - AVOID_S, set(self._network.servers)
         return [s for s in self._ready if s in known and self._failed_s.get(s, -math.inf) < since_s]

@@ -18,6 +18,7 @@ from typing import Any
 from cryptography import x509
 
 from splitledger.config.node import role_of
+from splitledger.config.timing import REVOCATIONS_DELAY_S
 from splitledger.errors import BadInputError
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials, write_private
@@ -25,8 +26,6 @@ from splitledger.protocol.messages import AskRevoked, Revoked
 from splitledger.protocol.ports import Channel, DeclinedError
 
 log = logging.getLogger(__name__)
-
-_ANSWER_DELAY_S = 0.1  # so that asking over and over cannot keep a server busy
 
 
 class RevokedList:
@@ -91,7 +90,7 @@ class Revocations:
     async def answer(self, channel: Channel, opening: AskRevoked | Revoked) -> None:
         """Anyone may ask a trunk server for its lists, and an operator may bring new ones."""
         if isinstance(opening, AskRevoked):
-            await asyncio.sleep(_ANSWER_DELAY_S)
+            await asyncio.sleep(REVOCATIONS_DELAY_S)
         elif role_of(channel.peer) == "operator":
             await self.take(opening)
         else:

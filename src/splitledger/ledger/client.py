@@ -17,18 +17,13 @@ from typing import NamedTuple
 
 import aiohttp
 
+from splitledger.config.timing import GIVE_UP_S, HEDGE_S, RETRY_S, WATCH_QUIET_S, WATCH_STUCK_S
 from splitledger.errors import FatalError
 from splitledger.ledger import layout
 from splitledger.ledger.gateway import Changes, Gateway, Header, MemberError, Watch, open_session
 from splitledger.ledger.layout import Bootstrap
 from splitledger.protocol.messages import RaftRole
 from splitledger.protocol.ports import DamagedError, LedgerUnavailableError, TrimmedError
-
-HEDGE_S = 0.4
-GIVE_UP_S = 5.0
-STUCK_S = 0.5  # how long a watch may keep us waiting for a position that exists
-QUIET_S = 1.5  # how long a watch may be silent before we find out whether the log is
-_TICK_S = 0.1
 
 
 class _Written(NamedTuple):
@@ -103,7 +98,7 @@ class EtcdLedger:
     async def _raft_role_at(self, address: str) -> tuple[str, RaftRole] | None:
         member = Gateway(self._session, address)
         try:
-            async with asyncio.timeout(QUIET_S):
+            async with asyncio.timeout(WATCH_QUIET_S):
                 status, peers = await member.status(), await member.peers()
         except (MemberError, TimeoutError):
             return None
@@ -151,7 +146,7 @@ class EtcdLedger:
                         return outcome
                     problem = outcome
                 if done:
-                    await asyncio.sleep(_TICK_S)
+                    await asyncio.sleep(RETRY_S)
             raise LedgerUnavailableError(problem)
         finally:
             for attempt in attempts:
@@ -189,7 +184,7 @@ class EtcdLedger:
             yield layout.read_carried(value)[position - bootstrap.trimmed :]
             position = bootstrap.position
         async with contextlib.AsyncExitStack() as stack:
-            async with asyncio.timeout(QUIET_S):
+            async with asyncio.timeout(WATCH_QUIET_S):
                 opening = member.watch(bootstrap.revision_of(position + 1))
                 watch = await stack.enter_async_context(opening)
             timer = _WatchTimer()
@@ -199,9 +194,9 @@ class EtcdLedger:
                 position += len(entries)
                 yield entries
                 timer.note(waited_s, position, self._highest)
-                if timer.overdue_s > STUCK_S:
+                if timer.overdue_s > WATCH_STUCK_S:
                     raise MemberError(f"{member.address}: stuck at position {position}")
-                if timer.quiet_s > QUIET_S:
+                if timer.quiet_s > WATCH_QUIET_S:
                     await self._write(Gateway.probe)
                     timer.quiet_s = 0
 
@@ -229,9 +224,9 @@ async def _read_briefly(watch: Watch) -> tuple[list[Changes], float]:
     started = asyncio.get_running_loop().time()
     changes: list[Changes] = []
     with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(_TICK_S):
+        async with asyncio.timeout(RETRY_S):
             changes = await watch.read()
-    return changes, min(asyncio.get_running_loop().time() - started, _TICK_S)
+    return changes, min(asyncio.get_running_loop().time() - started, RETRY_S)
 
 
 def _consecutive(changes: list[Changes], source: _Written, after: int) -> list[bytes]:

@@ -12,6 +12,7 @@ from pathlib import Path
 from splitledger.concurrency import race, stop
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import NodeConfig
+from splitledger.config.timing import RETRY_S
 from splitledger.errors import FatalError
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.entries import Mark, Order, Retire
@@ -30,8 +31,6 @@ from splitledger.protocol.messages import (
 from splitledger.protocol.ports import DeclinedError, LinkError
 from splitledger.protocol.snapshots import Snapshot
 from splitledger.transport.network import TlsNetwork
-
-_RETRY_S = 0.1
 
 
 class Operator:
@@ -131,7 +130,7 @@ class Operator:
         while True:
             if ready := [each for each in (await self.survey()).values() if each and each.ready]:
                 return max(ready, key=lambda status: status.position)
-            await asyncio.sleep(_RETRY_S)
+            await asyncio.sleep(RETRY_S)
 
     async def until_final(self, condition: Callable[[Status], bool]) -> Status:
         """A status that meets the condition, once no loss of a disk could undo the log so far."""
@@ -147,7 +146,7 @@ class Operator:
                 status = await self.inspect(server)
                 if status and status.ready and condition(status):
                     return server, status
-                await asyncio.sleep(_RETRY_S)
+                await asyncio.sleep(RETRY_S)
 
         return await race(*map(ask, self.network.servers))
 
@@ -191,7 +190,7 @@ class Operator:
                 server, status = await self._until(lambda _: True)
                 if not is_settled(status):
                     await self._send(server, entry)
-                await asyncio.sleep(_RETRY_S)
+                await asyncio.sleep(RETRY_S)
 
         return await race(self.until_final(is_settled), insist())
 

@@ -14,6 +14,7 @@ from typing import TypeVar, TypeVarTuple
 
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.node import Member
+from splitledger.config.timing import ORDER_PATIENCE_S, RETRY_S
 from splitledger.errors import BadInputError, FatalError
 from splitledger.operations.operator import Operator
 from splitledger.protocol.entries import Add, Admit, Drain, Move, Pause, Prune, Resume
@@ -23,9 +24,6 @@ from splitledger.protocol.snapshots import Snapshot
 
 T = TypeVar("T")
 Args = TypeVarTuple("Args")
-
-PATIENCE_S = 60.0
-_POLL_S = 0.1
 
 
 def give(
@@ -40,7 +38,7 @@ def give(
         with contextlib.closing(Operator(folder.node(OPERATOR))) as operator:
             if not await operator.finds_a_server():
                 raise operator.unanswered(folder)
-            return await asyncio.wait_for(order(operator, *arguments), PATIENCE_S + extra_s)
+            return await asyncio.wait_for(order(operator, *arguments), ORDER_PATIENCE_S + extra_s)
 
     try:
         return asyncio.run(run())
@@ -58,7 +56,7 @@ async def snapshot(operator: Operator, wait_s: float) -> tuple[int, Snapshot]:
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(wait_s):
             while not taken.complete:
-                await asyncio.sleep(_POLL_S)
+                await asyncio.sleep(RETRY_S)
                 taken = await operator.snapshot_numbered(number)
     return number, taken
 
@@ -173,7 +171,7 @@ async def move(operator: Operator, member: str, to: Member) -> None:
         raise FatalError(f"Someone has just moved {member} to {after.moves[member].client}.")
     for server in servers:
         while not ((now := await operator.inspect(server)) and now.durable >= after.position):
-            await asyncio.sleep(_POLL_S)
+            await asyncio.sleep(RETRY_S)
 
 
 def snapshot_to_prune_to(status: Status, number: int | None) -> int:

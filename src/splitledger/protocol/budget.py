@@ -11,10 +11,9 @@ import collections
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from splitledger.protocol.timing import RECLAIM_S
+from splitledger.config.timing import RECLAIM_REMEMBERED_S, timing
 
 ROUND_COPIES = 56  # of the trunk's weights: the most that summing and closing rounds hold at once
-_REMEMBERED_S = 60.0  # that a site's pass was reclaimed
 
 
 def bytes_for_passes(budget_bytes: int, pass_bytes: int, weights_bytes: int) -> int:
@@ -71,7 +70,9 @@ class Budget:
         for claim in hung:
             claim.awaited_since_s = None
             self._reclaimed_s[claim.hospital].append(now_s)
-        return hung + [each for each in self.held + self.waiting if each.silent_s() >= RECLAIM_S]
+        return hung + [
+            each for each in self.held + self.waiting if each.silent_s() >= timing().reclaim_s
+        ]
 
     def _next(self) -> Claim | None:
         entitled = filter(self._is_within_share, self.waiting)
@@ -86,6 +87,6 @@ class Budget:
 
     def _is_hung(self, claim: Claim, now_s: float) -> bool:
         lately = self._reclaimed_s[claim.hospital]
-        lately[:] = [at_s for at_s in lately if now_s - at_s < _REMEMBERED_S]
-        patience_s: float = RECLAIM_S * 2 ** (len(lately) // (self.in_flight + 1))
+        lately[:] = [at_s for at_s in lately if now_s - at_s < RECLAIM_REMEMBERED_S]
+        patience_s: float = timing().reclaim_s * 2 ** (len(lately) // (self.in_flight + 1))
         return claim.awaited_since_s is not None and now_s - claim.awaited_since_s >= patience_s

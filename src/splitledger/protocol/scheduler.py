@@ -25,11 +25,11 @@ import statistics
 from collections.abc import Mapping
 from typing import NamedTuple
 
+from splitledger.config.timing import LONGEST_SPACING_S, OVERDUE_S
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.messages import Report, Request
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import StepId
-from splitledger.protocol.timing import LONGEST_SPACING_S, OVERDUE_S
 
 OVERDUE_TIMES = 3  # as long as steps usually take
 FULL = 1.5  # a server runs up to this many steps for each of its credits, before any is sent away

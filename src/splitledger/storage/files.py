@@ -12,6 +12,7 @@ from typing import TypeVar
 import filelock
 
 from splitledger.concurrency import Waits
+from splitledger.config.timing import LOOK_S
 from splitledger.errors import BadInputError
 from splitledger.protocol.models import Buffer
 
@@ -70,7 +71,7 @@ async def insist(write: Callable[[], Awaitable[T]], waits: Waits) -> T:
                 return await write()
             except OSError as error:
                 log.warning("a write failed, and will be tried again: %s", error)
-                await asyncio.sleep(0.5)
+                await asyncio.sleep(LOOK_S)
 
 
 @contextlib.contextmanager

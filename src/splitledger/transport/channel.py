@@ -15,12 +15,12 @@ import msgspec
 import numpy
 
 from splitledger.concurrency import now_s
+from splitledger.config.timing import KEEPALIVE_S, timing
 from splitledger.identity.certificates import Certificate
 from splitledger.protocol.entries import encode
 from splitledger.protocol.messages import Failure, Message
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.ports import DeclinedError, LinkError, M
-from splitledger.protocol.timing import DEAF_S, KEEPALIVE_S
 from splitledger.transport.tls import TlsSocket
 
 MAX_MESSAGE_BYTES = 1 << 20
@@ -246,7 +246,7 @@ class TlsChannel:
 
         Otherwise a link that works only one way would keep it waiting for ever.
         """
-        return now_s() - self._heard_s > DEAF_S and self.silent_s() > DEAF_S
+        return now_s() - self._heard_s > timing().deaf_s and self.silent_s() > timing().deaf_s
 
 
 async def _take_turns(done_bytes: int, last_bytes: int) -> None:

@@ -11,10 +11,10 @@ import contextlib
 from collections.abc import AsyncIterator, Iterator
 
 from splitledger.config.node import role_of
+from splitledger.config.timing import HANDSHAKE_S
 from splitledger.protocol.ports import LinkError
 from splitledger.transport.channel import TlsChannel
 
-HANDSHAKE_S = 10.0
 MOST_STRANGERS = 256
 SITE_CONNECTIONS = 192  # for 64 steps in flight, and as many that a restart has left behind
 SITE_MESSAGE_BYTES = 4096  # a hospital's longest names 64 steps

@@ -15,12 +15,12 @@ from collections.abc import AsyncIterator, Mapping
 
 from splitledger.concurrency import first_cause, now_s
 from splitledger.config.node import split_address
+from splitledger.config.timing import SERVER_SILENCE_S, timing
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.messages import AskRevoked, Failure, OtherRelease, Revoked
 from splitledger.protocol.ports import DamagedError, DeclinedError, Handler, LinkError
 from splitledger.protocol.release import RELEASE
-from splitledger.protocol.timing import SERVER_SILENCE_S, SILENCE_S
 from splitledger.transport.channel import TlsChannel
 from splitledger.transport.limits import ConnectionLimits
 from splitledger.transport.routes import Routes, without_delay
@@ -115,7 +115,7 @@ class TlsNetwork:
         return channel
 
     async def _greet(self, plain: socket.socket, peer: str) -> TlsChannel:
-        channel = TlsChannel(self._tls.secure(plain), SILENCE_S)
+        channel = TlsChannel(self._tls.secure(plain), timing().silence_s)
         try:
             shown = await channel.shake_hands()
         except LinkError as error:

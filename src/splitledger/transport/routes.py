@@ -16,10 +16,9 @@ from urllib.parse import unquote, urlsplit
 
 from splitledger.concurrency import now_s
 from splitledger.config.node import split_address
+from splitledger.config.timing import NAME_FRESH_S, timing
 from splitledger.protocol.ports import LinkError
-from splitledger.protocol.timing import SILENCE_S
 
-_FRESH_S = 5.0  # a host that has moved is found again after this long
 _MAX_ANSWER_BYTES = 1 << 14
 _LOOK_UPS = ThreadPoolExecutor(4, "names")
 
@@ -50,7 +49,7 @@ class Routes:
         with contextlib.ExitStack() as unless_connected:
             try:
                 plain = unless_connected.enter_context(without_delay(socket.socket()))
-                async with asyncio.timeout(SILENCE_S):
+                async with asyncio.timeout(timing().silence_s):
                     await asyncio.get_running_loop().sock_connect(plain, (number, port))
             except (OSError, OverflowError) as error:
                 how = "refuses" if isinstance(error, ConnectionRefusedError) else "does not answer"
@@ -65,11 +64,11 @@ class Routes:
         with contextlib.suppress(ValueError):
             return str(ipaddress.IPv4Address(host))
         asked_s, asking = self._asked.get(host, (0.0, None))
-        if asking is None or (asking.done() and now_s() - asked_s > _FRESH_S):
+        if asking is None or (asking.done() and now_s() - asked_s > NAME_FRESH_S):
             asking = asyncio.get_running_loop().run_in_executor(_LOOK_UPS, self._look_up, host)
             self._asked[host] = now_s(), asking
         if host not in self._found:
-            await asyncio.wait([asking], timeout=SILENCE_S)
+            await asyncio.wait([asking], timeout=timing().silence_s)
         if host not in self._found:
             raise LinkError(f"the name {host} is not found. Check it, and this machine's DNS")
         return self._found[host]
@@ -86,7 +85,7 @@ class Routes:
             lines.append(f"Proxy-Authorization: Basic {base64.b64encode(login.encode()).decode()}")
         loop, answer = asyncio.get_running_loop(), b""
         with contextlib.suppress(OSError):
-            async with asyncio.timeout(2 * SILENCE_S):
+            async with asyncio.timeout(2 * timing().silence_s):
                 await loop.sock_sendall(plain, "\r\n".join([*lines, "", ""]).encode())
                 while b"\r\n\r\n" not in answer and len(answer) < _MAX_ANSWER_BYTES:
                     if not (more := await loop.sock_recv(plain, 4096)):

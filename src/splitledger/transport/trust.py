@@ -11,12 +11,12 @@ import weakref
 from collections.abc import Callable
 
 from splitledger.concurrency import now_s
+from splitledger.config.timing import timing
 from splitledger.errors import BadInputError
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import RENEW, Credentials
 from splitledger.identity.revocations import Revocations
 from splitledger.protocol.ports import DeclinedError, LinkError
-from splitledger.protocol.timing import SILENCE_S
 from splitledger.transport.channel import TlsChannel
 
 _REVOKED = f"the operator has revoked this node's certificate. Ask why. {RENEW}"
@@ -58,7 +58,7 @@ class Trust:
         """That holds this node up only if no other server answers, and this one is in the run."""
         if self.has_left(server):
             self._unreached.pop(server, None)
-        elif now_s() - self._answered_s >= SILENCE_S:
+        elif now_s() - self._answered_s >= timing().silence_s:
             self._unreached[server] = str(error)
 
     def note_rejection(self, server: str, error: LinkError) -> str | None:

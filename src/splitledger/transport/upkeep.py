@@ -13,17 +13,20 @@ import random
 from collections.abc import Awaitable, Callable
 
 from splitledger.concurrency import Waits, now_s, race
+from splitledger.config.timing import (
+    CORE_REVOCATIONS_EVERY_S,
+    EXPIRY_WARNING_EVERY_S,
+    HOSPITAL_REVOCATIONS_EVERY_S,
+    LOOK_S,
+    timing,
+)
 from splitledger.identity.credentials import RENEW
 from splitledger.protocol.messages import AskRevoked, Revoked
 from splitledger.protocol.ports import LinkError
-from splitledger.protocol.timing import SILENCE_S
 from splitledger.transport.network import TlsNetwork
 
 log = logging.getLogger(__name__)
 
-CORE_EVERY_S = 2.0
-HOSPITAL_EVERY_S = 10.0
-_WARN_EVERY_S = 3600.0
 
 Asking = Callable[[str], Awaitable[Revoked]]
 
@@ -36,7 +39,7 @@ async def keep_up(network: TlsNetwork, waits: Waits, through: Asking | None = No
             await channel.send(AskRevoked())
             return await channel.receive(Revoked)
 
-    every_s = HOSPITAL_EVERY_S if through else CORE_EVERY_S
+    every_s = HOSPITAL_REVOCATIONS_EVERY_S if through else CORE_REVOCATIONS_EVERY_S
     await race(_keep_asking(network, through or ask, every_s), _watch(network, waits))
 
 
@@ -47,7 +50,7 @@ async def _keep_asking(network: TlsNetwork, ask: Asking, every_s: float) -> None
         if others := [server for server in network.servers if server != name]:
             pause_s = 1.0
             with contextlib.suppress(LinkError, TimeoutError):
-                async with asyncio.timeout(5 * SILENCE_S):
+                async with asyncio.timeout(5 * timing().silence_s):
                     lists = await ask(others[turn % len(others)])
                 await network.trust.revocations.take(lists)
                 pause_s = every_s
@@ -58,11 +61,11 @@ async def _watch(network: TlsNetwork, waits: Waits) -> None:
     warned_s = -math.inf
     while True:
         own = network.trust.own
-        if own.expires_soon and not own.has_expired and now_s() - warned_s > _WARN_EVERY_S:
+        if own.expires_soon and not own.has_expired and now_s() - warned_s > EXPIRY_WARNING_EVERY_S:
             warned_s = now_s()
             log.warning("its certificate expires on %s. %s.", own.expiry, RENEW)
         if obstacle := network.trust.obstacle:
             with waits.on(obstacle):
                 while network.trust.obstacle == obstacle:
-                    await asyncio.sleep(0.5)
-        await asyncio.sleep(0.5)
+                    await asyncio.sleep(LOOK_S)
+        await asyncio.sleep(LOOK_S)

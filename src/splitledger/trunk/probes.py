@@ -8,10 +8,10 @@ import contextlib
 
 from msgspec.structs import replace
 
+from splitledger.config.timing import SERVER_SILENCE_S
 from splitledger.protocol.entries import Begin
 from splitledger.protocol.messages import PROBE_PIECE_BYTES, Content, Probe, Terms
 from splitledger.protocol.ports import Channel, LinkError
-from splitledger.protocol.timing import SERVER_SILENCE_S
 from splitledger.trunk.passes.shares import Allowance
 
 _ZEROS = bytes(PROBE_PIECE_BYTES)

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from splitledger.concurrency import Waits, race
 from splitledger.config.job import BATCH_STUDIES, Job
 from splitledger.config.node import role_of
+from splitledger.config.timing import RETRY_SOON_S
 from splitledger.protocol import messages
 from splitledger.protocol.budget import Budget, bytes_for_passes
 from splitledger.protocol.duties import credits_of
@@ -158,7 +159,7 @@ class TrunkServer:
                 log.info("is no longer the coordinator: %s has been elected", state.coordinator)
             await self.archive.until(lambda: state.coordinator == self._name)
             if not self._reader.ready:  # its log may be old
-                await asyncio.sleep(0.05)
+                await asyncio.sleep(RETRY_SOON_S)
 
     async def _coordinate(self, term: int) -> None:
         """All that one server does for the rest, until the log names another."""

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from splitledger.concurrency import Waits
+from splitledger.config.timing import ANSWER_S
 from splitledger.protocol.budget import Budget
 from splitledger.protocol.messages import MAX_WAITING_CHARACTERS, Inspect, Status, Vitals
 from splitledger.protocol.ports import DeclinedError
@@ -37,7 +38,7 @@ class Inspection:
         was_ready = self._reader.ready  # and so able to tell that a log ends too soon
         if request.seen and await self._reader.contradicts(*request.seen):
             raise DeclinedError("forked")
-        finished = state.finished and await self._archive.until_replicated(state.position, 1.0)
+        finished = state.finished and await self._archive.until_replicated(state.position, ANSWER_S)
         return Status(
             position=state.position,
             replicated=(self._archive.replicated, chain_hash_at(self._archive.replicated)),

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from splitledger.config.node import NodeConfig, split_address
+from splitledger.config.timing import timing
 from splitledger.errors import BadInputError
 from splitledger.identity.credentials import Credentials
 from splitledger.process import dying_with_us
@@ -26,7 +27,6 @@ _TRIED = ("3.4.23", "3.5.16", "3.5.30")
 
 _TUNING = {
     "heartbeat-interval": 100,
-    "election-timeout": 700,  # Raft draws from one to two times this
     "pre-vote": "true",  # a member that was cut off does not unseat the leader on its return
     "strict-reconfig-check": "false",  # it would keep a returning member out for 5 s
     "snapshot-count": 10_000,
@@ -112,6 +112,7 @@ def flags(config: NodeConfig, folder: Path, cluster: Cluster) -> dict[str, objec
         "peer-crl-file": revoked,
         # Behind a relay or NAT a peer's address is not the one in its certificate.
         "experimental-peer-skip-client-san-verification": "true",
+        "election-timeout": round(1000 * timing().election_s),
         **_TUNING,
     }
 

@@ -18,6 +18,13 @@ import aiohttp
 
 from splitledger.concurrency import Waits, race, stop
 from splitledger.config.node import NodeConfig
+from splitledger.config.timing import (
+    LONGEST_MEMBER_PATIENCE_S,
+    LOOK_S,
+    MEMBER_PATIENCE_S,
+    MEMBER_RETRY_S,
+    REVOKING_APART_S,
+)
 from splitledger.identity.credentials import Credentials
 from splitledger.ledger import layout
 from splitledger.ledger.gateway import Gateway, MemberError, open_session
@@ -26,7 +33,7 @@ from splitledger.ledger.member.disk import Disk
 from splitledger.ledger.member.recovery_endpoint import Invitation, RecoveryEndpoint
 from splitledger.ledger.member.rules import Copy
 from splitledger.ledger.member.strays import Strays
-from splitledger.ledger.member.supervisor import RETRY_S, Admission, Supervisor
+from splitledger.ledger.member.supervisor import Admission, Supervisor
 from splitledger.ledger.member.whereabouts import Whereabouts
 from splitledger.process import ThreadWorkers, say_waiting, waiting_path
 from splitledger.protocol.ports import DamagedError
@@ -37,11 +44,7 @@ from splitledger.transport.upkeep import keep_up
 log = logging.getLogger(__name__)
 T = TypeVar("T")
 
-PATIENCE_S = 4.0  # longer than any election
-_MAX_PATIENCE_S = 32.0
 _CATCH_UP_TURNS = 4  # a member that only lags behind its own cluster gets this many times as long
-_PROBE_EVERY_S = 0.5
-_REVOKING_TURN_S = 8.0  # members start afresh one after another, so that two are always voting
 
 
 async def run_member(config: NodeConfig) -> None:
@@ -73,7 +76,7 @@ class _Member:
         self._supervisor = Supervisor(self._whereabouts, to_others, network, self._say_waiting)
         self._strays = Strays(self._own, self._supervisor, self._whereabouts, network)
         self._waiting_on: str | None = None
-        self._patience_s = PATIENCE_S
+        self._patience_s = MEMBER_PATIENCE_S
         self._failed_to_start = False  # its last etcd failed by itself, before it could vote
 
     @property
@@ -95,10 +98,10 @@ class _Member:
                 self._failed_to_start = True
                 why = f"it cannot be run: is the disk full or failing? ({error})"
             log.warning("giving up this etcd: %s", why)
-            if self._patience_s > PATIENCE_S:  # it never came to vote
-                await asyncio.sleep(_PROBE_EVERY_S)
+            if self._patience_s > MEMBER_PATIENCE_S:  # it never came to vote
+                await asyncio.sleep(LOOK_S)
             # On a very slow disk or link, impatience would start it over and over for ever.
-            self._patience_s = min(self._patience_s * 1.5, _MAX_PATIENCE_S)
+            self._patience_s = min(self._patience_s * 1.5, LONGEST_MEMBER_PATIENCE_S)
 
     async def _wait_at_supervisor(self, tls: ssl.SSLContext) -> Invitation | Admission:
         """A disk that cannot be read just now is not lost, so we found nothing without it."""
@@ -113,8 +116,8 @@ class _Member:
                     return await self._supervisor.way_in(endpoint)
             except OSError as error:
                 self._say_waiting(f"an error to pass ({error})")
-            await asyncio.sleep(RETRY_S)
-            if admission := await self._supervisor.try_to_join(within_s=PATIENCE_S):
+            await asyncio.sleep(MEMBER_RETRY_S)
+            if admission := await self._supervisor.try_to_join(within_s=MEMBER_PATIENCE_S):
                 return admission
 
     async def _serve(self, way_in: Invitation | Admission) -> str:
@@ -157,7 +160,7 @@ class _Member:
             bootstrapped = await self._insist(self._as_bootstrapped)
             await self._at_disk.run(self._disk.clear_for, folder, bootstrapped)
         log.info("voting")
-        self._patience_s = PATIENCE_S
+        self._patience_s = MEMBER_PATIENCE_S
         self._say_waiting(None)
 
     async def _as_bootstrapped(self) -> Copy:
@@ -191,7 +194,7 @@ class _Member:
                 )
             if committed:
                 turns_behind = turns_apart = 0
-                await asyncio.sleep(_PROBE_EVERY_S)
+                await asyncio.sleep(LOOK_S)
                 continue
             own, theirs, nonces = await asyncio.gather(
                 self._briefly(self._own.status),
@@ -217,9 +220,9 @@ class _Member:
         while len(trust.revocations.core.serials) == known:
             if trust.is_revoked:  # the others would go on dialling it, and counting its vote
                 return "its own certificate has been revoked"
-            await asyncio.sleep(_PROBE_EVERY_S)
+            await asyncio.sleep(LOOK_S)
         await asyncio.sleep(
-            1 + _REVOKING_TURN_S * sorted(self._config.members).index(self._config.name)
+            1 + REVOKING_APART_S * sorted(self._config.members).index(self._config.name)
         )
         return "a certificate has been revoked, whose holder may be connected to it"
 
@@ -252,7 +255,7 @@ class _Member:
             with contextlib.suppress(MemberError, TimeoutError):
                 async with asyncio.timeout(self._patience_s):
                     return await call()
-            await asyncio.sleep(RETRY_S)
+            await asyncio.sleep(MEMBER_RETRY_S)
 
     async def _briefly(self, call: Callable[[], Awaitable[T]]) -> T | None:
         """Tries for a third of our patience. None means that it did not succeed."""
@@ -261,7 +264,7 @@ class _Member:
                 while True:
                     with contextlib.suppress(MemberError):
                         return await call()
-                    await asyncio.sleep(RETRY_S)
+                    await asyncio.sleep(MEMBER_RETRY_S)
         return None
 
     def _say_waiting(self, on: str | None) -> None:

@@ -22,6 +22,7 @@ from aiohttp import web
 
 from splitledger.concurrency import now_s
 from splitledger.config.node import role_of, split_address
+from splitledger.config.timing import LOG_TRANSFER_S, MEMBER_ANSWER_S
 from splitledger.errors import BadInputError
 from splitledger.identity.credentials import peer_certificate
 from splitledger.ledger.layout import Bootstrap
@@ -30,8 +31,6 @@ from splitledger.ledger.member.whereabouts import Whereabouts
 
 Reply = TypeVar("Reply")
 
-_ANSWER_S = 1.0
-_TRANSFER_S = 20.0
 _BAD_ADDRESS = (errno.EADDRINUSE, errno.EADDRNOTAVAIL, errno.EACCES)
 
 
@@ -134,20 +133,22 @@ class RecoveryEndpoints:
         return {name: nonce for name, nonce in zip(others, nonces, strict=True) if nonce}
 
     async def nonce(self, member: str) -> str | None:
-        return await self._ask(member, "nonce", None, str, _ANSWER_S)
+        return await self._ask(member, "nonce", None, str, MEMBER_ANSWER_S)
 
     async def copies(self, member: str, nonce: str) -> list[Copy] | None:
-        return await self._ask(member, "copies", nonce, list[Copy], _TRANSFER_S)
+        return await self._ask(member, "copies", nonce, list[Copy], LOG_TRANSFER_S)
 
     async def invite(self, member: str, invitation: Invitation) -> bool | None:
-        return await self._ask(member, "invitation", invitation, bool, _TRANSFER_S)
+        return await self._ask(member, "invitation", invitation, bool, LOG_TRANSFER_S)
 
     async def _ask(
         self, member: str, question: str, body: object, kind: type[Reply], within_s: float
     ) -> Reply | None:
         url = f"https://{self._whereabouts.others[member].peer}/supervisor/{question}"
         data = aiohttp.BytesIOPayload(io.BytesIO(msgspec.msgpack.encode(body)))
-        timeout = aiohttp.ClientTimeout(total=within_s, sock_read=max(within_s / 5, _ANSWER_S))
+        timeout = aiohttp.ClientTimeout(
+            total=within_s, sock_read=max(within_s / 5, MEMBER_ANSWER_S)
+        )
         with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):
             async with self._session.post(url, data=data, timeout=timeout) as response:
                 if response.status == 200:

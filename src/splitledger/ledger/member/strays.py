@@ -12,6 +12,7 @@ import re
 from dataclasses import dataclass
 
 from splitledger.concurrency import now_s, race
+from splitledger.config.timing import ALL_UNREADY_S, GIVE_UP_S, STRAYS_EVERY_S
 from splitledger.ledger import layout
 from splitledger.ledger.gateway import Gateway, KeyValue, MemberError
 from splitledger.ledger.member import rules
@@ -19,9 +20,6 @@ from splitledger.ledger.member.supervisor import Supervisor
 from splitledger.ledger.member.whereabouts import Whereabouts
 from splitledger.protocol.ports import DamagedError, Network
 
-_LOOK_S = 1.0
-_ANSWER_S = 5.0
-_UNREADY_S = 10.0  # servers are asked for their positions only once none has been ready so long
 _WANTS_A_USER = re.compile("CommonName of client|user name is empty|permission denied")
 
 
@@ -50,13 +48,13 @@ class Strays:
                                 revision = event.kv.mod_revision
                             revision = max(revision, changes.compact_revision)
                             is_open = is_open and not changes.canceled
-            await asyncio.sleep(_LOOK_S)
+            await asyncio.sleep(STRAYS_EVERY_S)
 
     async def _until_locked(self) -> str:
         while True:
-            await asyncio.sleep(_LOOK_S)
+            await asyncio.sleep(STRAYS_EVERY_S)
             try:
-                async with asyncio.timeout(_ANSWER_S):
+                async with asyncio.timeout(GIVE_UP_S):
                     if any("alarm" in error for error in (await self._own.status()).errors):
                         return "a stray write has raised an alarm in it"
                     await self._own.read_constant(layout.BOOTSTRAP_KEY)
@@ -66,11 +64,11 @@ class Strays:
 
     async def _until_gap(self) -> str:
         while True:
-            await asyncio.sleep(_UNREADY_S)
-            if now_s() - self._whereabouts.located_s < _UNREADY_S:
+            await asyncio.sleep(ALL_UNREADY_S)
+            if now_s() - self._whereabouts.located_s < ALL_UNREADY_S:
                 continue
             with contextlib.suppress(MemberError, DamagedError, TimeoutError):
-                if trimmed := await asyncio.wait_for(self._trimmed(), _ANSWER_S):
+                if trimmed := await asyncio.wait_for(self._trimmed(), GIVE_UP_S):
                     said, reached = (
                         await self._supervisor.high_water_marks(),
                         self._whereabouts.progress.reached,

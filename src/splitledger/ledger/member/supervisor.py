@@ -24,6 +24,13 @@ from msgspec.structs import replace
 
 from splitledger.concurrency import race
 from splitledger.config.node import NodeConfig
+from splitledger.config.timing import (
+    BOOTSTRAP_APART_S,
+    HIGH_WATER_MARK_S,
+    LOCATE_S,
+    MEMBER_RETRY_S,
+    MEMBER_WRITE_S,
+)
 from splitledger.errors import FatalError
 from splitledger.ledger.gateway import Gateway, MemberError, Peer
 from splitledger.ledger.layout import BOOTSTRAP_REVISION, Bootstrap
@@ -40,12 +47,6 @@ from splitledger.protocol.messages import AskHighWaterMark, FetchLog, HighWaterM
 from splitledger.protocol.ports import LinkError, Network
 
 log = logging.getLogger(__name__)
-
-RETRY_S = 0.2
-_WRITE_S = 1.5
-_HIGH_WATER_MARK_S = 3.0
-_LOCATE_S = 15.0
-_TURN_S = 2.0  # how long a member leaves the bootstrap to each member whose name comes earlier
 
 
 class Admission(NamedTuple):
@@ -87,7 +88,7 @@ class Supervisor:
 
     async def _join(self) -> Admission:
         while not (admission := await self.try_to_join(within_s=None)):
-            await asyncio.sleep(RETRY_S)
+            await asyncio.sleep(MEMBER_RETRY_S)
         return admission
 
     async def try_to_join(self, within_s: float | None) -> Admission | None:
@@ -105,7 +106,7 @@ class Supervisor:
 
     async def _until_committing(self, name: str) -> Gateway:
         """Waits until that member's cluster commits. It does so without us, who run no etcd."""
-        patience_s = _WRITE_S
+        patience_s = MEMBER_WRITE_S
         while True:
             member = Gateway(self._session, self._whereabouts.others[name].client)
             try:
@@ -113,10 +114,12 @@ class Supervisor:
                     if (await member.probe()).revision >= BOOTSTRAP_REVISION:
                         return member
             except TimeoutError:
-                patience_s = min(patience_s + RETRY_S, 3 * _WRITE_S)  # it may only be slow
+                patience_s = min(
+                    patience_s + MEMBER_RETRY_S, 3 * MEMBER_WRITE_S
+                )  # it may only be slow
             except MemberError:
                 pass
-            await asyncio.sleep(RETRY_S)
+            await asyncio.sleep(MEMBER_RETRY_S)
 
     async def _be_admitted(self, member: Gateway) -> Admission:
         """Has the cluster strike off our old identities, and add a new one as a learner.
@@ -128,7 +131,7 @@ class Supervisor:
         """
         await self._refresh()
         url = peer_url(self._config, self._config.name)
-        async with asyncio.timeout(3 * _WRITE_S):
+        async with asyncio.timeout(3 * MEMBER_WRITE_S):
             for peer in self._by_name(await member.peers()).values():
                 if url in peer.urls:
                     await member.remove(peer.id)
@@ -155,7 +158,7 @@ class Supervisor:
 
     async def _refresh(self) -> None:
         try:
-            await asyncio.wait_for(self._whereabouts.refresh(), _LOCATE_S)
+            await asyncio.wait_for(self._whereabouts.refresh(), LOCATE_S)
         except TimeoutError:
             raise TimeoutError("no trunk server is ready to say where the members are") from None
 
@@ -183,12 +186,12 @@ class Supervisor:
                 case BootstrapFrom() if waited_turns < sorted(nonces).index(self._config.name):
                     self._say_waiting(f"{min(nonces)} to bootstrap the ledger")
                     waited_turns += 1
-                    await asyncio.sleep(_TURN_S)
+                    await asyncio.sleep(BOOTSTRAP_APART_S)
                 case BootstrapFrom(copy):
                     invitation = _invitation(nonces, copy)
                     if await self._invite(invitation):
                         return invitation
-            await asyncio.sleep(RETRY_S)
+            await asyncio.sleep(MEMBER_RETRY_S)
 
     async def _verdict(
         self, nonces: dict[str, str], shown: dict[str, list[Copy]], fetched: list[Copy]
@@ -244,7 +247,7 @@ class Supervisor:
         async def hear(server: str) -> None:
             with contextlib.suppress(LinkError, TimeoutError):
                 async with (
-                    asyncio.timeout(_HIGH_WATER_MARK_S),
+                    asyncio.timeout(HIGH_WATER_MARK_S),
                     self._network.dial(server) as channel,
                 ):
                     await channel.send(question)

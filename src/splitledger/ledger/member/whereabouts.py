@@ -12,14 +12,12 @@ from msgspec.structs import replace
 
 from splitledger.concurrency import now_s, race
 from splitledger.config.node import Member, NodeConfig
+from splitledger.config.timing import LOCATE_EVERY_S, MEMBER_RETRY_S
 from splitledger.errors import FatalError
 from splitledger.ledger.member.progress import Progress
 from splitledger.protocol.entries import Move
 from splitledger.protocol.messages import HighWaterMark, Locate, Located
 from splitledger.protocol.ports import LinkError, Network
-
-_ASK_EVERY_S = 5.0
-_RETRY_S = 0.2
 
 
 class Whereabouts:
@@ -55,12 +53,14 @@ class Whereabouts:
         while True:
             server, said = await self.refresh()
             await self.progress.note(server, said.durable)
-            await asyncio.sleep(_ASK_EVERY_S if self.progress.reached else _RETRY_S)
+            await asyncio.sleep(LOCATE_EVERY_S if self.progress.reached else MEMBER_RETRY_S)
 
     async def refresh(self) -> tuple[str, Located]:
         """Learns of every move that the log held at the call, and stops if it is replaced."""
         servers = random.sample(self._network.servers, len(self._network.servers))
-        server, said = await race(*(self._ask(s, _RETRY_S * n) for n, s in enumerate(servers)))
+        server, said = await race(
+            *(self._ask(s, MEMBER_RETRY_S * n) for n, s in enumerate(servers))
+        )
         self.heed(said)
         self.located_s = now_s()
         if self.successor:
@@ -78,7 +78,7 @@ class Whereabouts:
                 async with self._network.dial(server) as channel:
                     await channel.send(Locate())
                     return server, await channel.receive(Located)
-            await asyncio.sleep(_RETRY_S)
+            await asyncio.sleep(MEMBER_RETRY_S)
 
 
 def _place(move: Move) -> Member:

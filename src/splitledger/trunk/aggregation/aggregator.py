@@ -16,12 +16,12 @@ from dataclasses import dataclass
 from typing import NamedTuple, NoReturn
 
 from splitledger.concurrency import Signal, now_s, race, stop
+from splitledger.config.timing import ROUND_S, SLOW_S
 from splitledger.protocol.entries import Round, Saved
 from splitledger.protocol.messages import Version
 from splitledger.protocol.points import reach
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS, round_facts, round_span
 from splitledger.protocol.steps import Blob, digest
-from splitledger.protocol.timing import ROUND_S, SLOW_S
 from splitledger.trunk.aggregation.sums import Sums
 from splitledger.trunk.aggregation.versions import Versions
 from splitledger.trunk.log.archive import LogView

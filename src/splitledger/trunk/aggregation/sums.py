@@ -15,6 +15,7 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from splitledger.concurrency import Waits, every, race
+from splitledger.config.timing import RETRY_S
 from splitledger.protocol.entries import Saved
 from splitledger.protocol.messages import AddUp, Content
 from splitledger.protocol.models import TrunkModel
@@ -96,5 +97,5 @@ class Sums:
         shard = saved.save.shard
         with self._waits.on(f"a server that holds a step's gradient ({', '.join(shard)})"):
             while not (gradient := await self._replicas.fetch(saved.save.blob, shard[::-1])):
-                await asyncio.sleep(0.1)
+                await asyncio.sleep(RETRY_S)
         return gradient

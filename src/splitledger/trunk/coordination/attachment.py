@@ -14,12 +14,12 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from splitledger.concurrency import Signal, now_s, race
+from splitledger.config.timing import HEARTBEAT_S, timing
 from splitledger.protocol.duties import syncs_at_once
 from splitledger.protocol.entries import Save, Seal
 from splitledger.protocol.messages import Attach, Credits, Health, Heartbeat, Report, Request
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError
 from splitledger.protocol.steps import StepId
-from splitledger.protocol.timing import HEARTBEAT_S, LIVE_S
 from splitledger.trunk.coordination.attendance import Attendance
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.reader import LogReader
@@ -51,12 +51,12 @@ class Attachment:
     @property
     def is_led(self) -> bool:
         """It has a coordinator that hears it, and is fit for the work."""
-        return now_s() - self._led_s < LIVE_S
+        return now_s() - self._led_s < timing().failover_s
 
     @property
     def is_in_touch(self) -> bool:
         """With the ledger and a coordinator. It outlasts an election, so that hospitals stay."""
-        return self._reader.ready and now_s() - self._heard_s < 2 * LIVE_S
+        return self._reader.ready and now_s() - self._heard_s < timing().out_of_touch_s
 
     @property
     def steps(self) -> list[StepId]:

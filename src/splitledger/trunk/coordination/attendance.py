@@ -11,11 +11,10 @@ import math
 from collections.abc import Awaitable, Callable, Iterator
 
 from splitledger.concurrency import now_s
+from splitledger.config.timing import HERE_S, LOOK_S
 from splitledger.protocol.state import State
 
 log = logging.getLogger(__name__)
-
-_LATELY_S = 1.5
 
 
 class Attendance:
@@ -39,10 +38,10 @@ class Attendance:
             self._recomputing.remove(hospital)
 
     def is_here(self, hospital: str) -> bool:
-        return now_s() - self._here_s.get(hospital, -math.inf) < _LATELY_S
+        return now_s() - self._here_s.get(hospital, -math.inf) < HERE_S
 
     def lately_here(self) -> list[str]:
-        since_s = now_s() - _LATELY_S
+        since_s = now_s() - HERE_S
         self._here_s = {name: at_s for name, at_s in self._here_s.items() if at_s > since_s}
         return list(dict.fromkeys([*self._here_s, *self._recomputing]))
 
@@ -59,8 +58,8 @@ class Attendance:
         accounts, since_s = self._state.accounts, now_s()
         while True:
             before_s, left = now_s(), {name: of.batches.left for name, of in accounts.items()}
-            await asyncio.sleep(1)
-            was_paused = now_s() - before_s > 1 + _LATELY_S
+            await asyncio.sleep(2 * LOOK_S)
+            was_paused = now_s() - before_s > 2 * LOOK_S + HERE_S
             if was_paused or self._state.paused or not is_watching():
                 since_s = now_s()
                 continue

@@ -17,11 +17,18 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from splitledger.concurrency import Signal, now_s, race
+from splitledger.config.timing import (
+    COMMIT_S_A_SERVER,
+    HEARTBEAT_S,
+    LONGEST_COMMIT_S,
+    SCHEDULE_AT_LEAST_EVERY_S,
+    SCHEDULE_S_A_HOSPITAL,
+    timing,
+)
 from splitledger.protocol.entries import GroupCommit, Save, Seal
 from splitledger.protocol.messages import Attach, Credits, Heartbeat, Report
 from splitledger.protocol.ports import LinkError, Network
 from splitledger.protocol.scheduler import Scheduler
-from splitledger.protocol.timing import COMMIT_S_A_SERVER, HEARTBEAT_S, LIVE_S, LONGEST_COMMIT_S
 from splitledger.trunk.coordination.attachment import Attachment
 from splitledger.trunk.coordination.attendance import Attendance
 from splitledger.trunk.log.archive import Archive
@@ -30,8 +37,6 @@ from splitledger.trunk.log.reader import LogReader
 log = logging.getLogger(__name__)
 
 MOST_ENTRIES = 512  # in a group commit
-_SCHEDULE_S_A_HOSPITAL = 25e-6  # between two looks at the queue, which take longer as it grows
-_SCHEDULE_AT_LEAST_EVERY_S = 0.02  # while a step waits, as its spacing may run out
 
 
 @dataclass
@@ -143,13 +148,13 @@ class Coordinator:
                 answers[asked_at][request.ticket] = server
             for asked_at, servers in answers.items():
                 self._post(asked_at, Credits(servers))
-            await self._until_reported(_SCHEDULE_S_A_HOSPITAL * len(self._state.accounts))
+            await self._until_reported(SCHEDULE_S_A_HOSPITAL * len(self._state.accounts))
 
     async def _until_reported(self, at_least_s: float) -> None:
         reports = self._reports
         await asyncio.sleep(at_least_s)
         is_awaited = any(report.waiting for report in self._heard.values())
-        within_s = _SCHEDULE_AT_LEAST_EVERY_S if is_awaited else None
+        within_s = SCHEDULE_AT_LEAST_EVERY_S if is_awaited else None
         await self._reported.until(lambda: self._reports > reports, within_s)
 
     # Group commits.
@@ -174,8 +179,8 @@ class Coordinator:
             await asyncio.sleep(HEARTBEAT_S)
             self._silences.update(self._heard.keys())
             for server in list(self._heard):
-                if self._silences[server] > LIVE_S / HEARTBEAT_S:
-                    self._lose(server, f"it has not reported for {LIVE_S} s")
+                if self._silences[server] > timing().failover_s / HEARTBEAT_S:
+                    self._lose(server, f"it has not reported for {timing().failover_s} s")
 
     async def _beat(self) -> None:
         """To all now and then, and at once to a server that has news for a hospital."""
@@ -202,7 +207,7 @@ class Coordinator:
 
     def _heartbeat(self) -> Heartbeat:
         state, heard, replicated = self._state, self._heard, self._replicated
-        commits = now_s() - self._committing_since_s < LIVE_S
+        commits = now_s() - self._committing_since_s < timing().failover_s
         live = filter(heard.__contains__, state.roster.places)
         return Heartbeat(
             is_fit=self._reader.ready and commits and self._closes_rounds(),

@@ -10,18 +10,16 @@ import logging
 from dataclasses import dataclass
 
 from splitledger.concurrency import now_s, stop
+from splitledger.config.timing import CANDIDATES_APART_S, RETRY_S, timing
 from splitledger.protocol.entries import Elect
 from splitledger.protocol.messages import PreVote, PreVoted
 from splitledger.protocol.ports import LinkError, Network
 from splitledger.protocol.state import State
-from splitledger.protocol.timing import CANDIDATES_APART_S, LIVE_S
 from splitledger.trunk.coordination.attachment import Attachment
 from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.membership.peers import Peers
 
 log = logging.getLogger(__name__)
-
-_LOOK_S = CANDIDATES_APART_S / 2
 
 
 @dataclass
@@ -35,11 +33,11 @@ class Election:
     async def run(self) -> None:
         state, term, stand_at_s = self._state, -1, 0.0
         while True:
-            await asyncio.sleep(_LOOK_S)
+            await asyncio.sleep(RETRY_S)
             if state.term != term or not self._reader.ready:  # the coordinator needs time to dial
-                term, stand_at_s = state.term, now_s() + LIVE_S
+                term, stand_at_s = state.term, now_s() + timing().failover_s
             elif self._attachment.is_led or state.coordinator == self._peers.name:
-                stand_at_s = now_s() + _LOOK_S
+                stand_at_s = now_s() + RETRY_S
             elif now_s() >= stand_at_s + CANDIDATES_APART_S * self._place():
                 if await self._others_agree() and state.term == term:
                     log.warning("stands for election, as %s no longer leads", state.coordinator)
@@ -73,7 +71,7 @@ class Election:
             while asking and not answers:
                 _, asking = await asyncio.wait(asking, return_when=asyncio.FIRST_COMPLETED)
             if asking:
-                await asyncio.wait(asking, timeout=_LOOK_S)
+                await asyncio.wait(asking, timeout=RETRY_S)
         finally:
             await stop(*asking)
         return not others or 2 * sum(answers) > len(answers)

@@ -19,6 +19,7 @@ import msgspec
 
 from splitledger.concurrency import Signal, now_s
 from splitledger.config.job import Job
+from splitledger.config.timing import FLUSH_S
 from splitledger.errors import FatalError
 from splitledger.protocol.entries import Admitted, Closed, Fact, concerned, encode
 from splitledger.protocol.messages import Item
@@ -29,7 +30,6 @@ from splitledger.protocol.steps import first_chain_hash
 T = TypeVar("T")
 
 CHECKPOINT_RECORDS = 1000
-FLUSH_S = 0.5  # the longest that an entry goes unwritten on a server that does not sync at once
 
 
 class Logged(msgspec.Struct, frozen=True, array_like=True):

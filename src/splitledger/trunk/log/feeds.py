@@ -8,15 +8,14 @@ outcome of a step: in log order, and only once that is replicated.
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
+from splitledger.config.timing import KEEPALIVE_S, NO_NEWS_S
 from splitledger.protocol.messages import Follow, News, Snapshots
 from splitledger.protocol.ports import DeclinedError
-from splitledger.protocol.timing import KEEPALIVE_S
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.membership.peers import Peers
 
 _NEWS_ITEMS = 64
-_NO_NEWS_S = 1.0  # how long a hospital may wait to be told that nothing has happened
 
 
 @dataclass
@@ -30,7 +29,7 @@ class Feeds:
     async def news(self, hospital: str, follow: Follow, is_newcomer: bool) -> News:
         """A newcomer is answered soon in any case, as it may be waiting to hear who is ready."""
         archive, lengths = self._archive, self._archive.feed_lengths
-        held_s = KEEPALIVE_S if is_newcomer or not self._is_in_touch() else _NO_NEWS_S
+        held_s = KEEPALIVE_S if is_newcomer or not self._is_in_touch() else NO_NEWS_S
         await archive.until(lambda: lengths[hospital] > follow.heard, held_s)
         await self._require_same_log(hospital, follow)
         if items := archive.feed(hospital, follow.heard, _NEWS_ITEMS):

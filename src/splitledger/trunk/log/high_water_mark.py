@@ -9,9 +9,9 @@ from dataclasses import dataclass
 
 from splitledger.concurrency import race
 from splitledger.config.node import role_of
+from splitledger.config.timing import KEEPALIVE_S, timing
 from splitledger.protocol.messages import AskHighWaterMark, Done, HighWaterMark, Located
 from splitledger.protocol.ports import Channel, DeclinedError, Ledger
-from splitledger.protocol.timing import KEEPALIVE_S, SILENCE_S
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.membership.peers import Peers
@@ -50,7 +50,9 @@ class HighWaterMarks:
         self._reader.stop_copying()  # and so could one from another server
         archive, state = self._archive, self._archive.state
         marks = (mark for mark in (*question.marks, state.position) if 0 <= mark <= state.position)
-        asked = (name for line, name in self._orders.items() if line.silent_s() < SILENCE_S)
+        asked = (
+            name for line, name in self._orders.items() if line.silent_s() < timing().silence_s
+        )
         return HighWaterMark(
             state.position,
             chain_hashes={mark: archive.chain_hash_at(mark) for mark in marks},

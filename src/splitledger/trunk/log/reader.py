@@ -14,6 +14,14 @@ import math
 from dataclasses import dataclass
 
 from splitledger.concurrency import Waits, now_s, race
+from splitledger.config.timing import (
+    ANSWER_S,
+    QUIET_LOG_S,
+    RETRY_S,
+    RETRY_SOON_S,
+    TRIM_EVERY_S,
+    timing,
+)
 from splitledger.errors import DrainedError, FatalError
 from splitledger.protocol.entries import NO_OP, Begin, Entry, encode
 from splitledger.protocol.messages import FetchLog, Log
@@ -27,12 +35,9 @@ from splitledger.protocol.ports import (
     TrimmedError,
 )
 from splitledger.protocol.steps import next_chain_hash
-from splitledger.protocol.timing import SILENCE_S
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.membership.peers import Peers
 
-QUIET_S = 0.75  # when the log is quiet this long, a server writes to it to prove that it can
-OUT_OF_TOUCH_S = 2.5
 MAX_UNWRITTEN = 5000  # entries held in memory for a slow disk
 TRIM_ENTRIES = 1000  # the ledger keeps this many that are archived, for servers just behind
 _PAGE_ENTRIES = 500
@@ -64,8 +69,8 @@ class LogReader:
         return (
             self._caught_up
             and self._state.roster.counts(self._peers.name)
-            and now_s() - self._heard_s < OUT_OF_TOUCH_S
-            and self._archive.disk_stall_s < SILENCE_S
+            and now_s() - self._heard_s < timing().out_of_touch_s
+            and self._archive.disk_stall_s < timing().silence_s
         )
 
     async def propose(self, entry: Entry | None, reached: Point | None = None) -> bool:
@@ -77,7 +82,7 @@ class LogReader:
             return False
         if reached:
             reach(reached)
-        return await self._archive.until(lambda: self._state.position >= position, 1.0)
+        return await self._archive.until(lambda: self._state.position >= position, ANSWER_S)
 
     async def append(self, entry: Entry | None) -> int | None:
         """The entry's position, if the ledger has said."""
@@ -85,7 +90,7 @@ class LogReader:
         try:
             position = await self._ledger.append(encode(entry) if entry else NO_OP)
         except LedgerUnavailableError:
-            await asyncio.sleep(0.1)
+            await asyncio.sleep(RETRY_S)
             return None
         if position <= known:
             raise FatalError(
@@ -101,7 +106,7 @@ class LogReader:
     async def _give_up_when_unready(self) -> bool:
         """A write can hang for longer than it takes to lose touch, and its caller is waiting."""
         while self.ready:
-            await asyncio.sleep(0.1)
+            await asyncio.sleep(RETRY_S)
         return False
 
     async def contradicts(self, position: int, chain_hash: bytes) -> bool:
@@ -130,7 +135,7 @@ class LogReader:
                     self._heard_s = now_s()
                     await self._take(entries)
             except LedgerUnavailableError:
-                await asyncio.sleep(0.05)
+                await asyncio.sleep(RETRY_SOON_S)
             except TrimmedError as trimmed:
                 await self._copy_from_peers(trimmed.through)
 
@@ -139,7 +144,7 @@ class LogReader:
         with self._waits.on("the other trunk servers to have it in their log (`add-server`)"):
             while self._peers.name not in self._state.roster.places:
                 await self._copy_from_peers(self._peers.kept_in_reach())
-                await asyncio.sleep(0.1)
+                await asyncio.sleep(RETRY_S)
 
     async def _take(self, entries: list[bytes]) -> None:
         archive, state = self._archive, self._state
@@ -164,7 +169,7 @@ class LogReader:
                     with contextlib.suppress(LinkError):
                         while await self._copy_page(peer):
                             pass
-                await asyncio.sleep(0.1)
+                await asyncio.sleep(RETRY_S)
 
     async def _copy_page(self, peer: str) -> bool:
         if self._state.position >= self._copy_through:
@@ -187,17 +192,17 @@ class LogReader:
                 self._ledger.learn(self._peers.moved_members)
         self._caught_up = True
         while True:
-            await asyncio.sleep(QUIET_S / 3)
+            await asyncio.sleep(QUIET_LOG_S / 3)
             self._ledger.learn(move.client for move in self._state.moves.values())
             with self._waits.on("the ledger"):
-                while now_s() - self._heard_s >= QUIET_S:
+                while now_s() - self._heard_s >= QUIET_LOG_S:
                     await self.propose(None)
 
     async def keep_trimming(self) -> None:
         """On the coordinator: deletes from the ledger what three servers have."""
         trimmed = 0
         while True:
-            await asyncio.sleep(5)
+            await asyncio.sleep(TRIM_EVERY_S)
             through = self._peers.archived_on(replicas=3) - TRIM_ENTRIES
             if self.ready and through >= trimmed + TRIM_ENTRIES:
                 with contextlib.suppress(LedgerUnavailableError):

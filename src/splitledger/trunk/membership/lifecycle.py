@@ -9,15 +9,13 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from splitledger.concurrency import Waits, now_s, race
+from splitledger.config.timing import RETRY_S, timing
 from splitledger.protocol.entries import Enlist, Leave
 from splitledger.protocol.ports import Blobs
-from splitledger.protocol.timing import SILENCE_S
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.membership.peers import Peers
 from splitledger.trunk.replicas.placement import Replicas
-
-_LOOK_S = 0.1
 
 
 @dataclass
@@ -65,7 +63,7 @@ class Lifecycle:
     async def _until_logged(self, position: int) -> None:
         with self._waits.on("the other trunk servers to have the log on disk"):
             while min(self._archive.durable, self._peers.kept_by_others()) < position:
-                await asyncio.sleep(_LOOK_S)
+                await asyncio.sleep(RETRY_S)
 
     async def _until_quiet(self) -> None:
         """Long enough for every hospital in touch to have heard that this server takes no more.
@@ -73,7 +71,10 @@ class Lifecycle:
         A step that outlasts its lease cannot be saved in any case, so no hospital can hold this up.
         """
         began_s = busy_s = now_s()
-        while now_s() - busy_s < SILENCE_S and now_s() - began_s < SILENCE_S + self._lease_s:
-            await asyncio.sleep(_LOOK_S)
+        while (
+            now_s() - busy_s < timing().silence_s
+            and now_s() - began_s < timing().silence_s + self._lease_s
+        ):
+            await asyncio.sleep(RETRY_S)
             if self._has_steps():
                 busy_s = now_s()

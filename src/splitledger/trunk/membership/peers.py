@@ -12,11 +12,11 @@ import math
 from collections.abc import Iterable
 
 from splitledger.concurrency import now_s
+from splitledger.config.timing import ABSENT_S, SUSPECT_S
 from splitledger.protocol.duties import line_of
 from splitledger.protocol.messages import Health, Heartbeat
 from splitledger.protocol.ports import Network
 from splitledger.protocol.roster import Roster
-from splitledger.protocol.timing import ABSENT_S, SUSPECT_S
 
 log = logging.getLogger(__name__)
 

@@ -12,16 +12,14 @@ from collections.abc import AsyncIterator
 from dataclasses import dataclass
 
 from splitledger.concurrency import Signal, now_s
+from splitledger.config.timing import MEMORY_WAIT_S, timing
 from splitledger.protocol.budget import Budget, Claim
 from splitledger.protocol.messages import Grant
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import Channel, DeclinedError, M
 from splitledger.protocol.steps import Reason
-from splitledger.protocol.timing import RECLAIM_S
 
 log = logging.getLogger(__name__)
-
-_SHORTEST_WAIT_S = 5.0  # for memory, however short the lease
 
 
 @dataclass
@@ -56,7 +54,7 @@ class Admission:
     async def run(self) -> None:
         while True:
             await self._changed.until(lambda: self.budget.waiting)
-            await asyncio.sleep(RECLAIM_S / 8)
+            await asyncio.sleep(timing().reclaim_s / 8)
             for claim in self.budget.to_reclaim(now_s()):
                 if (deadline := self._deadlines.pop(claim, None)) and not deadline.expired():
                     log.warning("drops a pass of %s, which keeps others waiting", claim.hospital)
@@ -69,7 +67,7 @@ class Admission:
             raise DeclinedError("no-room")
         budget.waiting.append(claim)
         try:
-            async with asyncio.timeout(max(self._lease_s, _SHORTEST_WAIT_S)) as deadline:
+            async with asyncio.timeout(max(self._lease_s, MEMORY_WAIT_S)) as deadline:
                 self._deadlines[claim] = deadline
                 self._grant()
                 await self._changed.until(lambda: claim in budget.held)

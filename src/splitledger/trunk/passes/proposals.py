@@ -12,13 +12,13 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from splitledger.concurrency import now_s
+from splitledger.config.timing import PROPOSE_AGAIN_S
 from splitledger.protocol.entries import Refuse, Save, Seal
 from splitledger.protocol.lease import Lease
 from splitledger.protocol.messages import Ask
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import DeclinedError
 from splitledger.protocol.steps import Reason, Step, StepId
-from splitledger.protocol.timing import PROPOSE_AGAIN_S
 from splitledger.trunk.log.archive import LogView
 from splitledger.trunk.log.reader import LogReader
 

@@ -17,6 +17,7 @@ from typing import NamedTuple
 
 from splitledger.concurrency import both, now_s
 from splitledger.config.job import batch_size
+from splitledger.config.timing import ANSWER_S, KEEPALIVE_S, LONGEST_ASK_S
 from splitledger.protocol.entries import Save
 from splitledger.protocol.lease import Lease
 from splitledger.protocol.messages import (
@@ -41,7 +42,6 @@ from splitledger.protocol.ports import (
     declined_if_non_finite,
 )
 from splitledger.protocol.steps import Blob, Step, StepId, digest
-from splitledger.protocol.timing import KEEPALIVE_S, LIVE_S, LONGEST_ASK_S
 from splitledger.trunk.aggregation.versions import Served, Versions
 from splitledger.trunk.coordination.attachment import Attachment
 from splitledger.trunk.log.archive import LogView
@@ -226,7 +226,7 @@ class Passes:
     async def _require_caught_up(self, has_read_enough: Callable[[], bool]) -> None:
         """The hospital may have heard from a server that has read more of the log than this one."""
         self._require_in_touch()
-        if not await self._log.until(has_read_enough, LIVE_S):
+        if not await self._log.until(has_read_enough, ANSWER_S):
             raise DeclinedError("not-ready")
 
     def _require_in_touch(self) -> None:

@@ -12,13 +12,13 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 
 from splitledger.concurrency import Waits, stop
+from splitledger.config.timing import RETRY_S, SLOW_S
 from splitledger.protocol.duties import partial_aggregator_of
 from splitledger.protocol.entries import encode
 from splitledger.protocol.messages import Content, Done, Fetch, Inventory, Store
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.ports import Blobs, Channel, DeclinedError, LinkError, Network
 from splitledger.protocol.steps import Blob, digest
-from splitledger.protocol.timing import SLOW_S
 from splitledger.trunk.membership.peers import Peers
 
 REPLICAS = 3
@@ -52,7 +52,7 @@ class Replicas:
                 with contextlib.suppress(DeclinedError):
                     await self._keep(blob, data, self._peers.keepers(int(blob.label)))
                     return
-                await asyncio.sleep(0.25)
+                await asyncio.sleep(RETRY_S)
 
     async def hand_over(self, blob: Blob) -> None:
         """Returns once a blob of this server, which is draining, is on servers that stay."""
@@ -64,7 +64,7 @@ class Replicas:
                 with contextlib.suppress(DeclinedError):
                     if len(await self._keep(blob, data, keepers)) >= wanted:
                         return
-            await asyncio.sleep(0.25)
+            await asyncio.sleep(RETRY_S)
 
     async def fetch(self, blob: Blob, shard: Iterable[str] = ()) -> bytes | None:
         """None if no server that can be reached has it whole."""
@@ -81,7 +81,7 @@ class Replicas:
         """A version's sum or state, however long it takes for a server that holds it to answer."""
         with self._waits.on(f"a trunk server that holds the {blob.kind} of round {blob.label}"):
             while not (data := await self.fetch(blob)):
-                await asyncio.sleep(0.25)
+                await asyncio.sleep(RETRY_S)
         return data
 
     async def answer(self, channel: Channel, message: Store | Fetch | Inventory) -> None:

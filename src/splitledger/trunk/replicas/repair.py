@@ -13,6 +13,7 @@ import logging
 from dataclasses import dataclass
 
 from splitledger.concurrency import Waits, race
+from splitledger.config.timing import REPAIR_S, SCRUB_S
 from splitledger.protocol.entries import Save
 from splitledger.protocol.ports import Blobs, Parts
 from splitledger.protocol.rounds import checkpoint_of
@@ -22,9 +23,6 @@ from splitledger.trunk.membership.peers import Peers
 from splitledger.trunk.replicas.placement import REPLICAS, Replicas
 
 log = logging.getLogger(__name__)
-
-REPAIR_S = 0.5
-SCRUB_S = 3600.0
 
 
 @dataclass

@@ -1,0 +1,131 @@
+"""Every timeout and period of a node. None of them bears on safety.
+
+Those that depend on the network are a job's `[timing]`, which a node adopts when it starts. The
+others are fixed. `Timing` checks that all of them fit together.
+"""
+
+from typing import Annotated
+
+from msgspec import Meta
+
+from splitledger.config.files import Section
+
+# Waiting for what gives no signal.
+RETRY_SOON_S = 0.05  # on a step's path
+RETRY_S = 0.1
+LOOK_S = 0.5  # at what changes seldom
+
+# Connections.
+KEEPALIVE_S = 0.25  # both ends of a conversation show that they are alive this often
+SERVER_SILENCE_S = 30.0  # whoever answered is patient: leases and the budget do the hurrying
+HANDSHAKE_S = 10.0
+NAME_FRESH_S = 5.0  # a host that has moved is found again after this long
+CORE_REVOCATIONS_EVERY_S = 2.0
+HOSPITAL_REVOCATIONS_EVERY_S = 10.0
+REVOCATIONS_DELAY_S = 0.1  # so that asking over and over cannot keep a server busy
+EXPIRY_WARNING_EVERY_S = 3600.0
+
+# Steps.
+LONGEST_SPACING_S = 2.0  # no site is held back for longer between two steps, however small it is
+OVERDUE_S = 1.0  # no step is overdue sooner, however quick most are
+LONGEST_ASK_S = 30.0  # a step that has had no credit by then asks again
+MEMORY_WAIT_S = 5.0  # a pass waits this long for memory, or a lease if that is longer
+RECLAIM_REMEMBERED_S = 60.0  # a site whose passes were reclaimed so lately is given longer
+SCHEDULE_S_A_HOSPITAL = 25e-6  # between two looks at the queue, which take longer as it grows
+SCHEDULE_AT_LEAST_EVERY_S = 0.02  # while a step waits, as its spacing may run out
+
+# Hospitals.
+LONGEST_CONVERSATION_S = 60.0  # beyond two leases: one to wait for memory, and one to use it
+FOLLOW_APART_S = 0.005  # however fast a server answers, it is asked for news no more often
+NO_NEWS_S = 1.0  # a hospital is told that nothing has happened after this long
+HERE_S = 1.5  # and counts as being at that server for this long
+AVOID_S = 3.0  # it avoids a server that has failed it until the others have noticed too
+ANSWER_S = 1.0  # for an entry to be read back, or a server to catch up with its caller
+METRICS_EVERY_S = 10.0
+
+# The coordinator and the other servers.
+HEARTBEAT_S = 0.25  # each hears from the other at least this often
+CANDIDATES_APART_S = 0.25  # servers stand for election one after another
+COMMIT_S_A_SERVER = 0.002  # the more servers a write wakes, the longer a group commit collects
+LONGEST_COMMIT_S = 0.04
+PROPOSE_AGAIN_S = 0.4  # if an entry that was handed to the coordinator is not in the log by then
+ROUND_S = 2.5  # a coordinator that takes longer over a small trunk's round asks to be replaced
+SLOW_S = 1.0  # a server that takes this long over a replica is suspected
+SUSPECT_S = 10.0  # and for this long asked last
+ABSENT_S = 60.0  # after this long, a failed server's replicas are made again elsewhere
+REPAIR_S = 0.5
+SCRUB_S = 3600.0
+
+# A server and the ledger.
+FLUSH_S = 0.5  # the longest that an entry goes unwritten on a server that does not sync at once
+QUIET_LOG_S = 0.75  # when the log is quiet this long, a server writes to it to prove that it can
+HEDGE_S = 0.4  # a write that is not answered by then goes to the next member as well
+GIVE_UP_S = 5.0  # on a call to etcd
+WATCH_STUCK_S = 0.5  # how long a watch may keep us waiting for a position that exists
+WATCH_QUIET_S = 1.5  # how long a watch may be silent before we find out whether the log is
+TRIM_EVERY_S = 5.0
+
+# The ledger's members.
+MEMBER_RETRY_S = 0.2
+MEMBER_ANSWER_S = 1.0
+MEMBER_WRITE_S = 1.5
+MEMBER_PATIENCE_S = 4.0  # with an etcd that does not commit. It grows with each that is given up.
+LONGEST_MEMBER_PATIENCE_S = 32.0
+LOG_TRANSFER_S = 20.0
+HIGH_WATER_MARK_S = 3.0
+BOOTSTRAP_APART_S = 2.0  # a member leaves the bootstrap this long to each whose name comes earlier
+REVOKING_APART_S = 8.0  # members start afresh one after another, so that two are always voting
+LOCATE_S = 15.0
+LOCATE_EVERY_S = 5.0
+STRAYS_EVERY_S = 1.0
+ALL_UNREADY_S = 10.0  # servers are asked for their positions only once none has been ready so long
+
+# An operator.
+ORDER_PATIENCE_S = 60.0
+
+Seconds = Annotated[float, Meta(gt=0, le=3600)]
+
+
+class Timing(Section, frozen=True, kw_only=True):
+    silence_s: Seconds = 2.0  # whoever dialled gives up on a peer that has shown nothing so long
+    failover_s: Seconds = 1.25  # servers and their coordinator give up on each other
+    reclaim_s: Seconds = 0.8  # a hospital that keeps a pass waiting loses memory that others need
+    election_s: Seconds = 0.7  # a ledger member stands after one to two times this with no leader
+
+    def __post_init__(self) -> None:
+        bounds_s = {
+            "silence_s": (4 * KEEPALIVE_S, SERVER_SILENCE_S / 2),
+            "failover_s": (3 * HEARTBEAT_S, ABSENT_S / 4),
+            "reclaim_s": (2 * KEEPALIVE_S, SERVER_SILENCE_S),
+            # Five of etcd's heartbeats. An election must end before servers lose touch with it.
+            "election_s": (0.5, min(MEMBER_PATIENCE_S, self.out_of_touch_s) / 2),
+        }
+        for key, (least_s, most_s) in bounds_s.items():
+            if not least_s <= getattr(self, key) <= most_s:
+                raise ValueError(
+                    f"`timing.{key}` does not fit the other timeouts. "
+                    f"Make it from {least_s:g} to {most_s:g}."
+                )
+
+    @property
+    def deaf_s(self) -> float:
+        """An end that hears nothing stops its keepalives, so that a one-way cut shows at both."""
+        return max(3 * KEEPALIVE_S, 0.375 * self.silence_s)
+
+    @property
+    def out_of_touch_s(self) -> float:
+        """With the ledger or a coordinator. A server outlasts a failover, then takes no work."""
+        return 2 * self.failover_s
+
+
+_adopted = Timing()
+
+
+def adopt(of_the_job: Timing) -> None:
+    """For the whole process, which is one node of one run."""
+    global _adopted
+    _adopted = of_the_job
+
+
+def timing() -> Timing:
+    return _adopted
