@@ -24,6 +24,7 @@ from splitledger.learning.network.own_files import watched, with_files
 from splitledger.learning.network.parts import Part
 from splitledger.learning.network.torch_draws import KeyedDraws
 from splitledger.learning.network.user_code import file_digest, load_function
+from splitledger.learning.products import reroute_products
 from splitledger.learning.studies import Floats
 from splitledger.learning.tensors import from_wire, to_wire
 from splitledger.learning.wire import WIRES
@@ -35,6 +36,7 @@ _WEIGHT_COPIES = 4  # a pass's version and its gradient, as tensors and as bytes
 
 
 def build_network(choice: NetworkChoice, setting: Setting) -> SplitNetwork:
+    reroute_products()
     fix = "Fix the function, or `network.options`."
     for name in choice.files:
         file_digest(choice, name)  # first, so that another file is not taken for faulty code
