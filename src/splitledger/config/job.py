@@ -126,7 +126,7 @@ class Job(Section, frozen=True, kw_only=True):
     @property
     def total_steps(self) -> int:
         """As the run began. Learning rates follow from it, so a later hospital leaves it alone."""
-        return sum(map(self.steps_of, self.hospitals[: len(self.studies)]))
+        return self.epochs * sum([math.ceil(count / BATCH_STUDIES) for count in self.studies])
 
     @property
     def round_steps(self) -> int:

@@ -55,14 +55,16 @@ class _Site:
 
     def read(self, split: str, prevalence: Floats, indices: Indices) -> Batch:
         shape = (len(self.findings) + 2, 5)
-        dice = np.stack([draws.uniform(shape, split, *self._key, int(index)) for index in indices])
+        keys = [(split, *self._key, index) for index in indices.tolist()]
+        dice = draws.uniform_for_each(shape, keys)
         present = dice[:, 2:, 0] < prevalence
         scans = np.empty((len(indices), SIDE_PIXELS, SIDE_PIXELS), np.float32)
-        for scan, rolls, has in zip(scans, dice.tolist(), present, strict=True):
-            patient, exposure, *marks = rolls
-            canvas = _anatomy(self._key[0], int(patient[0] * _CHESTS)).copy()
-            for index in np.flatnonzero(has):
-                _mark(canvas, self.findings[index], *marks[index][1:])
+        for scan, rolls, has in zip(scans, dice, present, strict=True):
+            patient, exposure = rolls[:2].tolist()
+            canvas, marked = _anatomy(self._key[0], int(patient[0] * _CHESTS)), has.nonzero()[0]
+            canvas = canvas.copy() if len(marked) else canvas
+            for index in marked.tolist():
+                _mark(canvas, self.findings[index], *rolls[2 + index, 1:].tolist())
             np.add(_crop(canvas, *patient[1:3]), _crop(self._tissue, *patient[3:]), out=scan)
             scan *= self._contrast * (0.9 + 0.2 * exposure[0])
             scan += self._brightness + 0.2 * (exposure[1] - 0.5)

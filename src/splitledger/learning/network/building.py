@@ -12,6 +12,7 @@ import math
 from collections.abc import Iterator
 
 import msgspec
+import numpy as np
 import torch
 from torch import Tensor, nn
 
@@ -108,7 +109,8 @@ class BuiltNetwork:
 
     def images(self, scans: Floats) -> Tensor:
         """The bottom's input. Scans of another size are resized; grey ones fill every channel."""
-        given = torch.tensor(scans).view(len(scans), -1, *scans.shape[-2:])
+        writable = np.require(scans, requirements=["C", "W"])  # as torch asks, if only to read it
+        given = torch.from_numpy(writable).view(len(scans), -1, *scans.shape[-2:])
         if given.shape[2:] != self.input_shape[1:]:
             size = self.input_shape[1:]
             given = nn.functional.interpolate(given, size, mode="bilinear", antialias=True)
