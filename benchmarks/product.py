@@ -4,6 +4,7 @@ import io
 import json
 import subprocess
 import sys
+import sysconfig
 import tarfile
 import time
 import tomllib
@@ -14,6 +15,7 @@ from splitledger.errors import FatalError
 
 VERSIONS = ROOT / "benchmarks/versions.toml"
 STEP_BYTES = 16 << 20
+_LIBRARIES = {"session": ["-lssl", "-lcrypto"], "aes": ["-lIPSec_MB", "-lcrypto"]}
 _REPORTED = (
     "refused_steps",
     "step_latency_s",
@@ -55,8 +57,10 @@ def source_of(version: str) -> Path:
     folder = BUILD / "versions" / version
     with tarfile.open(fileobj=io.BytesIO(git.stdout)) as archive:
         archive.extractall(folder, filter="data")
-    # Without what is in C a version would still run, but not as it does once it is installed.
+    # Without its compiled parts a version would still run, but not as it does once installed.
+    headers = f"-I{sysconfig.get_path('include')}"
     for source in folder.glob("src/**/*.c"):
         library = source.with_name(f"_{source.stem}.so")
-        subprocess.run(["cc", "-O2", "-shared", "-fPIC", source, "-o", library], check=True)
+        compiling = ["cc", "-O2", "-shared", "-fPIC", headers, source, "-o", library]
+        subprocess.run([*compiling, *_LIBRARIES.get(source.stem, [])], check=source.stem != "aes")
     return folder

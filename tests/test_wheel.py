@@ -13,7 +13,7 @@ from tests.repository import ROOT
 
 SOURCES = ("pyproject.toml", "MANIFEST.in", "README.md", "CHANGELOG.md", "LICENSE")
 LEFT_BY_INSTALLING = shutil.ignore_patterns("__pycache__", "*.egg-info", "*.so")
-PUMP = "splitledger/transport/_pump.abi3.so"
+SESSION, AES = (f"splitledger/transport/_{name}.abi3.so" for name in ("session", "aes"))
 FILTERS = "splitledger/learning/network/_filters.abi3.so"
 
 
@@ -34,9 +34,10 @@ def package_in(folder: Path) -> set[str]:
     return {str(path.relative_to(folder)) for path in files}
 
 
-def test_it_has_the_whole_package_and_the_compiled_pump(tmp_path: Path) -> None:
+def test_it_has_the_whole_package_and_its_compiled_parts(tmp_path: Path) -> None:
     wheel = unpacked_wheel(tmp_path)
-    assert package_in(wheel) == package_in(tmp_path / "src") | {PUMP, FILTERS}
+    assert package_in(wheel) - {AES} == package_in(tmp_path / "src") | {SESSION, FILTERS}
+    assert (AES in package_in(wheel)) == Path("/usr/include/intel-ipsec-mb.h").exists()
     assert {path.name.partition("-")[0] for path in wheel.iterdir()} == {"splitledger"}
 
 

@@ -94,7 +94,7 @@ def resident_mib() -> dict[str, int]:
 
 
 def tap_tls(notebook: Notebook) -> None:
-    from splitledger.transport import tls
+    from splitledger.transport import session, tls
 
     lines = itertools.count()
 
@@ -110,7 +110,7 @@ def tap_tls(notebook: Notebook) -> None:
 
         def write(self, data):
             began_s, count = time.monotonic(), super().write(data)
-            self._out.feed(data[:count], began_s)
+            self._out.feed(memoryview(data)[:count], began_s)
             return count
 
         def read_into(self, buffer):
@@ -130,7 +130,8 @@ def tap_tls(notebook: Notebook) -> None:
 
     def untapped(send):
         def noted(self, *arguments):
-            is_records = sys._getframe(1).f_code is Tapped.flush.__code__  # of what `write` took
+            # Of what `write` took. The compiled session does not send through Python at all.
+            is_records = sys._getframe(1).f_code is session.SslSession.flush.__code__
             # The event loop wakes itself through a pair of Unix sockets.
             if self.family != socket.AF_UNIX and not is_records:
                 notebook.note("stray", call=send.__name__)

@@ -4,14 +4,13 @@ A message goes down through these, and comes up through them at the other end:
 
     network.py  dials a server or answers as one, and keeps connections for reuse
     channel.py  one connection: frames, and noticing that the peer is gone
-    tls.py      TLS on a non-blocking socket
-    pump.py     the same for a large payload, on a thread, with its loops in pump.c
-    openssl.py  the direct calls into OpenSSL that those two make
+    tls.py      TLS with this node's credentials, and threads for large payloads
+    session.py  TLS itself: compiled from session.c and aes.c, or else by Python's `ssl`
 
 And these decide who may be at the other end, and how it is reached:
 
     routes.py   TCP to a host, directly or through a proxy
-    limits.py   limits on the connections that one caller may hold
+    limits.py   limits on the connections that one caller may hold, and who was turned away
     trust.py    whether a peer's certificate still counts, and why ours is rejected
     upkeep.py   the background task that keeps that knowledge fresh
 """

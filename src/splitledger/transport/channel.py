@@ -2,8 +2,12 @@
 
 A frame is a marker byte, two lengths, a MessagePack message, and a payload of raw bytes. Between
 frames each end sends single zero bytes, *keepalives*, so that a peer that is busy can be told from
-one that is gone. Payloads go between TLS and the tensor's own memory without a copy, which is why
-this drives a non-blocking socket itself instead of using asyncio's streams.
+one that is gone. Payloads go straight between TLS and the tensor's own memory, which is why this
+drives a non-blocking socket itself instead of using asyncio's streams.
+
+Most frames are small, and what they cost is the event loop's bookkeeping. So the socket stays
+watched from one frame to the next, what comes is read at once into an *inbox*, and a task is woken
+only if that is more than keepalives. Timers are left to run out, and then see whether they are due.
 """
 
 import asyncio
@@ -14,22 +18,23 @@ from collections.abc import Iterator
 import msgspec
 import numpy
 
-from splitledger.concurrency import now_s
 from splitledger.config.timing import KEEPALIVE_S, timing
 from splitledger.identity.certificates import Certificate
 from splitledger.protocol.entries import encode
 from splitledger.protocol.messages import Failure, Message
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.ports import DeclinedError, LinkError, M
-from splitledger.transport.tls import TlsSocket
+from splitledger.transport.tls import PUMPED_BYTES, TlsSocket
 
 MAX_MESSAGE_BYTES = 1 << 20
 MAX_PAYLOAD_BYTES = 1 << 31
-_KEEPALIVE, _FRAME = b"\0", b"\1"
-_LENGTHS = struct.Struct("!II")
-_BURST_BYTES = 1 << 20  # after this much, other conversations get their turn
+_KEEPALIVE, _FRAME = b"\0", 1
+_HEAD = struct.Struct("!BII")
+_INBOX_BYTES = 1 << 12
+_MOST_KEEPALIVES = 1024  # at once, so that a flood of them does not hold the event loop
 _SMALL_BYTES = 1 << 15  # a payload this small is sent in one write with its message
 _BACKLOG_BYTES = 1 << 19
+_BROKEN = (OSError, msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 _decode = msgspec.msgpack.Decoder(Message).decode
 
 
@@ -44,66 +49,80 @@ class TlsChannel:
         self.payload_bytes_received = 0
         self._socket = connection
         self._loop = asyncio.get_running_loop()
-        self._heard_s = now_s()
-        self._payload_left = 0
-        self._in_frame = False  # the peer's marker has been read, but not all of its frame
+        self._heard_s = self._spoke_s = self._loop.time()
+        self._scratch = memoryview(bytearray(_INBOX_BYTES))
+        self._inbox = b""  # read from TLS, and not yet received
+        self._unread_bytes = 0  # of the frame that is being received, with those in the inbox
         self._mid_send = False  # anything else sent now would land inside a frame
-        # A keepalive could not be sent, as a pump had the connection.
-        self._is_keepalive_due = False
-        self._moved: asyncio.Future[None] | None = None
+        self._is_conversing = False
+        self._is_keepalive_due = False  # one could not be sent, as a pump had the connection
+        self._is_watched = False
+        self._reader: asyncio.Future[None] | None = None
         self._keepalive_timer: asyncio.TimerHandle | None = None
+        self._silence_timer: asyncio.TimerHandle | None = None
 
     @property
     def peer_release(self) -> str | None:
         return self._socket.peer_release
 
     async def shake_hands(self) -> Certificate:
-        with _as_link_error():
+        try:
             while not (certificate := self._socket.shake_hands()):
-                await self._wait(write=False)
-        self.peer, self._heard_s = certificate.name, now_s()
+                await self._until_readable()
+        except OSError as error:
+            raise LinkError(str(error)) from None
+        self.peer, self._heard_s = certificate.name, self._loop.time()
         return certificate
 
     @contextlib.contextmanager
     def conversation(self) -> Iterator[None]:
         """Keepalives are sent, and payload bytes counted, for as long as this block lasts."""
-        self._heard_s = now_s()
+        self._heard_s = self._spoke_s = self._loop.time()
         self.payload_bytes_sent = self.payload_bytes_received = 0
-        self._keepalive_timer = self._loop.call_later(KEEPALIVE_S, self._keepalive)
+        self._is_conversing = True
+        if not self._keepalive_timer:
+            self._keepalive_timer = self._loop.call_later(KEEPALIVE_S, self._keepalive)
         try:
             yield
         finally:
-            self._keepalive_timer.cancel()
+            self._is_conversing = False
 
     def is_idle(self) -> bool:
         """Still open, and between frames in both directions."""
         try:
-            self._skip_keepalives()
+            return not self._is_in_frame() and not self._mid_send
         except (LinkError, OSError):
             return False
-        return not self._in_frame and not self._mid_send
 
     def close(self) -> None:
+        self._unwatch()
+        for timer in filter(None, (self._keepalive_timer, self._silence_timer)):
+            timer.cancel()
         self._socket.close()
+        self._wake_reader()
 
     def hang_up(self) -> None:
         self._socket.hang_up()
 
     def silent_s(self) -> float:
         with contextlib.suppress(LinkError, OSError):
-            self._skip_keepalives()
-        if self._in_frame and not self._payload_left:
-            self._wake()  # TLS may hold the whole frame now, and the socket nothing to wake for
-            return 0.0  # it has spoken, and we are the ones to be slow
-        return now_s() - self._heard_s
+            if not self._unread_bytes and self._is_in_frame():
+                self._wake_reader()  # the socket may have nothing left to wake it for
+                if self._is_head_whole():
+                    return 0.0  # it has spoken, and we are the ones to be slow
+        return self._loop.time() - self._heard_s
+
+    def post(self, message: Message) -> None:
+        with contextlib.suppress(LinkError, OSError):
+            frame = self._begin_frame(message, 0)
+            if self._socket.write(frame) == len(frame) and self._socket.flush():
+                return self._end_frame(0)
+        self.hang_up()
+        raise LinkError(f"{self.peer} has hung up, or has long stopped reading")
 
     async def send(self, message: Message, payload: Buffer = b"") -> None:
-        if self._mid_send:
-            raise LinkError("an earlier frame was cut short")
-        body = encode(message)
-        head = _FRAME + _LENGTHS.pack(len(body), len(payload)) + body
-        self._mid_send = True
-        with _as_link_error():
+        head = self._begin_frame(message, len(payload))
+        try:
             if len(payload) <= _SMALL_BYTES:
                 await self._write(head + payload)
             else:
@@ -111,21 +130,9 @@ class TlsChannel:
                 self._socket.limit_backlog(max(_BACKLOG_BYTES, len(payload) // 6))
                 await self._write(head)
                 await self._write(payload)
-        self._socket.shrink()
-        self.payload_bytes_sent += len(payload)
-        self._mid_send = False
-
-    def post(self, message: Message) -> None:
-        body = encode(message)
-        frame = memoryview(_FRAME + _LENGTHS.pack(len(body), 0) + body)
-        with _as_link_error():
-            while frame and not self._mid_send and (count := self._socket.write(frame)):
-                frame = frame[count:]
-            if not frame and self._socket.flush():
-                return
-        self._mid_send = True
-        self.hang_up()
-        raise LinkError(f"{self.peer} has long stopped reading")
+        except OSError as error:
+            raise LinkError(str(error)) from None
+        self._end_frame(len(payload))
 
     async def receive(self, expected: type[M]) -> M:
         message = await self.receive_any()
@@ -134,133 +141,199 @@ class TlsChannel:
         return message
 
     async def receive_any(self) -> Message:
-        if self._payload_left:
+        if self._unread_bytes:
             raise LinkError(f"{self.peer} sent a payload where none belongs")
-        with _as_link_error():
-            while not self._skip_keepalives():
-                await self._wait(write=False)
-            body_bytes, payload_bytes = _LENGTHS.unpack(await self._read(_LENGTHS.size))
+        try:
+            while not (self._is_in_frame() and self._is_head_whole()):
+                if not (self._inbox and self._take_in()):
+                    await self._until_readable()
+            _, body_bytes, payload_bytes = _HEAD.unpack_from(self._inbox)
             if body_bytes > self.most_message_bytes or payload_bytes > MAX_PAYLOAD_BYTES:
                 raise LinkError(f"{self.peer} sent an oversized frame")
-            message: Message = _decode(await self._read(body_bytes))
-        self._payload_left, self._in_frame = payload_bytes, payload_bytes > 0
+            message: Message = _decode(await self._read_body(body_bytes, payload_bytes))
+        except _BROKEN as error:
+            raise LinkError(str(error)) from None
         if isinstance(message, Failure):
             raise DeclinedError(message.reason)
         return message
 
     async def receive_payload(self, size: int | None = None) -> memoryview:
-        if size is not None and size != self._payload_left:
-            raise LinkError(f"{self.peer} sent {self._payload_left} bytes, not {size}")
-        payload = _aligned_buffer(self._payload_left)
-        with _as_link_error():
+        if size is not None and size != self._unread_bytes:
+            raise LinkError(f"{self.peer} sent {self._unread_bytes} bytes, not {size}")
+        payload = _aligned_buffer(self._unread_bytes)
+        try:
             await self._read_into(payload)
-        self._socket.shrink()
+        except OSError as error:
+            raise LinkError(str(error)) from None
         self.payload_bytes_received += len(payload)
-        self._payload_left, self._in_frame = 0, False
         return payload
 
-    async def _read(self, size: int) -> memoryview:
-        buffer = memoryview(bytearray(size))
-        await self._read_into(buffer)
-        return buffer
+    # Sending
 
-    async def _read_into(self, buffer: memoryview) -> None:
-        done = 0
-        while done < len(buffer):
-            count = await self._socket.pump("pump_in", buffer[done:])
-            if self._is_keepalive_due and not self._mid_send:
-                self._send_keepalive()
-            if not (count := count or self._socket.read_into(buffer[done:])):
-                await self._wait(write=False)
-                continue
-            self._heard_s = now_s()
-            done += count
-            await _take_turns(done, count)
+    def _begin_frame(self, message: Message, payload_bytes: int) -> bytes:
+        if self._mid_send:
+            raise LinkError("an earlier frame was cut short")
+        body = encode(message)
+        self._mid_send = True
+        return _HEAD.pack(_FRAME, len(body), payload_bytes) + body
+
+    def _end_frame(self, payload_bytes: int) -> None:
+        self.payload_bytes_sent += payload_bytes
+        self._mid_send, self._spoke_s = False, self._loop.time()
 
     async def _write(self, data: Buffer) -> None:
-        view, done = memoryview(data), 0
-        while done < len(view) or not self._socket.flush():
-            if count := await self._socket.pump("pump_out", view[done:]):
-                done += count
-                if done < len(view) and self._skip_keepalives():
-                    await self._raise_interruption()
-            elif done < len(view) and (count := self._socket.write(view[done:])):
-                done += count
-                await _take_turns(done, count)
-            elif self._skip_keepalives():
-                await self._raise_interruption()
+        left = memoryview(data)
+        while True:
+            if is_pumped := len(data) >= PUMPED_BYTES and len(left) > 0:
+                count = await self._socket.pump("pump_out", left)
             else:
-                await self._wait(write=True)
+                count = self._socket.write(left)
+            if not (left := left[count:]) and self._socket.flush():
+                return
+            if self._is_in_frame():
+                self._wake_reader()
+                if len(data) > _SMALL_BYTES:
+                    await self.receive(Failure)  # nothing else may interrupt, and that raises
+            if not (is_pumped and count):
+                await self._until_writable()
 
-    async def _raise_interruption(self) -> None:
-        """The peer spoke while we were sending. Only a `Failure` may, and receiving one raises."""
-        await self.receive(Failure)
-
-    def _skip_keepalives(self) -> bool:
-        """Reads what has arrived up to the next frame, and returns whether one has begun."""
-        byte = memoryview(bytearray(1))
-        for _ in range(1024):  # a flood of keepalives must not hold the event loop
-            if self._in_frame or not self._socket.read_into(byte):
-                break
-            if byte not in (_KEEPALIVE, _FRAME):
-                raise LinkError(f"{self.peer} sent something that is no frame")
-            self._heard_s, self._in_frame = now_s(), byte == _FRAME
-        else:
-            raise LinkError(f"{self.peer} sends nothing but keepalives")
-        return self._in_frame
-
-    async def _wait(self, write: bool) -> None:
-        """Sleeps until the socket may have moved.
-
-        Silence is judged on the way in, just after a fruitless attempt. A node that was itself
-        paused thus reads what came meanwhile before it blames the peer.
-        """
-        left_s = self._heard_s + self.patience_s - now_s()
-        if left_s <= 0:
-            raise LinkError(f"{self.peer or 'the peer'} has been silent for {self.patience_s} s")
-        self._moved = self._loop.create_future()
-        descriptor = self._socket.fileno()
-        timer = self._loop.call_later(min(left_s, KEEPALIVE_S) if write else left_s, self._wake)
-        (self._loop.add_writer if write else self._loop.add_reader)(descriptor, self._wake)
+    async def _until_writable(self) -> None:
+        left_s = min(self._patience_left_s(), KEEPALIVE_S)  # to see to what has come meanwhile
+        writable, descriptor = self._loop.create_future(), self._socket.fileno()
+        timer = self._loop.call_later(left_s, _wake, writable)
+        self._loop.add_writer(descriptor, _wake, writable)
         try:
-            await self._moved
+            await writable
         finally:
             timer.cancel()
-            (self._loop.remove_writer if write else self._loop.remove_reader)(descriptor)
-
-    def _wake(self) -> None:
-        if self._moved and not self._moved.done():
-            self._moved.set_result(None)
+            self._loop.remove_writer(descriptor)
 
     def _keepalive(self) -> None:
-        self._keepalive_timer = self._loop.call_later(KEEPALIVE_S, self._keepalive)
-        if not self._mid_send and not self._is_deaf():
-            self._send_keepalive()
+        self._keepalive_timer = None
+        if not self._is_conversing:
+            return
+        if self._loop.time() - self._spoke_s > KEEPALIVE_S / 2:
+            self._spoke_s = self._loop.time()
+            if not self._mid_send and not self._is_deaf():
+                self._send_keepalive()
+        self._keepalive_timer = self._loop.call_at(self._spoke_s + KEEPALIVE_S, self._keepalive)
 
     def _send_keepalive(self) -> None:
         with contextlib.suppress(OSError):
-            self._is_keepalive_due = not self._socket.write(memoryview(_KEEPALIVE))
+            self._is_keepalive_due = not self._socket.write(_KEEPALIVE)
 
     def _is_deaf(self) -> bool:
         """Whether nothing reaches us any more. We then fall silent, so that the peer gives up.
 
         Otherwise a link that works only one way would keep it waiting for ever.
         """
-        return now_s() - self._heard_s > timing().deaf_s and self.silent_s() > timing().deaf_s
+        deaf_s = timing().deaf_s
+        return self._loop.time() - self._heard_s > deaf_s and self.silent_s() > deaf_s
+
+    # Receiving
+
+    def _is_in_frame(self) -> bool:
+        """Reads what has arrived up to the next frame, and returns whether one has begun."""
+        if self._unread_bytes:
+            return True
+        self._skip_keepalives()
+        if not self._inbox and self._take_in():
+            self._skip_keepalives()
+        if self._inbox and self._inbox[0] != _FRAME:
+            raise LinkError(f"{self.peer} sent something that is no frame")
+        return bool(self._inbox)
+
+    def _is_head_whole(self) -> bool:
+        return len(self._inbox) >= _HEAD.size
+
+    def _skip_keepalives(self) -> None:
+        rest = self._inbox.lstrip(_KEEPALIVE)
+        if len(self._inbox) - len(rest) >= _MOST_KEEPALIVES:
+            raise LinkError(f"{self.peer} sends nothing but keepalives")
+        self._inbox = rest
+
+    def _take_in(self) -> bool:
+        if count := self._socket.read_into(self._scratch):
+            self._inbox += self._scratch[:count]
+            self._heard_s = self._loop.time()
+        return count > 0
+
+    async def _read_body(self, body_bytes: int, payload_bytes: int) -> Buffer:
+        inbox, end = self._inbox, _HEAD.size + body_bytes
+        if len(inbox) >= end:
+            self._inbox, self._unread_bytes = inbox[end:], payload_bytes
+            return inbox[_HEAD.size : end]
+        self._inbox, self._unread_bytes = inbox[_HEAD.size :], body_bytes + payload_bytes
+        body = memoryview(bytearray(body_bytes))
+        await self._read_into(body)
+        return body
+
+    async def _read_into(self, buffer: memoryview) -> None:
+        done = min(len(self._inbox), len(buffer))
+        buffer[:done], self._inbox = self._inbox[:done], self._inbox[done:]
+        while left := buffer[done:]:
+            if len(buffer) >= PUMPED_BYTES:
+                self._unwatch()
+                count = await self._socket.pump("pump_in", left)
+                if self._is_keepalive_due and not self._mid_send:
+                    self._send_keepalive()
+            else:
+                count = self._socket.read_into(left)
+            if count:
+                done, self._heard_s = done + count, self._loop.time()
+            if count < min(len(left), _SMALL_BYTES):  # others have their turn while it drips
+                await self._until_readable()
+        self._unread_bytes -= len(buffer)
+
+    def _until_readable(self) -> asyncio.Future[None]:
+        left_s = self._patience_left_s()
+        if not self._silence_timer:
+            self._silence_timer = self._loop.call_later(left_s, self._on_silence)
+        if not self._is_watched:
+            self._loop.add_reader(self._socket.fileno(), self._on_readable)
+            self._is_watched = True
+        self._reader = self._loop.create_future()
+        return self._reader
+
+    def _patience_left_s(self) -> float:
+        """Silence is judged just after a fruitless attempt to read.
+
+        A node that was itself paused thus reads what came meanwhile before it blames the peer.
+        """
+        left_s = self._heard_s + self.patience_s - self._loop.time()
+        if left_s <= 0:
+            raise LinkError(f"{self.peer or 'the peer'} has been silent for {self.patience_s} s")
+        return left_s
+
+    def _on_readable(self) -> None:
+        """What cannot be read here is left to a task, which also meets any failure again."""
+        if self.peer and not (self._inbox or self._unread_bytes or self._socket.is_pumping):
+            try:
+                if self._is_in_frame():
+                    self._wake_reader()
+                return
+            except (LinkError, OSError):
+                pass
+        self._unwatch()
+        self._wake_reader()
+
+    def _on_silence(self) -> None:
+        self._silence_timer = None
+        self._wake_reader()
+
+    def _wake_reader(self) -> None:
+        if self._reader:
+            _wake(self._reader)
+
+    def _unwatch(self) -> None:
+        if self._is_watched:
+            self._is_watched = False
+            self._loop.remove_reader(self._socket.fileno())
 
 
-async def _take_turns(done_bytes: int, last_bytes: int) -> None:
-    """Yields to the event loop each time that another burst is done."""
-    if done_bytes % _BURST_BYTES < last_bytes:
-        await asyncio.sleep(0)
-
-
-@contextlib.contextmanager
-def _as_link_error() -> Iterator[None]:
-    try:
-        yield
-    except (OSError, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise LinkError(str(error)) from None
+def _wake(waiter: asyncio.Future[None]) -> None:
+    if not waiter.done():
+        waiter.set_result(None)
 
 
 def _aligned_buffer(size: int) -> memoryview:

@@ -8,22 +8,32 @@ everyone out. After the handshake each hospital has a limit of its own, and can 
 import asyncio
 import collections
 import contextlib
+import logging
+import math
+import re
 from collections.abc import AsyncIterator, Iterator
 
+from splitledger.concurrency import now_s
 from splitledger.config.node import role_of
 from splitledger.config.timing import HANDSHAKE_S
 from splitledger.protocol.ports import LinkError
 from splitledger.transport.channel import TlsChannel
 
+log = logging.getLogger(__name__)
+
 MOST_STRANGERS = 256
 SITE_CONNECTIONS = 192  # for 64 steps in flight, and as many that a restart has left behind
 SITE_MESSAGE_BYTES = 4096  # a hospital's longest names 64 steps
+TELL_EVERY_S = 60.0
+MOST_TOLD = 20  # rejections in that time
 
 
 class ConnectionLimits:
     def __init__(self) -> None:
         self._strangers: dict[asyncio.Timeout, str] = {}  # their addresses, the oldest first
         self._connections: collections.Counter[str] = collections.Counter()
+        self._told: set[tuple[str, str]] = set()
+        self._told_since_s = -math.inf
 
     @contextlib.asynccontextmanager
     async def stranger(self, address: str) -> AsyncIterator[None]:
@@ -35,20 +45,35 @@ class ConnectionLimits:
             try:
                 yield
             finally:
+                if deadline.expired():
+                    is_evicted = deadline not in self._strangers
+                    self.tell(address, "too many at once" if is_evicted else "no handshake in time")
                 self._strangers.pop(deadline, None)
 
     @contextlib.contextmanager
-    def known(self, channel: TlsChannel) -> Iterator[None]:
+    def known(self, channel: TlsChannel, address: str) -> Iterator[None]:
         """Counts the connection against its peer's limit, for as long as the block lasts."""
         if role_of(channel.peer) == "hospital":
             channel.most_message_bytes = SITE_MESSAGE_BYTES
             if self._connections[channel.peer] >= SITE_CONNECTIONS:
-                raise LinkError(f"{channel.peer} has too many connections")
+                self.tell(address, reason := f"{channel.peer} has too many connections")
+                raise LinkError(reason)
         self._connections[channel.peer] += 1
         try:
             yield
         finally:
             self._connections[channel.peer] -= 1
+
+    def tell(self, address: str, reason: str) -> None:
+        """Logs why a caller is turned away: once a minute, and never enough to fill a disk."""
+        if now_s() - self._told_since_s > TELL_EVERY_S:
+            self._told, self._told_since_s = set(), now_s()
+        has_left = re.search("hung up|reset by peer", reason)
+        if not has_left and (address, reason) not in self._told and len(self._told) < MOST_TOLD:
+            self._told.add((address, reason))
+            log.warning("rejected a connection from %s: %s", address, reason)
+            if len(self._told) == MOST_TOLD:
+                log.warning("further rejections in this minute are not logged")
 
     def _evict_a_stranger(self) -> None:
         [(busiest, _)] = collections.Counter(self._strangers.values()).most_common(1)

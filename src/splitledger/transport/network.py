@@ -8,7 +8,6 @@ the connection, so the next never reads what is left of it.
 import asyncio
 import contextlib
 import logging
-import math
 import re
 import socket
 from collections.abc import AsyncIterator, Mapping
@@ -31,7 +30,6 @@ log = logging.getLogger(__name__)
 
 _REUSE_S = SERVER_SILENCE_S - 5  # so that the other end never drops a connection as we take it
 _MAX_IDLE = 8  # connections kept to each peer
-_WARN_EVERY_S = 60.0
 _LINGER_S = 0.5  # closed at once, a rejected caller's connection would be reset before it read why
 
 
@@ -51,7 +49,6 @@ class TlsNetwork:
         self._listen = listen
         self._routes = Routes(proxy)
         self._limits = ConnectionLimits()
-        self._warned_s: dict[str, float] = {}  # when we last said that a caller's release differs
         self.trust = Trust(credentials)
         # The connections that are kept for reuse, each with the time since when it has been idle.
         self._idle: dict[str, list[tuple[TlsChannel, float]]] = {name: [] for name in servers}
@@ -107,15 +104,17 @@ class TlsNetwork:
         with contextlib.ExitStack() as unless_connected:
             try:
                 plain = await self._routes.connect(self._servers[peer])
-                channel = await self._greet(unless_connected.enter_context(plain), peer)
+                secure = self._tls.secure(unless_connected.enter_context(plain))
+                channel = TlsChannel(secure, timing().silence_s)
+                unless_connected.callback(channel.close)
+                await self._greet(channel, peer)
             except LinkError as error:
                 self.trust.note_unreached(peer, error)
                 raise
             unless_connected.pop_all()
         return channel
 
-    async def _greet(self, plain: socket.socket, peer: str) -> TlsChannel:
-        channel = TlsChannel(self._tls.secure(plain), timing().silence_s)
+    async def _greet(self, channel: TlsChannel, peer: str) -> None:
         try:
             shown = await channel.shake_hands()
         except LinkError as error:
@@ -126,7 +125,6 @@ class TlsNetwork:
             raise LinkError(f"the certificate shown for {peer} is revoked")
         if channel.peer_release != RELEASE:
             raise LinkError(_other_release(peer, (await channel.receive(OtherRelease)).own))
-        return channel
 
     async def serve(self, handler: Handler) -> None:
         tls = Tls(self._credentials, is_server=True)
@@ -159,28 +157,26 @@ class TlsNetwork:
         try:
             with contextlib.closing(channel), contextlib.suppress(LinkError, TimeoutError):
                 async with self._limits.stranger(address):
-                    await self._identify(channel)
-                with self._limits.known(channel):
+                    await self._identify(channel, address)
+                with self._limits.known(channel, address):
                     await self._answer(channel, handler)
         except Exception as error:
             if isinstance(first_cause(error), FatalError | DamagedError):
                 raise  # which is news of this server, and not of its caller
             log.exception("a conversation with %s has failed", channel.peer or address)
 
-    async def _identify(self, channel: TlsChannel) -> None:
+    async def _identify(self, channel: TlsChannel, address: str) -> None:
         """Shakes hands. A caller that is turned away is told why."""
         try:
             if not self.trust.admit(channel, await channel.shake_hands()):
                 await channel.send(Failure("revoked"))
                 raise LinkError(f"{channel.peer} is revoked")
             if channel.peer_release != RELEASE:
-                complaint = _other_release(channel.peer, channel.peer_release or "an older release")
-                if self._warned_s.get(channel.peer, -math.inf) < now_s() - _WARN_EVERY_S:
-                    self._warned_s[channel.peer] = now_s()
-                    log.warning("%s", complaint)
+                theirs = channel.peer_release or "another release"
                 await channel.send(OtherRelease(RELEASE))
-                raise LinkError(complaint)
-        except LinkError:
+                raise LinkError(_other_release(channel.peer, theirs))
+        except LinkError as error:
+            self._limits.tell(address, str(error))
             await asyncio.sleep(_LINGER_S)
             raise
 

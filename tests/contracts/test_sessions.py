@@ -1,4 +1,4 @@
-"""Large payloads, which a thread moves in turns, on links that misbehave in the middle of one."""
+"""Each kind of TLS session against each, on links that misbehave in the middle of a payload."""
 
 import asyncio
 from pathlib import Path
@@ -7,11 +7,11 @@ import pytest
 
 from splitledger.config.timing import timing
 from splitledger.protocol.ports import LinkError
-from splitledger.transport import pump
+from splitledger.transport import session, tls
 from tests.contracts.benches import CLIENT, RealBench
 from tests.contracts.test_network import echo, echoed
 
-PAYLOAD = bytes(range(251)) * (4 * pump.FEWEST_BYTES // 251)
+PAYLOAD = bytes(range(251)) * (4 * tls.PUMPED_BYTES // 251)
 
 
 class Meddler(RealBench):
@@ -40,15 +40,17 @@ class Slow(RealBench):
         return data
 
 
-@pytest.fixture(autouse=True, params=["compiled", "not compiled"])
-def _both_ways(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch):
-    assert pump.library, "run `make install`"
-    turns, run = [], pump.run
-    monkeypatch.setattr(pump, "run", lambda *arguments: turns.append(0) or run(*arguments))
-    if request.param == "not compiled":
-        monkeypatch.setattr(pump, "library", None)
-    yield
-    assert bool(turns) == (request.param == "compiled")
+@pytest.fixture(autouse=True, params=["neither end", "the client", "the server"])
+def _without_a_compiler(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
+    assert session.compiled(), "run `make install`"
+
+    def sessions_with(certificate, key, authorities, is_server, release):
+        with monkeypatch.context() as patch:
+            if request.param == ("the server" if is_server else "the client"):
+                patch.setattr(session, "compiled", lambda: None)
+            return session.sessions_with(certificate, key, authorities, is_server, release)
+
+    monkeypatch.setattr(tls, "sessions_with", sessions_with)
 
 
 async def go_and_return(bench: RealBench) -> None:
