@@ -8,8 +8,8 @@ from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
-from splitledger.audit.verify.findings import Findings
 
+from splitledger.audit.findings import Findings
 from splitledger.audit.log import read_facts
 from splitledger.audit.verify.blobs import check_blobs
 from splitledger.audit.verify.promises import broken_promises

@@ -52,7 +52,7 @@ def prepared(job_file: Path, folder: RunFolder) -> Iterator[tuple[Job, Logbook]]
             if not _is_the_folders(job_file, folder):
                 write_toml(folder.job_file, job)
             if not logbook_path(folder).exists():
-                _found(job, folder, inherited)
+                _create(job, folder, inherited)
             logbook = Logbook.load(folder)
         except OSError as error:
             raise BadInputError(
@@ -156,7 +156,7 @@ def _check_folder(job: Job, job_file: Path, folder: RunFolder) -> None:
             )
 
 
-def _found(job: Job, folder: RunFolder, inherited: dict[Path, bytes]) -> None:
+def _create(job: Job, folder: RunFolder, inherited: dict[Path, bytes]) -> None:
     authorities = Authorities.found(folder.authorities)
     for name in (*job.nodes, OPERATOR):
         authorities.issue(name, folder.credentials(name), [HOST] if name in job.members else [])

@@ -13,6 +13,7 @@ import signal
 import subprocess
 import sys
 from collections.abc import AsyncIterator, Callable, Sequence
+from dataclasses import dataclass
 from pathlib import Path
 
 import psutil
@@ -34,29 +35,22 @@ def node_command(name: str, node_file: Path) -> list[str]:
     return [sys.executable, "-P", "-m", "splitledger", role_of(name), str(node_file)]
 
 
+@dataclass(eq=False)
 class NodeProcess:
-    def __init__(
-        self,
-        name: str,
-        folder: RunFolder,
-        logbook: Logbook,
-        command: Command,
-        changed: Signal,
-        cores: set[int],
-    ) -> None:
-        self.name = name
-        self.usage = logbook.usage.setdefault(name, Usage())
+    name: str
+    _folder: RunFolder
+    _logbook: Logbook
+    _command: Command
+    _changed: Signal
+    _cores: set[int]
+
+    def __post_init__(self) -> None:
+        self.usage = self._logbook.usage.setdefault(self.name, Usage())
         self.pid: int | None = None  # of its process, and of that one's group
         self.is_done = False  # a hospital that has ended of its own accord
         self.is_gone = False  # vanished or retired
-        self._folder = folder
-        self._logbook = logbook
-        self._command = command
-        self._changed = changed
-        self._cores = cores
-        self._downs = 0
-        self._pauses = 0
         self.is_struck = False  # we have killed the present process
+        self._downs = self._pauses = 0
         self._earlier_cpu_s = 0.0
 
     @property

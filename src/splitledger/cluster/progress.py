@@ -3,6 +3,7 @@
 import asyncio
 import random
 import time
+from dataclasses import dataclass
 
 from splitledger.cluster.logbook import Logbook
 from splitledger.cluster.processes import NodeProcess
@@ -13,15 +14,15 @@ from splitledger.protocol.messages import Status
 _FRESH_S = 0.025  # an answer from some server this often, so that events fire on time
 
 
+@dataclass
 class Progress:
-    def __init__(
-        self, servers: list[NodeProcess], operator: Operator, logbook: Logbook, changed: Signal
-    ) -> None:
+    _servers: list[NodeProcess]
+    _operator: Operator
+    _logbook: Logbook
+    _changed: Signal
+
+    def __post_init__(self) -> None:
         self.newest: Status | None = None  # of the ready server that has read the furthest
-        self._servers = servers
-        self._operator = operator
-        self._logbook = logbook
-        self._changed = changed
         self._answers: dict[str, tuple[int | None, Status | None]] = {}  # and which process gave it
 
     @property

@@ -3,12 +3,12 @@
 `_follow` reads the feed, one fact at a time. Once that has caught up, the hospital joins the run as
 a new incarnation, which fences any older self, and `_submit` keeps `in_flight` steps open. A step
 stays open until the feed says that it is saved (`_apply`) or refused (`_drop`). A first start, a
-restart and the rebuilding of a lost disk all go this one way.
+restart and the rebuilding of a lost disk all go this one way: a saved step whose gradient is not on
+the disk is computed again (`_recompute`).
 """
 
 import asyncio
 import collections
-import contextlib
 import itertools
 import logging
 import random
@@ -84,16 +84,13 @@ class Hospital:
         policy: Policy,
     ) -> None:
         self._name, self._run, self._job, self._terms = name, run, job, terms
-        self._model = model
-        self._voucher = voucher
-        self._ports = ports
+        self._model, self._voucher, self._ports = model, voucher, ports
         self._nonce = ports.chance.randbytes(16)  # tells its own `Join` from another process's
         self._changed = changed = Signal()
         self._tasks = asyncio.TaskGroup()
         self._unheard: collections.deque[Item] = collections.deque()  # of the latest news
         self._is_caught_up = False
         self._has_joined = False
-        self._rebuild_wait: contextlib.ExitStack | None = None
         self._open: dict[StepId, tuple[Attempt, asyncio.Task[None]]] = {}
 
         self._store = store = Store(name, run, job, model, secret, ports.records)
@@ -109,7 +106,7 @@ class Hospital:
         self._attempts = Attempts(
             job, model, workers, store, boundary, servers, home, changed, waits
         )
-        self._rebuilder = Rebuilder(job, model, workers, state, boundary, home)
+        self._rebuilder = Rebuilder(job, model, workers, state, boundary, home, waits)
         self._refusals = Refusals(changed, waits)
         self._parts = OwnParts(name, ports.parts, store, home, changed)
         self._scorer = Scorer(
@@ -135,8 +132,7 @@ class Hospital:
                 await self._remake_part(snapshot)
         if self.state.scored:
             return
-        async with self._tasks, self._rebuilder, contextlib.AsyncExitStack() as ending:
-            ending.callback(self._end_rebuild_wait)
+        async with self._tasks, self._rebuilder:
             await race(
                 self._follow(),
                 self._take_part(),
@@ -147,22 +143,6 @@ class Hospital:
                 task.cancel()
         await self._checkpoint()
 
-    async def _remake_part(self, snapshot: int) -> None:
-        """Follows the feed once more as far as this snapshot. The present weights stay on disk."""
-        store = self._store
-        try:
-            with store.rewound(snapshot):
-                async with self._rebuilder:
-                    is_made = self._changed.until(lambda: store.last_marker >= snapshot)
-                    await race(self._follow(), is_made)
-        except PrunedError:
-            log.warning("its part of snapshot %d is lost, as that history is pruned", snapshot)
-        finally:
-            self._is_caught_up = False
-            self._end_rebuild_wait()
-
-    # Submitting.
-
     async def _take_part(self) -> None:
         await self._changed.until(lambda: self._is_caught_up)
         while not self._has_joined:
@@ -170,180 +150,14 @@ class Hospital:
         self._ports.accept_studies(self.state.batches)
         await race(self._submit(), self._parts.keep_filing())
 
+    # Joining.
+
     async def _join(self, last: int) -> None:
         voucher = None if last else self._voucher
         join = self._store.signer.signed(
             Join(self._name, last + 1, self._nonce, self._history.left_open(last), voucher)
         )
         await self._home.propose(join, lambda: self.state.incarnation > last)
-
-    async def _submit(self) -> None:
-        state, uplink_free = self.state, asyncio.Event()
-        uplink_free.set()
-        for sequence in itertools.count():
-            await self._changed.until(self._may_submit)
-            step = Step(StepId(self._name, state.incarnation, sequence), self._next_batch())
-            attempt = Attempt(step, state.states[-1], state.applied)
-            self._history.submitted(step)
-            reach("hospital.submitted")
-            task = self._tasks.create_task(self._make(attempt, uplink_free))
-            self._open[step.id] = attempt, task
-            uplink_free = attempt.uplink_free
-
-    async def _make(self, attempt: Attempt, uplink_free: asyncio.Event) -> None:
-        """Its bottom runs while its submission is synced, but nothing leaves before that is."""
-        its_turn = asyncio.Event()
-
-        async def give_turn() -> None:
-            await self._history.sync()
-            await uplink_free.wait()
-            its_turn.set()
-
-        await both(give_turn(), self._attempts.make(attempt, its_turn))
-
-    def _may_submit(self) -> bool:
-        most = min(self._job.in_flight, self.state.batches.left)
-        return len(self._open) < most and not self.state.paused
-
-    def _next_batch(self) -> int:
-        batches = self.state.batches
-        taken = {attempt.step.batch for attempt, _ in self._open.values()}
-        untaken = (batch for batch in range(batches.below, batches.total) if batch not in taken)
-        return next(filter(batches.needs, untaken))
-
-    # Hearing what was decided.
-
-    async def _follow(self) -> None:
-        state = self.state
-        while True:
-            asked_s = now_s()
-            await self._history.sync()
-            news = await self._home.news(Follow(state.heard, state.position, state.chain_hash))
-            state.addresses = news.addresses
-            self._ports.network.learn(news.addresses)
-            self._servers.heard(news.ready)
-            await self._hear(news.items)
-            if not news.more:
-                self._is_caught_up = True
-                self._end_rebuild_wait()
-            self._changed.notify()
-            # It yields in any case, so that the steps submitted on this news are in the next sync.
-            await asyncio.sleep(max(0, asked_s + FOLLOW_APART_S - now_s()))
-
-    async def _hear(self, items: Iterable[Item]) -> None:
-        state, self._unheard = self.state, collections.deque(items)
-        while self._unheard:
-            item = self._unheard.popleft()
-            if not state.can_follow(item, self._name) or self._is_forged(item):
-                await self._distrust_home()
-                break
-            await self._act_on(item)
-            state.heard += 1
-            state.position, state.chain_hash = item.position, item.chain_hash
-            self._changed.notify()
-            if isinstance(item.fact, Marked):
-                await self._checkpoint(item.fact.snapshot)
-            elif self._store.is_checkpoint_due:
-                await self._checkpoint()
-
-    def _is_forged(self, item: Item) -> bool:
-        """The log saves no step without its vote, so only a server that lies can tell of one."""
-        return isinstance(item.fact, Saved) and not self._store.signer.has_signed(item.fact.save)
-
-    async def _act_on(self, item: Item) -> None:
-        self._history.hear(item.fact)
-        match item.fact:
-            case Saved() as saved:
-                await self._apply(saved)
-            case Refused() as refused:
-                self._drop(refused)
-            case Joined() as joined:
-                self._note_joined(joined)
-            case Marked() as marked:
-                await self._parts.write(marked)
-            case Filed() as filed:
-                self._parts.note_filed(filed)
-            case Begun(terms=terms):
-                terms.require(self._terms)
-            case Admitted() as admitted:
-                self._note_admitted(admitted)
-            case Paused(paused=paused):
-                self._note_pause(paused)
-            case Retired():
-                raise FencedError("This hospital has been retired from the run.")
-
-    async def _apply(self, saved: Saved) -> None:
-        """The one place where a hospital's weights change."""
-        hospital_state, save = self.state, saved.save
-        reach("hospital.told")
-        gradient = self._store.gradient(save) or await self._recompute(save)
-        state = await self._ports.updates.run(
-            self._model.apply, hospital_state.states[-1], gradient, saved.progress
-        )
-        hospital_state.add_step(save.step.batch, state, self._job.in_flight)
-        reach("hospital.applied")
-        if attempt := self._close(save.step, cancel=False):
-            self._ports.diary.note_loss(saved.index, attempt.loss)
-            self._refusals.note_saved()
-            self._scorer.note_step(save.version)
-
-    async def _recompute(self, save: Save) -> bytes:
-        told = itertools.filterfalse(self._is_forged, self._unheard)
-        later = (item.fact.save for item in told if isinstance(item.fact, Saved))
-        lost = (each for each in later if not self._store.gradient(each))
-        if not self._rebuild_wait and not self._has_joined:
-            await self._report_ahead()  # a rebuild is long, and may turn out to be impossible
-        self._begin_rebuild_wait()
-        gradient, _ = await self._rebuilder.recompute(save, lost)
-        if self._store.digest(gradient) != save.private_digest:
-            raise FatalError(
-                f"Step {save.step.id.text(self._run)} (batch {save.step.batch}) no longer gives "
-                "what it gave when it was saved. Restore this hospital's studies and its secret."
-            )
-        return gradient
-
-    async def _report_ahead(self, patience_s: float = 0.0) -> None:
-        """Reads on in the feed for the outcomes of open steps alone. It applies nothing."""
-        state, more, until_s = self.state, True, now_s() + patience_s
-        follow = Follow(state.heard, state.position, state.chain_hash)
-        while self._history.open and (more or now_s() < until_s):
-            news = await self._home.news(follow)
-            for item in news.items:
-                if self._is_forged(item):
-                    await self._distrust_home()
-                    break
-                self._history.hear(item.fact)
-                follow = Follow(follow.heard + 1, item.position, item.chain_hash)
-            more = news.more
-            await asyncio.sleep(FOLLOW_APART_S)
-        await self._history.sync()
-
-    def _begin_rebuild_wait(self) -> None:
-        """One wait spans all the steps, since each alone is too short to be reported."""
-        if not self._rebuild_wait:
-            self._rebuild_wait = wait = contextlib.ExitStack()
-            wait.enter_context(self._ports.waits.on("its weights to be rebuilt from the log"))
-
-    def _end_rebuild_wait(self) -> None:
-        if self._rebuild_wait:
-            self._rebuild_wait.close()
-        self._rebuild_wait = None
-
-    def _drop(self, refused: Refused) -> None:
-        if self._close(refused.step, cancel=True):
-            self._refusals.note_refused(refused)
-
-    def _close(self, step: Step, cancel: bool) -> Attempt | None:
-        """Moves the cursor past a decided step. Returns its attempt, if this process made it."""
-        self.state.sequence = step.id.sequence + 1
-        if step.id not in self._open:
-            return None
-        attempt, task = self._open.pop(step.id)
-        attempt.is_decided = True
-        attempt.uplink_free.set()
-        if cancel:
-            task.cancel()
-        return attempt
 
     def _note_joined(self, joined: Joined) -> None:
         if self._has_joined:
@@ -369,16 +183,185 @@ class Hospital:
             )
         self._note_pause(admitted.paused)
 
+    # Submitting.
+
+    async def _submit(self) -> None:
+        state, uplink_free = self.state, asyncio.Event()
+        uplink_free.set()
+        for sequence in itertools.count():
+            await self._changed.until(self._may_submit)
+            step = Step(StepId(self._name, state.incarnation, sequence), self._next_batch())
+            attempt = Attempt(step, state.states[-1], state.applied)
+            self._history.submitted(step)
+            reach("hospital.submitted")
+            task = self._tasks.create_task(self._make(attempt, uplink_free))
+            self._open[step.id] = attempt, task
+            uplink_free = attempt.uplink_free
+
+    def _may_submit(self) -> bool:
+        most = min(self._job.in_flight, self.state.batches.left)
+        return len(self._open) < most and not self.state.paused
+
+    def _next_batch(self) -> int:
+        batches = self.state.batches
+        taken = {attempt.step.batch for attempt, _ in self._open.values()}
+        untaken = (batch for batch in range(batches.below, batches.total) if batch not in taken)
+        return next(filter(batches.needs, untaken))
+
+    async def _make(self, attempt: Attempt, uplink_free: asyncio.Event) -> None:
+        """Its bottom runs while its submission is synced, but nothing leaves before that is."""
+        its_turn = asyncio.Event()
+
+        async def give_turn() -> None:
+            await self._history.sync()
+            await uplink_free.wait()
+            its_turn.set()
+
+        await both(give_turn(), self._attempts.make(attempt, its_turn))
+
     def _note_pause(self, paused: bool) -> None:
         if paused != self.state.paused:
             log.info("the operator has %s the run", "paused" if paused else "resumed")
         self.state.paused = paused
 
-    async def _checkpoint(self, snapshot: int | None = None) -> None:
-        await self._history.sync()  # no fact before a checkpoint is ever heard again
-        await self._store.checkpoint(snapshot)
+    # Hearing what was decided.
+
+    async def _follow(self) -> None:
+        state = self.state
+        while True:
+            asked_s = now_s()
+            await self._history.sync()
+            news = await self._home.news(state.follow)
+            state.addresses = news.addresses
+            self._ports.network.learn(news.addresses)
+            self._servers.heard(news.ready)
+            await self._hear(news.items)
+            if not news.more:
+                self._is_caught_up = True
+                self._rebuilder.end()
+            self._changed.notify()
+            # It yields in any case, so that the steps submitted on this news are in the next sync.
+            await asyncio.sleep(max(0, asked_s + FOLLOW_APART_S - now_s()))
+
+    async def _hear(self, items: Iterable[Item]) -> None:
+        state, self._unheard = self.state, collections.deque(items)
+        while self._unheard:
+            item = self._unheard.popleft()
+            if not state.can_follow(item, self._name) or self._is_forged(item):
+                await self._distrust_home()
+                break
+            await self._act_on(item)
+            state.heard += 1
+            state.position, state.chain_hash = item.position, item.chain_hash
+            self._changed.notify()
+            if isinstance(item.fact, Marked):
+                await self._checkpoint(item.fact.snapshot)
+            elif self._store.is_checkpoint_due:
+                await self._checkpoint()
+
+    def _is_forged(self, item: Item) -> bool:
+        """The log saves no step without its vote, so only a server that lies can tell of one."""
+        return isinstance(item.fact, Saved) and not self._store.signer.has_signed(item.fact.save)
 
     async def _distrust_home(self) -> None:
         log.warning("%s tells of what cannot have happened", self._servers.home)
         self._servers.failed(self._servers.home, "it is not to be believed")
         await asyncio.sleep(ANSWER_S)
+
+    async def _checkpoint(self, snapshot: int | None = None) -> None:
+        await self._history.sync()  # no fact before a checkpoint is ever heard again
+        await self._store.checkpoint(snapshot)
+
+    async def _act_on(self, item: Item) -> None:
+        self._history.hear(item.fact)
+        match item.fact:
+            case Saved() as saved:
+                await self._apply(saved)
+            case Refused() as refused:
+                self._drop(refused)
+            case Joined() as joined:
+                self._note_joined(joined)
+            case Marked() as marked:
+                await self._parts.write(marked)
+            case Filed() as filed:
+                self._parts.note_filed(filed)
+            case Begun(terms=terms):
+                terms.require(self._terms)
+            case Admitted() as admitted:
+                self._note_admitted(admitted)
+            case Paused(paused=paused):
+                self._note_pause(paused)
+            case Retired():
+                raise FencedError("This hospital has been retired from the run.")
+
+    async def _apply(self, saved: Saved) -> None:
+        """The one place where a hospital's weights change."""
+        state, save, apply = self.state, saved.save, self._model.apply
+        reach("hospital.told")
+        gradient = self._store.gradient(save) or await self._recompute(save)
+        weights = await self._ports.updates.run(apply, state.states[-1], gradient, saved.progress)
+        state.add_step(save.step.batch, weights, self._job.in_flight)
+        reach("hospital.applied")
+        if attempt := self._close(save.step, cancel=False):
+            self._ports.diary.note_loss(saved.index, attempt.loss)
+            self._refusals.note_saved()
+            self._scorer.note_step(save.version)
+
+    def _drop(self, refused: Refused) -> None:
+        if self._close(refused.step, cancel=True):
+            self._refusals.note_refused(refused)
+
+    def _close(self, step: Step, cancel: bool) -> Attempt | None:
+        """Moves the cursor past a decided step. Returns its attempt, if this process made it."""
+        self.state.sequence = step.id.sequence + 1
+        if step.id not in self._open:
+            return None
+        attempt, task = self._open.pop(step.id)
+        attempt.is_decided = True
+        attempt.uplink_free.set()
+        if cancel:
+            task.cancel()
+        return attempt
+
+    # Making up for what was lost.
+
+    async def _recompute(self, save: Save) -> bytes:
+        told = itertools.filterfalse(self._is_forged, self._unheard)
+        later = (item.fact.save for item in told if isinstance(item.fact, Saved))
+        lost = (each for each in later if not self._store.gradient(each))
+        if not (self._rebuilder.is_under_way or self._has_joined):
+            await self._report_ahead()  # a rebuild is long, and may turn out to be impossible
+        gradient, _ = await self._rebuilder.recompute(save, lost)
+        if self._store.digest(gradient) != save.private_digest:
+            raise FatalError(
+                f"Step {save.step.id.text(self._run)} (batch {save.step.batch}) no longer gives "
+                "what it gave when it was saved. Restore this hospital's studies and its secret."
+            )
+        return gradient
+
+    async def _remake_part(self, snapshot: int) -> None:
+        """Follows the feed once more as far as this snapshot. The present weights stay on disk."""
+        store = self._store
+        try:
+            with store.rewound(snapshot):
+                async with self._rebuilder:
+                    is_made = self._changed.until(lambda: store.last_marker >= snapshot)
+                    await race(self._follow(), is_made)
+        except PrunedError:
+            log.warning("its part of snapshot %d is lost, as that history is pruned", snapshot)
+        self._is_caught_up = False
+
+    async def _report_ahead(self, patience_s: float = 0.0) -> None:
+        """Reads on in the feed for the outcomes of open steps alone. It applies nothing."""
+        follow, more, until_s = self.state.follow, True, now_s() + patience_s
+        while self._history.open and (more or now_s() < until_s):
+            news = await self._home.news(follow)
+            for item in news.items:
+                if self._is_forged(item):
+                    await self._distrust_home()
+                    break
+                self._history.hear(item.fact)
+                follow = Follow(follow.heard + 1, item.position, item.chain_hash)
+            more = news.more
+            await asyncio.sleep(FOLLOW_APART_S)
+        await self._history.sync()

@@ -10,7 +10,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from splitledger.concurrency import stop
+from splitledger.concurrency import Waits, stop
 from splitledger.config.job import Job
 from splitledger.hospital.boundary import Boundary, begin_pass
 from splitledger.hospital.home import HomeServer
@@ -34,12 +34,18 @@ class Rebuilder(contextlib.AbstractAsyncContextManager["Rebuilder"]):
     _state: HospitalState
     _boundary: Boundary
     _home: HomeServer
+    _waits: Waits
 
     def __post_init__(self) -> None:
         self._begun: dict[Save, asyncio.Task[Recomputed]] = {}
+        self._wait = contextlib.ExitStack()
+        self.is_under_way = False
 
     async def recompute(self, save: Save, later: Iterable[Save]) -> Recomputed:
         """`save` is the next to be applied, and `later` are those to be asked for after it."""
+        if not self.is_under_way:  # one wait for all steps, as each is too short to be reported
+            self._wait.enter_context(self._waits.on("its weights to be rebuilt from the log"))
+            self.is_under_way = True
         self._begin(save)
         for each in later:
             if len(self._begun) >= self._job.in_flight or not self._state.can_compute(each):
@@ -47,7 +53,12 @@ class Rebuilder(contextlib.AbstractAsyncContextManager["Rebuilder"]):
             self._begin(each)
         return await self._begun.pop(save)
 
+    def end(self) -> None:
+        self._wait.close()
+        self.is_under_way = False
+
     async def __aexit__(self, *_: object) -> None:
+        self.end()
         await stop(*self._begun.values())
         self._begun.clear()
 

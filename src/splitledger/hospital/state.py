@@ -4,7 +4,7 @@ import msgspec
 
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import TRUNK, Filed, Joined, Marked, Refused, Save, Saved
-from splitledger.protocol.messages import Item
+from splitledger.protocol.messages import Follow, Item
 from splitledger.protocol.steps import StepId
 
 MOST_SNAPSHOTS = 10_000  # each takes room on the hospital's disk
@@ -33,6 +33,11 @@ class HospitalState(msgspec.Struct):
     @property
     def applied(self) -> int:
         return self.batches.saved
+
+    @property
+    def follow(self) -> Follow:
+        """Asks for the facts that come next."""
+        return Follow(self.heard, self.position, self.chain_hash)
 
     def cursor(self, hospital: str) -> StepId:
         return StepId(hospital, self.incarnation, self.sequence)

@@ -22,13 +22,14 @@ from splitledger.protocol.messages import (
     Examined,
     Inspect,
     LookAround,
+    Message,
     Propose,
     RaftRole,
     Revoked,
     Status,
     Surroundings,
 )
-from splitledger.protocol.ports import DeclinedError, LinkError
+from splitledger.protocol.ports import DeclinedError, LinkError, M
 from splitledger.protocol.snapshots import Snapshot
 from splitledger.transport.network import TlsNetwork
 
@@ -44,21 +45,25 @@ class Operator:
     def close(self) -> None:
         self.network.close()
 
+    async def ask(self, server: str, question: Message, answer: type[M]) -> M | None:
+        """None if it does not answer."""
+        with contextlib.suppress(LinkError):
+            async with self.network.dial(server) as channel:
+                await channel.send(question)
+                return await channel.receive(answer)
+        return None
+
     async def revoke(self, lists: Revoked) -> dict[str, bool]:
         """Hands the lists to every server, and returns for each whether it has them now."""
         await self.network.trust.revocations.take(lists)
 
         async def hand(server: str) -> bool:
-            with contextlib.suppress(LinkError):
-                async with self.network.dial(server) as channel:
-                    await channel.send(lists)
-                    if await channel.receive(Revoked) == lists:
-                        return True
+            if (held := await self.ask(server, lists, Revoked)) not in (None, lists):
                 raise FatalError(
                     f"{server} knows of revocations that this folder does not: is it an old copy? "
                     "Put that server's core.crl and edge.crl in authorities/, and revoke again."
                 )
-            return False
+            return held is not None
 
         servers = self.network.servers
         return dict(zip(servers, await asyncio.gather(*map(hand, servers)), strict=True))
@@ -90,19 +95,14 @@ class Operator:
         """Which ledger members lead or follow. Only a server can ask them, a ready one first."""
         answered = {name: status.ready for name, status in statuses.items() if status}
         for server in sorted(answered, key=answered.__getitem__, reverse=True):
-            with contextlib.suppress(LinkError):
-                async with self.network.dial(server) as channel:
-                    await channel.send(LookAround())
-                    return (await channel.receive(Surroundings)).members
+            if surroundings := await self.ask(server, LookAround(), Surroundings):
+                return surroundings.members
         return None
 
     async def waiting(self, server: str) -> str:
         """What the server says that it waits for, if anything."""
-        with contextlib.suppress(LinkError):
-            async with self.network.dial(server) as channel:
-                await channel.send(Examine())
-                return (await channel.receive(Examined)).vitals.waiting
-        return ""
+        examined = await self.ask(server, Examine(), Examined)
+        return examined.vitals.waiting if examined else ""
 
     async def finds_a_server(self) -> bool:
         """Returns as soon as one answers, since waiting for one that is down costs a timeout."""
@@ -177,7 +177,7 @@ class Operator:
         async def keep_telling(server: str) -> Status:
             while True:
                 await asyncio.sleep(1)
-                await self._send(server, Retire(node))
+                await self.ask(server, Propose(Retire(node)), Done)
 
         landing = self.propose(Retire(node), lambda status: node in status.retired)
         await race(landing, *map(keep_telling, self.network.servers))
@@ -189,13 +189,7 @@ class Operator:
             while True:
                 server, status = await self._until(lambda _: True)
                 if not is_settled(status):
-                    await self._send(server, entry)
+                    await self.ask(server, Propose(entry), Done)
                 await asyncio.sleep(RETRY_S)
 
         return await race(self.until_final(is_settled), insist())
-
-    async def _send(self, server: str, entry: Order) -> None:
-        with contextlib.suppress(LinkError):
-            async with self.network.dial(server) as channel:
-                await channel.send(Propose(entry))
-                await channel.receive(Done)

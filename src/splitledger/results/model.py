@@ -22,7 +22,7 @@ from splitledger.learning.network.user_code import code_digest
 from splitledger.learning.terms import own_terms
 from splitledger.protocol.entries import TRUNK
 from splitledger.protocol.steps import digest, private_digest
-from splitledger.results.trunks import Chosen, FromTheDisks, OverTheWire, TrunkAccess, choose
+from splitledger.results.trunks import Chosen, FromTheDisks, OverTheWire, choose
 from splitledger.storage.files import part_path
 
 
@@ -36,7 +36,7 @@ class TrainedModel:
     bottom: Part  # built from the secret, as its fixed buffers are the hospital's own too
     chosen: Chosen
     own_part: bytes
-    trunk: TrunkAccess
+    trunk: FromTheDisks | OverTheWire
 
     def trunk_part(self, path: Path | None) -> bytes:
         """From a file that an operator has sent, or else from the disks."""
@@ -46,8 +46,8 @@ class TrainedModel:
             "and give the file that they send you as `--trunk`."
         )
         if path is None:
-            if part := self.trunk.part(self.chosen):
-                return part
+            if isinstance(self.trunk, FromTheDisks):
+                return self.trunk.part(self.chosen)
             raise BadInputError(f"A hospital does not hold the trunk. {fix}")
         if not (part := disks.read_file(path)):
             raise BadInputError(f"{path} cannot be read. {fix}")
@@ -70,7 +70,6 @@ async def open_model(
     findings = findings_of(job, config.name)
     network = network_of(job, len(findings))
     bottom = network.secret_bottom(secret)
-    trunk: TrunkAccess
     trunk = FromTheDisks(folder, job) if from_disks else OverTheWire(config, job, network.cut)
     with contextlib.closing(trunk):
         terms, snapshots = await trunk.read_log()

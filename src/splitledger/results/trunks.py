@@ -9,7 +9,7 @@ import asyncio
 import random
 from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import NamedTuple, Protocol, TypeVar
+from typing import NamedTuple, TypeVar
 
 from splitledger.audit.log import read_facts
 from splitledger.audit.snapshots import load_part
@@ -56,17 +56,6 @@ def choose(snapshots: list[Snapshot], number: int | None) -> Chosen:
     return Chosen(number, snapshots[number])
 
 
-class TrunkAccess(Protocol):
-    async def read_log(self) -> tuple[Begin | None, list[Snapshot]]: ...
-
-    async def features(self, chosen: Chosen, activations: memoryview) -> bytes: ...
-
-    def part(self, chosen: Chosen) -> bytes | None:
-        """The trunk's part of the snapshot, if it can be had this way."""
-
-    def close(self) -> None: ...
-
-
 class OverTheWire:
     def __init__(self, config: NodeConfig, job: Job, cut: Cut) -> None:
         credentials, policy = Credentials(Path(config.credentials)), config.policy or Policy()
@@ -103,9 +92,6 @@ class OverTheWire:
                 raise
 
         return await self._insist(infer)
-
-    def part(self, chosen: Chosen) -> None:
-        """No server hands the trunk's weights to a hospital."""
 
     def close(self) -> None:
         self._links.close()

@@ -49,7 +49,8 @@ async def _train(log: Log, feed: Feed, state: HospitalState, on_step: OnStep) ->
         digests[state_of(name, applied)] = private_digest(secret, weights)
     steps, workers = log.facts(Saved)[state.applied :], ThreadWorkers(feed.config.threads, "passes")
     home = HomeServer(feed.boundary, Servers(feed.network, random.Random()), Signal(), Waits())
-    async with Rebuilder(job, feed.model, workers, state, feed.boundary, home) as rebuilder:
+    rebuilder = Rebuilder(job, feed.model, workers, state, feed.boundary, home, Waits())
+    async with rebuilder:
         for done, saved in enumerate(steps, start=1):
             later = (each.save for each in steps[done : done + job.in_flight])
             gradient, trunk_digest = await rebuilder.recompute(saved.save, later)

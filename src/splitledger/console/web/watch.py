@@ -32,7 +32,7 @@ from splitledger.operations.operator import Operator
 from splitledger.protocol import messages
 from splitledger.protocol.entries import Closed
 from splitledger.protocol.messages import Examine, FetchLog, LookAround, Surroundings, Vitals
-from splitledger.protocol.ports import LinkError, M
+from splitledger.protocol.ports import M
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import next_chain_hash
 from splitledger.transport.upkeep import keep_up
@@ -86,7 +86,8 @@ async def _watching(folder: RunFolder, store: Store) -> AsyncIterator["Watch | N
 
 class Watch:
     def __init__(self, folder: RunFolder, store: Store, operator: Operator) -> None:
-        self._folder, self._store, self._network = folder, store, operator.network
+        self._folder, self._store = folder, store
+        self._operator, self._network = operator, operator.network
         self._job, self._run = folder.job(), folder.run_id()
         self._chronicle = self._recall() or Chronicle(State.initial(self._job, self._run))
         self._steps: list[Decided] = []  # with the next, what is yet to be stored
@@ -171,10 +172,8 @@ class Watch:
                 page = await self._ask(server, FetchLog(state.position), messages.Log)
                 if page is None or not page.entries:
                     break
-                if (
-                    functools.reduce(next_chain_hash, page.entries, state.chain_hash)
-                    != page.chain_hash
-                ):
+                chain_hash = functools.reduce(next_chain_hash, page.entries, state.chain_hash)
+                if chain_hash != page.chain_hash:
                     self._forked.add(server)
                     break
                 self._forked.discard(server)
@@ -237,9 +236,7 @@ class Watch:
             await asyncio.sleep(_CERTIFICATES_EVERY_S)
 
     async def _ask(self, server: str, question: messages.Message, answer: type[M]) -> M | None:
-        with contextlib.suppress(LinkError, TimeoutError):
-            patience_s = 10 * _ANSWER_S if isinstance(question, FetchLog) else _ANSWER_S
-            async with asyncio.timeout(patience_s), self._network.dial(server) as channel:
-                await channel.send(question)
-                return await channel.receive(answer)
+        patience_s = 10 * _ANSWER_S if isinstance(question, FetchLog) else _ANSWER_S
+        with contextlib.suppress(TimeoutError):
+            return await asyncio.wait_for(self._operator.ask(server, question, answer), patience_s)
         return None
