@@ -78,6 +78,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [The launcher](launcher.md) | the kernel ends the nodes when it dies | signal handlers; a pipe |
 | [Relays](relays.md) | processes that slow and cut links | packet filters, which need root |
 | [Checking apart](checking-apart.md) | each party replays its own part | one joint replay |
+| [One verify, one replay](one-check.md) | one judge over three sources | one way to compute for all three |
 | [Documentation](documentation.md) | a test types the pages into shells | generated pages |
 | [Simplifying for 0.1](simplifying.md) | short modules, held to the same bits | fewer lines |
 

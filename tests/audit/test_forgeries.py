@@ -6,9 +6,13 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
+from splitledger.audit.disks import find_blob
+from splitledger.audit.log import read_facts
 from splitledger.audit.replay.command import Replayed, replay
 from splitledger.audit.snapshots import load_snapshot
+from splitledger.audit.sources.servers import TrunkServers
 from splitledger.audit.verify.command import verify
+from splitledger.config.folder import OPERATOR
 from splitledger.errors import BadInputError, FatalError
 from splitledger.protocol.entries import TRUNK, Closed, Refuse, Retire, Saved
 from splitledger.protocol.state import State
@@ -158,6 +162,22 @@ def test_replay_names_the_first_step_that_diverges(forger) -> None:
     result = replayed(forger)
     assert result.differences[0].startswith(f"step {one.step.id.text(forger.log.run)} ")
     assert {SITE, *forger.log.job.servers} <= set(differing(result))
+
+
+def test_an_operator_finds_a_round_that_is_not_what_its_sum_gives(forger, monkeypatch) -> None:
+    """Its servers are played by the forged disks."""
+    folder, last = forger.folder, forger.log.facts(Closed)[-1].round
+    for path in set(folder.node_files()) - {folder.node_file(OPERATOR)}:
+        path.unlink()
+    servers = forger.log.job.servers
+    monkeypatch.setattr(TrunkServers, "read_log", lambda *_: read_facts(folder))
+    monkeypatch.setattr(TrunkServers, "fetch", lambda _, blob: find_blob(folder, servers, blob))
+    assert not replayed(forger).differences
+    forger.substitute(last, replace(last, served_digest=bytes(len(last.served_digest))))
+    forger.publish()
+    result = replayed(forger)
+    assert result.differences[0].startswith(f"round {last.version} ")
+    assert differing(result) == ["trunk"]
 
 
 def test_a_pending_snapshot_is_named_and_cannot_be_loaded(forger) -> None:

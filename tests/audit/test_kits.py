@@ -23,11 +23,12 @@ def kit(tmp_path) -> Iterator[RunFolder]:
         yield RunFolder(kits.kit(SITE))
 
 
-def test_verify_finds_a_part_that_has_been_emptied(kit) -> None:
+def test_both_find_a_part_that_has_been_emptied(kit) -> None:
     splitledger("verify", kit.root)
     path = part_path(kit.state(SITE), 0)
     path.write_bytes(b"")
-    assert str(path) in splitledger("verify", kit.root, status=1).stdout
+    for command in ("verify", "replay"):
+        assert str(path) in splitledger(command, kit.root, status=1).stdout
 
 
 def test_replay_fails_on_a_checkpoint_that_is_damaged(kit) -> None:
