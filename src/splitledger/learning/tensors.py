@@ -22,9 +22,14 @@ def encode(tensors: Tensors) -> bytes:
 
 def decode(encoded: bytes) -> Tensors:
     """The caller owns the tensors, and may change them in place."""
-    arrays = safetensors.numpy.load(encoded)
     # Copied to torch's own memory because a kernel may choose its path by the address's alignment.
-    return {name: torch.from_numpy(arrays[name]).clone() for name in sorted(arrays)}
+    return {name: tensor.clone() for name, tensor in decode_unaligned(encoded).items()}
+
+
+def decode_unaligned(encoded: bytes) -> Tensors:
+    """A copy less, for tensors that meet only one plain operation on each value."""
+    arrays = safetensors.numpy.load(encoded)
+    return {name: torch.from_numpy(arrays[name]) for name in sorted(arrays)}
 
 
 def split(encoded: bytes) -> tuple[bytes, NDArray[np.float32]]:

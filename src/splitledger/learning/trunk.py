@@ -9,6 +9,7 @@ import contextlib
 from collections.abc import Iterator
 
 import numpy as np
+import torch
 from blake3 import blake3
 
 from splitledger.config.job import Job
@@ -17,6 +18,7 @@ from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.tensors import (
     Tensors,
     decode,
+    decode_unaligned,
     encode,
     from_wire,
     require_finite,
@@ -55,7 +57,7 @@ class Trunk:
         return optimisers.first_state(self._network.trunk.initial, self._start)
 
     def served(self, state: bytes) -> bytes:
-        tensors = decode(state)
+        tensors = decode_unaligned(state)
         weights = optimisers.weights_of(tensors)
         return encode({n: w + optimisers.kept(tensors, "lead", n) for n, w in weights.items()})
 
@@ -80,9 +82,9 @@ class Trunk:
 
     @_users_code()
     def advance(self, state: bytes, total: bytes, facts: RoundFacts) -> bytes:
-        tensors, sums, trunk = decode(state), decode(total), self._network.trunk
+        tensors, sums, trunk = decode(state), decode_unaligned(total), self._network.trunk
         before = {name: tensors[name].clone() for name in trunk.trained}
-        gradients = {name: sums[name].div_(self._job.round_steps) for name in trunk.trained}
+        gradients = {name: sums[name] / self._job.round_steps for name in trunk.trained}
         rules = {"trunk": hyperparameters.trunk_rule(self._job, facts)}
         optimisers.update(tensors, gradients, [trunk], rules, self._network.optimisers)
         if facts.weight:
@@ -90,7 +92,7 @@ class Trunk:
             trunk.blend_statistics(tensors, measured, facts.weight)
         ahead = hyperparameters.rounds_ahead(self._job, facts)
         for name, old in before.items():
-            optimisers.kept(tensors, "lead", name).copy_((tensors[name] - old) * ahead)
+            torch.sub(tensors[name], old, out=optimisers.kept(tensors, "lead", name)).mul_(ahead)
         return encode(tensors)
 
     def _weights(self, served: bytes) -> Tensors:
