@@ -19,7 +19,7 @@ import msgspec
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.steps import Blob, digest
 from splitledger.storage.files import make_folder, sync_folder, write_durably
-from splitledger.storage.one_file import OneFile
+from splitledger.storage.slots import Slots
 
 log = logging.getLogger(__name__)
 
@@ -121,7 +121,7 @@ class BlobFiles:
         sync_folder(self._folder)  # a process that was killed may have left names unsynced
         for draft in self._folder.glob("*.draft"):
             draft.unlink()
-        self._slots = OneFile(self._folder)
+        self._slots = Slots(self._folder, self._threads)
 
     def found(self) -> Iterable[Blob]:
         return [*filter(None, map(blob_at, self._folder.iterdir())), *self._slots.found()]
