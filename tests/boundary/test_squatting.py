@@ -38,10 +38,7 @@ def honest_time_s(hold_s: float | None) -> float:
         network = FakeNetwork(alliance.wires, squatter, JOB.servers)
         squatter.create_task(squat(network, server, hold_s))
     world.run(lambda: len(alliance.oracle.replay.steps) == HONEST_STEPS or world.now_s > 600)
-    for process in alliance.processes:
-        process.alive = False
-    for process in alliance.processes:
-        process.unwind()
+    alliance.end()
     assert not world.failure
     return world.now_s
 
