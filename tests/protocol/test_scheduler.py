@@ -48,6 +48,7 @@ def situation(batches: dict[str, Batches], waited_s: float = 50, **changes) -> S
         batches=batches,
         started_s=dict.fromkeys(batches, NOW_S - waited_s),
         step_s=0.3,
+        step_s_at={},
         cycle_s=CYCLE_S,
     )._replace(**changes)
 
@@ -144,12 +145,13 @@ def test_nobody_waits_for_a_largest_site_that_is_absent_or_has_stalled() -> None
 # Where.
 
 
-def place(running_here: int, offered_here: int, may_move: bool = True) -> str:
+def place(running_here: int, offered_here: int, may_move: bool = True, step_s: float = 0.3) -> str:
     now = situation(
         EQUALS,
         waiting=[Waiting("here", request("hospital-0", may_move))],
         running=[runs("hospital-1", NOW_S)] * running_here,
         credits={"here": offered_here, "small": 1, "large": 8},
+        step_s_at={"here": step_s},
     )
     (server,) = schedule(now, NOW_S).values()
     return server
@@ -158,6 +160,11 @@ def place(running_here: int, offered_here: int, may_move: bool = True) -> str:
 def test_a_step_stays_where_it_asked_unless_that_server_is_full() -> None:
     assert place(running_here=1, offered_here=2) == "here"
     assert place(running_here=4, offered_here=2) == "large"
+
+
+def test_a_slow_server_is_full_sooner_but_never_while_it_is_idle() -> None:
+    assert place(running_here=1, offered_here=2, step_s=0.9) == "large"
+    assert place(running_here=0, offered_here=2, step_s=90.0) == "here"
 
 
 def test_a_step_is_sent_away_twice_only_by_a_server_that_offers_nothing() -> None:

@@ -11,7 +11,7 @@ out by four rules:
    free, or small sites would finish early, with bottoms that fit a trunk long since replaced. The
    spacing follows from how long steps usually take, and not from how far any one site has come.
 4. **Where it asked, unless that server is full,** because on a long link only a connection in
-   constant use runs at full speed.
+   constant use runs at full speed. A server at which steps take longer than most is full sooner.
 
 A step that takes far longer than most is *overdue*, and so are the later steps of its site. They
 hold no credit. With that and rule 3, nobody waits for a site that is stalled or slow.
@@ -63,6 +63,7 @@ class Situation(NamedTuple):
     batches: Mapping[str, Batches]
     started_s: Mapping[str, float]  # when each site last got a credit
     step_s: float  # how long a credit is usually held
+    step_s_at: Mapping[str, float]  # the same, at each server
     cycle_s: float  # how often a usual site could start a step, if it never had to wait
 
 
@@ -76,9 +77,10 @@ def schedule(now: Situation, now_s: float) -> dict[Waiting, str]:
         return {}
     # Here an overdue step counts twice, since its server may be what is slow.
     loads = collections.Counter(step.server for step in now.running + overdue)
-    starts = {}
+    # One that is idle gets another chance, however slow it was.
+    shares, starts = {**now.credits, **{server: _share_of(server, now) for server in loads}}, {}
     for step in _due(now, slow, now_s)[:free]:
-        starts[step] = server = _place(step, loads, now.credits)
+        starts[step] = server = _place(step, loads, shares)
         loads[server] += 1
     return starts
 
@@ -105,12 +107,17 @@ def _left_at_the_largest(sites: list[Batches]) -> float:
     return max(1.0, largest * statistics.median_low(shares_left))
 
 
-def _place(step: Waiting, loads: Mapping[str, int], credits: Mapping[str, int]) -> str:
-    here, offered = step.server, credits[step.server]
-    if offered and (loads[here] < FULL * offered or not step.request.may_move):
+def _share_of(server: str, now: Situation) -> float:
+    """Its credits, by how quick it has proved. Squared, as its time falls along with its share."""
+    return now.credits[server] * (now.step_s / now.step_s_at.get(server, now.step_s)) ** 2
+
+
+def _place(step: Waiting, loads: Mapping[str, int], shares: Mapping[str, float]) -> str:
+    here, share = step.server, shares[step.server]
+    if share and (loads[here] < FULL * share or not step.request.may_move):
         return here
-    willing = (server for server in (here, *credits) if credits[server])
-    return min(willing, key=lambda server: (loads[server] + 1) / credits[server])
+    willing = (server for server in (here, *shares) if shares[server])
+    return min(willing, key=lambda server: (loads[server] + 1) / shares[server])
 
 
 class Scheduler:
@@ -122,13 +129,14 @@ class Scheduler:
         self._started_s: dict[str, float] = {}
         self._uploading: set[str] = set()  # sites that have not asked again since their last credit
         self._steps_s = collections.deque([0.001], maxlen=_SAMPLES)
+        self._step_s_at: dict[str, float] = {}  # a running mean
         self._uploads_s = collections.deque([0.001], maxlen=_SAMPLES)
 
     def note(self, server: str, report: Report, now_s: float) -> None:
         self._reports[server], answered = report, self._answered[server]
         for ticket in answered.keys() - {each.ticket for each in report.waiting + report.running}:
             if ended := answered.pop(ticket):
-                self._steps_s.append(now_s - ended.since_s)
+                self._time(ended, now_s)
         for request in report.running:  # on an earlier coordinator's credit, if it is not known
             answered.setdefault(request.ticket, Running(server, request.step, now_s))
         for request in report.waiting:
@@ -141,12 +149,13 @@ class Scheduler:
     def forget(self, server: str) -> None:
         self._reports.pop(server, None)
         self._answered.pop(server, None)
+        self._step_s_at.pop(server, None)
 
     def decide(self, state: State, now_s: float) -> dict[Waiting, str]:
         for answered in self._answered.values():
             for ticket, running in answered.items():
                 if running and state.is_over(running.step):
-                    self._steps_s.append(now_s - running.since_s)
+                    self._time(running, now_s)
                     answered[ticket] = None
         starts = schedule(self._situation(state), now_s)
         for (asked_at, request), server in starts.items():
@@ -156,6 +165,12 @@ class Scheduler:
                 self._uploading.add(hospital)
             self._answered[asked_at][request.ticket] = running
         return starts
+
+    def _time(self, ended: Running, now_s: float) -> None:
+        """One step says little of its server, since its site may be what is slow."""
+        self._steps_s.append(took_s := max(0.001, now_s - ended.since_s))
+        usual_s = self._step_s_at.get(ended.server, statistics.median_high(self._steps_s))
+        self._step_s_at[ended.server] = usual_s + (min(took_s, 2 * usual_s) - usual_s) / 8
 
     def _situation(self, state: State) -> Situation:
         batches = state.batches_by_hospital()
@@ -176,5 +191,6 @@ class Scheduler:
             batches=batches,
             started_s=self._started_s,
             step_s=step_s,
+            step_s_at=self._step_s_at,
             cycle_s=max(0.001, statistics.median(self._uploads_s), step_s / self._in_flight),
         )
