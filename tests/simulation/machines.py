@@ -92,7 +92,7 @@ class Machine:
     def __init__(self, alliance: Alliance, name: str, host: str) -> None:
         self.name, self.host = name, host
         self.is_server = name.startswith("trunk")
-        self.slots = alliance.shape.slots
+        self.credits = alliance.shape.credits
         self.passes = lambda process: FakeWorkers(process, self, alliance.shape.compute_s)
         self.disk = Disk(alliance.world, alliance.shape.sync_s)
         self.open_steps = b""  # kept with its history, which is not on that disk
@@ -201,7 +201,7 @@ class Machine:
             waits=Waits(),
         )
         model = TrunkHashes(alliance.overflows)
-        await TrunkServer(self.name, RUN, shape.job, _TERMS, model, self.slots, ports).run()
+        await TrunkServer(self.name, RUN, shape.job, _TERMS, model, self.credits, ports).run()
 
     async def _train(self, process: Process) -> None:
         alliance, job = self._alliance, self._oracle.replay.job

@@ -48,7 +48,7 @@ _CONSTANTS: dict[tuple[str, ...], list[float]] = {
 @dataclass(frozen=True)
 class Shape:
     job: Job
-    slots: int
+    credits: int
     latency_s: float
     sync_s: float
     compute_s: float
@@ -68,7 +68,7 @@ class Shape:
         return cls(
             job=_enlarged(job, chance) if is_large else job,
             faults=chance.randint(2, 12) * (3 if is_large else length),
-            slots=choice([1, 2, 8]),
+            credits=choice([1, 2, 8]),
             latency_s=0.002 if stalled else choice([0.001, 0.004, 0.012]),
             sync_s=0.002 if stalled else choice([0.001, 0.005, 0.02]),
             compute_s=0.005 if stalled else choice([0.002, 0.01, 0.03]),

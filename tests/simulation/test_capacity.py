@@ -23,13 +23,15 @@ class Cores:
             return await self._workers.run(function, *args)
 
 
-def use_of_cores(cores: list[int], slots: list[int], hospitals: int, seed: int = 0) -> list[float]:
+def use_of_cores(
+    cores: list[int], credits: list[int], hospitals: int, seed: int = 0
+) -> list[float]:
     """For each server, the share of the time in which its cores worked on steps."""
     job = Job(studies=(80_000,) * hospitals, trunk_servers=len(cores))
     world = World(seed, False)
     alliance = Alliance(world, Shape(job, 0, 0.005, 0.002, 0.002, 0, 0, None, {}))
-    for machine, count, own_slots in zip(alliance.servers, cores, slots, strict=True):
-        machine.slots = own_slots
+    for machine, count, own_credits in zip(alliance.servers, cores, credits, strict=True):
+        machine.credits = own_credits
         machine.passes = lambda process, machine=machine, count=count: Cores(
             FakeWorkers(process, machine, PASS_S / 2), count
         )
