@@ -10,6 +10,7 @@ from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, Literal
 from unittest import mock
 
+from splitledger.config.timing import ORDER_PATIENCE_S
 from splitledger.errors import BadInputError, FatalError
 from splitledger.operations import operator as connection
 from splitledger.operations import orders
@@ -125,7 +126,10 @@ class Operator:
 
     @property
     def is_idle(self) -> bool:
-        return all(errand.done() for errand in self._errands)
+        done = [errand for errand in self._errands if errand.done()]
+        for error in filter(None, (each.exception() for each in done if not each.cancelled())):
+            self._world.require(False, f"crash: the operator fails with {error!r}")
+        return len(done) == len(self._errands)
 
     async def unsettled(self) -> list[str]:
         """The servers that do not yet say that they hold all they should of a finished job."""
@@ -156,7 +160,7 @@ class Operator:
     async def _give(self, order: Order, *arguments: object) -> Ending:
         def patience_s() -> float:
             if self.is_calm or chance.random() < 0.6:
-                return orders.PATIENCE_S
+                return ORDER_PATIENCE_S
             return self._world.about(chance.choice([0.01, 0.05, 0.3, 2]))
 
         chance = self._world.chance
