@@ -8,10 +8,13 @@ import pytest
 
 from splitledger.config.job import Job
 from splitledger.hospital.attempt import Attempts
+from splitledger.hospital.boundary import Exchange
 from splitledger.hospital.scoring import Scorer
 from splitledger.protocol.entries import Add, Drain, Retire, encode
 from splitledger.protocol.messages import FetchLog, Grant, Log, Recompute
 from splitledger.protocol.ports import DeclinedError, LinkError
+from splitledger.protocol.steps import StepId
+from splitledger.trunk.passes.proposals import Proposals
 from tests.simulation.machines import Alliance
 from tests.simulation.network import FakeNetwork
 from tests.simulation.raft import MEMBERS
@@ -105,8 +108,8 @@ def test_asking_for_entries_before_the_first_does_not_cost_a_server_its_records(
 
 
 @contextlib.contextmanager
-def training_at_length(servers: int) -> Iterator[Alliance]:
-    job = Job(studies=(32, 3_200_000), trunk_servers=servers, lease_s=2.0)
+def training_at_length(servers: int, in_flight: int = 4) -> Iterator[Alliance]:
+    job = Job(studies=(32, 3_200_000), trunk_servers=servers, lease_s=2.0, in_flight=in_flight)
     alliance = Alliance(World(seed=0), Shape(job, 4, 0.002, 0.002, 0.002, 0, 0, "hospital", {}))
     for machine in alliance.servers + alliance.hospitals[1:]:
         machine.start()
@@ -151,3 +154,25 @@ def test_a_step_that_never_comes_to_the_cursor_does_not_hold_up_a_drain(monkeypa
         alliance.log.land(encode(Drain(granter, 0)))
         world.run(lambda: world.now_s > 20)
         assert not world.failure and replay.stages[granter][0] == "drained"
+
+
+def test_a_step_whose_decision_the_ledger_drops_is_refused_and_trained_again(monkeypatch) -> None:
+    """Its server alone had read the decision, said that it was done, and lost its disk."""
+    save, until_decided = Proposals.save, Exchange.until_decided
+    dropped: list[StepId] = []
+
+    def save_but_the_first(self, lease, entry):
+        if dropped:
+            return save(self, lease, entry)
+        return dropped.append(entry.step.id)
+
+    async def done_with_the_first(self):
+        monkeypatch.setattr(Exchange, "until_decided", until_decided)
+
+    monkeypatch.setattr(Proposals, "save", save_but_the_first)
+    monkeypatch.setattr(Exchange, "until_decided", done_with_the_first)
+    with training_at_length(servers=3, in_flight=1) as alliance:
+        world = alliance.world
+        world.run(lambda: world.now_s > 10)
+        assert dropped and not world.failure
+        assert len(alliance.oracle.histories["hospital-1"].submitted) > 10

@@ -65,17 +65,23 @@ class Attempts:
                     begin_pass, self._model, attempt.state, attempt.step.batch
                 )
             await its_turn.wait()
-            return await self._through_trunk(attempt, *begun)
+            await self._through_trunk(attempt, *begun)
+            del begun
+            # Its server has read a decision, but the ledger may drop one that is not replicated.
+            await self._changed.until(lambda: attempt.is_decided, self._job.lease_s)
+            reason: Reason = "server-lost"
         except LinkError as error:
-            reason: Reason = error.reason if isinstance(error, DeclinedError) else "server-lost"
+            reason = error.reason if isinstance(error, DeclinedError) else "server-lost"
             traceback.clear_frames(error.__traceback__)  # which hold the step's buffers
+        if attempt.is_decided:
+            return
         await its_turn.wait()
         attempt.uplink_free.set()
         state = self._store.state
         # A `Refuse` counts only at the cursor, so the earlier steps must be decided first.
         await self._changed.until(lambda: state.sequence >= attempt.step.id.sequence)
         refuse = self._store.signer.signed(Refuse(attempt.step, reason))
-        return await self._home.propose(refuse, lambda: attempt.is_decided)
+        await self._home.propose(refuse, lambda: attempt.is_decided)
 
     async def _through_trunk(
         self, attempt: Attempt, own: HospitalPass, activations: Parcel
