@@ -214,3 +214,19 @@ def test_the_history_is_never_in_the_state_folder(tmp_path: Path) -> None:
     path.write_text(f'{node}history="state/history.jsonl"')
     with pytest.raises(BadInputError, match="`history` is inside `state`"):
         load_node(path)
+
+
+@pytest.mark.parametrize("name", ["history.jsonl", "metrics.jsonl"])
+def test_a_start_that_fails_does_not_lock_the_next_one_out(tmp_path, monkeypatch, name) -> None:
+    """The hospital starts again in the same process, where a lock that was left would last."""
+    history, real_open = tmp_path / "history.jsonl", os.open
+
+    def short_of_descriptors(path: Path, *more: int) -> int:
+        if Path(path).name == name:
+            raise OSError(errno.EMFILE, "Too many open files")
+        return real_open(path, *more)
+
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="Too many"):
+        patch.setattr(os, "open", short_of_descriptors)
+        DiaryFiles(tmp_path, history, Waits())
+    DiaryFiles(tmp_path, history, Waits()).close()

@@ -5,6 +5,7 @@ A loss or a score that the disk refuses is dropped, with a warning.
 """
 
 import collections
+import contextlib
 import logging
 import os
 from collections.abc import Callable, Sequence
@@ -32,10 +33,13 @@ class DiaryFiles:
 
     def __init__(self, state: Path, history: Path, waits: Waits) -> None:
         self._waits = waits
-        self._history = HistoryFile(history)
-        self._writer = ThreadPoolExecutor(1, "history")
-        self._metrics = _open_lines(metrics_path(state))
-        self._curves = Curves(state / "tensorboard")
+        with contextlib.ExitStack() as files:
+            self._history = files.enter_context(contextlib.closing(HistoryFile(history)))
+            self._writer = files.enter_context(ThreadPoolExecutor(1, "history"))
+            self._metrics = _open_lines(metrics_path(state))
+            files.callback(os.close, self._metrics)
+            self._curves = files.enter_context(contextlib.closing(Curves(state / "tensorboard")))
+            self._files = files.pop_all()
         self.told: collections.Counter[str] = collections.Counter()
         self.loss: float | None = None
         self.auroc: float | None = None
@@ -66,10 +70,7 @@ class DiaryFiles:
         log.info("after %d epochs: held-out AUROC %s, loss %.4f", epochs, auroc, scores.loss)
 
     def close(self) -> None:
-        self._curves.close()
-        self._writer.shutdown()
-        self._history.close()
-        os.close(self._metrics)
+        self._files.close()
 
     async def _insist(self, write: Callable[[], T]) -> T:
         return await insist(lambda: to_the_end(self._writer.submit(write)), self._waits)

@@ -44,16 +44,19 @@ class HistoryFile:
     def __init__(self, path: Path) -> None:
         make_folder(path.parent)
         self._path = path
-        self._slots = os.open(progress_path(path), os.O_RDWR | os.O_CREAT, 0o644)
-        try:
-            fcntl.flock(self._slots, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            os.close(self._slots)
-            raise BadInputError(
-                f"{path} is being written by another process. "
-                "Stop that one, or name another `history` in this node file."
-            ) from None
-        self._history = os.open(path, os.O_WRONLY | os.O_CREAT, 0o644)
+        with contextlib.ExitStack() as files:  # a lock that was left would keep its next start out
+            self._slots = os.open(progress_path(path), os.O_RDWR | os.O_CREAT, 0o644)
+            files.callback(os.close, self._slots)
+            try:
+                fcntl.flock(self._slots, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise BadInputError(
+                    f"{path} is being written by another process. "
+                    "Stop that one, or name another `history` in this node file."
+                ) from None
+            self._history = os.open(path, os.O_WRONLY | os.O_CREAT, 0o644)
+            files.callback(os.close, self._history)
+            self._files = files.pop_all()
         self._record: _Record
 
     def resume(self) -> bytes:
@@ -86,10 +89,8 @@ class HistoryFile:
         self._record = record
 
     def close(self) -> None:
-        with contextlib.suppress(OSError):  # the next start writes the same lines again
+        with self._files, contextlib.suppress(OSError):  # the next start writes the lines again
             os.fdatasync(self._history)
-        os.close(self._history)
-        os.close(self._slots)
 
     def _sync_history(self) -> None:
         """A sync that fails leaves its pages marked clean, so they are always written first."""
