@@ -1,9 +1,11 @@
 """A label that would stop a hospital is found beforehand, and unread studies may be corrected."""
 
 import asyncio
+import os
 import shutil
 import signal
 import subprocess
+import threading
 from pathlib import Path
 
 import numpy as np
@@ -77,7 +79,7 @@ def test_a_change_to_what_is_noted_as_read_is_refused_at_once(tmp_path: Path) ->
 
     async def note() -> None:
         noting = asyncio.create_task(fingerprint.keep_noting(Batches(1, below=1), 1))
-        await asyncio.to_thread(wait_until, kept.with_suffix(".saved").exists)
+        await asyncio.to_thread(wait_until, (tmp_path / "studies-saved").exists)
         noting.cancel()
 
     asyncio.run(note())
@@ -116,3 +118,24 @@ def test_the_log_decides_what_may_be_corrected_and_not_the_hospitals_disk(tmp_pa
         splitledger("replay", kit.root)
         flip_label(table, unread)
         assert f"{unread}: has other labels" in splitledger("start", kit.root, status=2).stderr
+
+
+def test_a_note_that_is_being_written_does_not_spoil_the_fingerprint(tmp_path, monkeypatch) -> None:
+    job, kept = small_site(tmp_path), tmp_path / "studies.fingerprint"
+    _, fingerprint = open_held(job, NAME, b"secret", kept)
+    fdopen, is_accepted = os.fdopen, threading.Event()
+
+    def accept_meanwhile(*arguments):
+        monkeypatch.setattr(os, "fdopen", fdopen)
+        fingerprint.accept(Batches(1))
+        is_accepted.set()
+        return fdopen(*arguments)
+
+    async def note() -> None:
+        noting = asyncio.create_task(fingerprint.keep_noting(Batches(1, below=1), 1))
+        await asyncio.to_thread(is_accepted.wait)
+        noting.cancel()
+
+    monkeypatch.setattr(os, "fdopen", accept_meanwhile)
+    asyncio.run(note())
+    open_unchanged(job, NAME, b"secret", kept)

@@ -59,7 +59,7 @@ class Fingerprint:
         ]
         pairs = enumerate(zip(self._kept, self._now, strict=False))
         self.changes = {place: how for place, pair in pairs if (how := _change(*pair))}
-        self._note = path.with_suffix(".saved")
+        self._note = path.with_name(f"{path.stem}-saved")  # or the two would share a draft
         with contextlib.suppress(OSError, msgspec.DecodeError):
             self.require_unread(msgspec.json.decode(self._note.read_bytes(), type=Batches))
 
