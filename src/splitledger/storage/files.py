@@ -15,6 +15,7 @@ from splitledger.concurrency import Waits
 from splitledger.config.timing import LOOK_S
 from splitledger.errors import BadInputError
 from splitledger.protocol.models import Buffer
+from splitledger.protocol.steps import digest
 
 log = logging.getLogger(__name__)
 
@@ -35,6 +36,20 @@ def write_durably(path: Path, data: Buffer) -> None:
         draft.unlink(missing_ok=True)
         raise
     sync_folder(path.parent)
+
+
+def with_checksum(line: bytes) -> bytes:
+    return b"%b\n%b\n" % (line, digest(line).hex().encode())
+
+
+def read_line(path: Path) -> bytes | None:
+    """From a file that was written `with_checksum`. None if it is missing or damaged."""
+    try:
+        content = path.read_bytes()
+    except FileNotFoundError:
+        return None
+    line = content.partition(b"\n")[0]
+    return line if content == with_checksum(line) else None
 
 
 def sync_folder(folder: Path) -> None:

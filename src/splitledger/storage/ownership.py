@@ -12,8 +12,7 @@ from pathlib import Path
 
 from splitledger.concurrency import Waits
 from splitledger.protocol.ports import DamagedError
-from splitledger.protocol.steps import digest
-from splitledger.storage.files import move_aside, write_durably
+from splitledger.storage.files import move_aside, read_line, with_checksum, write_durably
 from splitledger.storage.records import RecordReader, SqliteRecords, record_files
 
 log = logging.getLogger(__name__)
@@ -35,7 +34,7 @@ async def own_records(state: Path, own: str, waits: Waits) -> AsyncIterator[Sqli
 def _take_over(state: Path, own: str) -> None:
     """If it is cut short, the next call finishes, as what names the owner goes last."""
     path = state / "owner"
-    on_file = _owner_on_file(path)
+    on_file = (read_line(path) or b"").decode()
     owner = _owner_on_record(state) or on_file
     left = [*(each for name in _WRITTEN for each in state.glob(name)), *record_files(state)]
     if left and owner != own:
@@ -43,23 +42,10 @@ def _take_over(state: Path, own: str) -> None:
         whose = owner or "an unknown node"
         log.warning("its state folder is that of %s: what was there is now in %s", whose, aside)
     if on_file != own:
-        write_durably(path, _with_checksum(own.encode()))
+        write_durably(path, with_checksum(own.encode()))
 
 
 def _owner_on_record(state: Path) -> str | None:
     with contextlib.suppress(DamagedError), contextlib.closing(RecordReader(state)) as records:
         return (records.read(*OWNER_KEY) or b"").decode()
     return None
-
-
-def _owner_on_file(path: Path) -> str | None:
-    try:
-        content = path.read_bytes()
-    except FileNotFoundError:
-        return None
-    owner = content.partition(b"\n")[0]
-    return owner.decode() if content == _with_checksum(owner) else None
-
-
-def _with_checksum(line: bytes) -> bytes:
-    return b"%b\n%b\n" % (line, digest(line).hex().encode())

@@ -10,8 +10,7 @@ import logging
 from pathlib import Path
 
 from splitledger.config.node import NodeConfig
-from splitledger.errors import BadInputError
-from splitledger.storage.files import write_durably
+from splitledger.storage.files import read_line, with_checksum, write_durably
 
 log = logging.getLogger(__name__)
 
@@ -21,14 +20,7 @@ class Progress:
         self._path = Path(config.credentials) / f"reached-{config.run}"
         self._durable: dict[str, int] = {}  # by server
         self._replication = min(2, len(config.servers))
-        try:
-            self.reached = int(self._path.read_bytes())
-        except FileNotFoundError:
-            self.reached = 0
-        except ValueError:
-            raise BadInputError(
-                f"{self._path} is damaged: it holds no number. Delete it."
-            ) from None
+        self.reached = int(read_line(self._path) or 0)  # if it is damaged, the others have theirs
 
     async def note(self, server: str, durable: int) -> None:
         """One server's word is not enough: its key may be stolen, or its disk lost."""
@@ -38,6 +30,6 @@ class Progress:
             return
         self.reached = furthest[0]
         try:
-            await asyncio.to_thread(write_durably, self._path, b"%d\n" % self.reached)
+            await asyncio.to_thread(write_durably, self._path, with_checksum(b"%d" % self.reached))
         except OSError as error:
             log.warning("cannot note how far the log has come: %s", error)
