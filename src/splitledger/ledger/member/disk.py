@@ -13,6 +13,7 @@ import shutil
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from splitledger.ledger import layout
 from splitledger.ledger.layout import BOOTSTRAP_KEY, CARRIED_KEY, LOG_KEY, PROBE_KEY
@@ -25,6 +26,7 @@ from splitledger.ledger.member.formats import (
 )
 from splitledger.ledger.member.rules import UNREADABLE, Copy
 from splitledger.protocol.ports import DamagedError
+from splitledger.protocol.steps import digest
 from splitledger.storage.files import make_folder, sync_folder, write_durably
 
 log = logging.getLogger(__name__)
@@ -42,8 +44,10 @@ _STORED_KEY, _STORED_REVISION, _STORED_VALUE = 1, 3, 5  # of `KeyValue`
 class Disk:
     """Every method may raise `OSError`, which shows nothing about what the disk holds."""
 
-    def __init__(self, state_dir: Path) -> None:
+    def __init__(self, state_dir: Path, address: str) -> None:
         self._state_dir = state_dir
+        # A folder's name tells where it was made, as a successor may be given the old one's disk.
+        self._prefix = f"etcd-{digest(address.encode()).hex()[:8]}-"
         self._read: dict[Path, Copy | None] = {}  # no etcd will write to these folders again
 
     def read_copies(self) -> list[Copy]:
@@ -58,7 +62,7 @@ class Disk:
                 _sync_tree(folder)
             for folder in needless:
                 self._delete(folder)
-        folder = self._state_dir / f"etcd-{secrets.token_hex(4)}"
+        folder = self._state_dir / f"{self._prefix}{secrets.token_hex(4)}"
         for level in (folder, folder / "member", folder / "member" / "snap"):
             make_folder(level).chmod(0o700)  # etcd would make them too, but not sync their names
         return folder
@@ -76,7 +80,8 @@ class Disk:
     def _copy_in(self, folder: Path) -> Copy | None:
         if folder not in self._read:
             try:
-                self._read[folder] = read_copy(folder)
+                copy, is_own = read_copy(folder), folder.name.startswith(self._prefix)
+                self._read[folder] = copy and replace(copy, is_from_elsewhere=not is_own)
             except DamagedError as error:
                 log.warning("%s cannot be read, and counts as lost: %s", folder, error)
                 self._read[folder] = UNREADABLE

@@ -71,7 +71,7 @@ class _Member:
         self._program = etcd.find_etcd()
         listen_client, self._listen_peer = etcd.listen_addresses(config)
         self._own = Gateway(to_own, listen_client.replace("0.0.0.0:", "127.0.0.1:"))
-        self._disk = Disk(Path(config.state))
+        self._disk = Disk(Path(config.state), config.members[config.name].peer)
         self._at_disk = ThreadWorkers(1, "disk")  # so no clearing overlaps the next etcd's start
         self._supervisor = Supervisor(self._whereabouts, to_others, network, self._say_waiting)
         self._strays = Strays(self._own, self._supervisor, self._whereabouts, network)

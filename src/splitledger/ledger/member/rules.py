@@ -15,8 +15,8 @@ A silent server that an operator is asking to retire is not waited for, if neith
 with it. Its disk is then the one that is lost, and the new cluster begins with its `Retire`: so the
 order takes effect together with the bootstrap that relied on it, or not at all.
 
-A member that replaces another may stand for it only once it has a copy of the log: it got that in a
-cluster that the other was no part of.
+A member that replaces another may stand for it only once it has made a copy of the log at its own
+address: it got that in a cluster that the other was no part of.
 """
 
 import itertools
@@ -40,6 +40,7 @@ class Copy(msgspec.Struct, frozen=True):
     trimmed: int
     entries: list[bytes]
     is_readable: bool = True
+    is_from_elsewhere: bool = False  # a member at another address made it
 
     @property
     def position(self) -> int:
@@ -120,7 +121,7 @@ def decide(
         return Wait("another ledger member")
     moved = {member for seen in high_water_marks.values() for member in seen.moves}
     # Successors that have never had the log, and so may not yet stand for the members they replace.
-    untried = [m for m in moved & disks.keys() if not any(copy.is_readable for copy in disks[m])]
+    untried = [m for m in moved & disks.keys() if not any(map(_is_own, disks[m]))]
     if untried and len(disks) < LEDGER_MEMBERS:
         return Wait(f"the third ledger member: the one that {min(untried)} replaces may be voting")
     heard, silent, awaited = _roll_call(high_water_marks, servers)
@@ -184,6 +185,10 @@ def _roll_call(
     silent = [server for server in in_run if server not in heard]
     retiring = {server for seen in heard.values() for server in seen.retiring}
     return heard, silent, [server for server in silent if server not in retiring]
+
+
+def _is_own(copy: Copy) -> bool:
+    return copy.is_readable and not copy.is_from_elsewhere
 
 
 def _has_lost_several(disks: Mapping[str, Sequence[Copy]]) -> bool:

@@ -65,8 +65,8 @@ class Whereabouts:
         self.located_s = now_s()
         if self.successor:
             raise FatalError(
-                f"This member has been replaced by one at {self.successor}. Turn it off, or give "
-                "it the place again with `splitledger replace`."
+                f"This member has been replaced by one at {self.successor}. Turn it off, or "
+                "empty its state folder and give it the place again with `splitledger replace`."
             )
         return server, said
 
