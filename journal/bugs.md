@@ -452,3 +452,37 @@ the code of its day, since any change to the nodes moves every later random draw
 - **Cause.** It had read its own `Add` before any other server. So a bootstrap did not ask for its high-water mark,
   and rightly dropped the `Add`, which was not replicated.
 - **Fix.** Until the log names it, a server copies only what two others have on disk, or the one that is in reach.
+
+## A hospital waited for ever for a decision that the ledger had dropped
+
+- **Symptom.** A server and a member were lost, and another member's disk. After `retire`, every node said that all
+  was well, and no step was saved again. It turned up on real processes, in a trial of something else.
+- **Cause.** A server says `Done` on reading a step's decision, before that is replicated. The hospital then only
+  listened. The bootstrap rightly dropped the entry, and nobody was left to propose another.
+- **Fix.** If the feed has not told the outcome a lease later, the hospital proposes `Refuse`, which does nothing to a
+  decided step. Holding `Done` back until replication would also do, but would lengthen every step's conversation.
+
+## A successor with the old member's disk split the ledger
+
+- **Symptom.** Found by reading, and shown on real members: the successor and one other member bootstrapped a cluster
+  while the old member and the third still committed in theirs.
+- **Cause.** Any copy of the log on the successor's disk was taken to show that the old cluster was over. A state
+  folder that is carried to the new machine has one too.
+- **Fix.** An etcd's folder is named for the address at which it was made, and only such a copy shows it. Counting
+  generations would also cover a move back, but needs a bootstrap after every `Move`, even where none is due.
+
+## One failed `open` locked a hospital out of its own history
+
+- **Symptom.** Found by reading. With no descriptor for the history or the metrics, the start failed, as it should. Every
+  later one in that process found the history "being written by another process", and waited.
+- **Cause.** The progress record was locked first, and left open.
+- **Fix.** Whatever has been opened is closed again if the rest fails.
+
+## Two small files beside the credentials
+
+Both were found by reading.
+
+- A hospital's fingerprint and its note of saved batches were written through the same draft, from two threads. If
+  they met, the note ended up in the fingerprint, and the hospital would not start. The note has another name.
+- A member's `reached-RUN` had no checksum. A flipped bit kept the member from starting, or raised the position, so
+  that it would stop saying that saved steps were lost. A damaged one now counts as missing.
