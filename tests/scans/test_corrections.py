@@ -1,7 +1,6 @@
 """A label that would stop a hospital is found beforehand, and unread studies may be corrected."""
 
 import asyncio
-import os
 import shutil
 import signal
 import subprocess
@@ -123,19 +122,20 @@ def test_the_log_decides_what_may_be_corrected_and_not_the_hospitals_disk(tmp_pa
 def test_a_note_that_is_being_written_does_not_spoil_the_fingerprint(tmp_path, monkeypatch) -> None:
     job, kept = small_site(tmp_path), tmp_path / "studies.fingerprint"
     _, fingerprint = open_held(job, NAME, b"secret", kept)
-    fdopen, is_accepted = os.fdopen, threading.Event()
+    real_open, is_accepted = Path.open, threading.Event()
 
     def accept_meanwhile(*arguments):
-        monkeypatch.setattr(os, "fdopen", fdopen)
+        monkeypatch.setattr(Path, "open", real_open)
+        draft = real_open(*arguments)
         fingerprint.accept(Batches(1))
         is_accepted.set()
-        return fdopen(*arguments)
+        return draft
 
     async def note() -> None:
         noting = asyncio.create_task(fingerprint.keep_noting(Batches(1, below=1), 1))
-        await asyncio.to_thread(is_accepted.wait)
+        await asyncio.to_thread(wait_until, is_accepted.is_set)
         noting.cancel()
 
-    monkeypatch.setattr(os, "fdopen", accept_meanwhile)
+    monkeypatch.setattr(Path, "open", accept_meanwhile)
     asyncio.run(note())
     open_unchanged(job, NAME, b"secret", kept)
