@@ -39,7 +39,7 @@ class Attachment:
     def __post_init__(self) -> None:
         self._term = 0
         self._link: object | None = None  # stands for the present conversation
-        self._heard_s = self._led_s = -math.inf
+        self._in_touch_until_s = self._led_s = -math.inf
         self._tickets = itertools.count()
         self._requests: dict[int, Request] = {}
         self._answers: dict[int, asyncio.Future[str]] = {}  # by ticket: where the step may start
@@ -54,9 +54,14 @@ class Attachment:
         return now_s() - self._led_s < timing().failover_s
 
     @property
+    def doubts(self) -> bool:
+        """It is not led, or soon will not be: servers' last heartbeats came at different times."""
+        return now_s() - self._led_s > timing().failover_s - 2 * HEARTBEAT_S
+
+    @property
     def is_in_touch(self) -> bool:
         """With the ledger and a coordinator. It outlasts an election, so that hospitals stay."""
-        return self._reader.ready and now_s() - self._heard_s < timing().out_of_touch_s
+        return self._reader.ready and now_s() < self._in_touch_until_s
 
     @property
     def steps(self) -> list[StepId]:
@@ -119,12 +124,19 @@ class Attachment:
             for ticket, server in message.servers.items():
                 if (answer := self._answers.get(ticket)) and not answer.done():
                     answer.set_result(server)
-        elif self._peers.name in message.servers:  # or else its own reports do not get through
-            self._heard_s = now_s()
-            self._led_s = now_s() if message.is_fit else -math.inf
+            return
+        name, archive = self._peers.name, self._archive
+        is_heard = name in message.servers
+        self._led_s = now_s() if is_heard and message.is_fit else -math.inf
+        # Silence may be an election. But this says that the fault is here, unless it soon passes.
+        if is_heard and not archive.is_behind:
+            self._in_touch_until_s = now_s() + timing().out_of_touch_s
+        else:
+            self._in_touch_until_s = min(self._in_touch_until_s, now_s() + 3 * HEARTBEAT_S)
+        if is_heard:
             self._peers.note(coordinator, message)
-            self._archive.syncs_at_once = syncs_at_once(self._peers.name, self._peers.line)
-            self._archive.note_replicated(coordinator, *message.replicated)
+            archive.syncs_at_once = syncs_at_once(name, self._peers.line)
+            archive.note_replicated(coordinator, *message.replicated)
 
     def _report(self) -> Report:
         archive, ready = self._archive, self._reader.ready

@@ -167,7 +167,7 @@ class Coordinator:
             for entry in entries:
                 del self._entries[entry]
             self._committing_since_s = min(self._committing_since_s, now_s())
-            if await self._reader.append(GroupCommit(entries)):  # or they are handed in again
+            if await self._reader.propose(GroupCommit(entries)):  # or they are handed in again
                 self._committing_since_s = math.inf
             await asyncio.sleep(next_s - now_s())
 
@@ -197,7 +197,7 @@ class Coordinator:
                     if any(news_at.get(hospital, 0) > replicated for hospital in report.hospitals)
                 ]
             heartbeat = self._heartbeat()
-            for server in due if self.hears_others else []:
+            for server in due:
                 self._post(server, heartbeat)
             replicated = heartbeat.replicated[0]
             await self._until_replicated_past(replicated, all_at_s - now_s())
@@ -208,7 +208,7 @@ class Coordinator:
     def _heartbeat(self) -> Heartbeat:
         state, heard, replicated = self._state, self._heard, self._replicated
         commits = now_s() - self._committing_since_s < timing().failover_s
-        live = filter(heard.__contains__, state.roster.places)
+        live = filter(heard.__contains__, state.roster.places if self.hears_others else ())
         return Heartbeat(
             is_fit=self._reader.ready and commits and self._closes_rounds(),
             servers={name: heard[name].health for name in live},

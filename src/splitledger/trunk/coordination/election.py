@@ -45,7 +45,7 @@ class Election:
                 stand_at_s = now_s() + CANDIDATES_APART_S
 
     def answer(self) -> PreVoted:
-        return PreVoted(agrees=not self._attachment.is_led)
+        return PreVoted(agrees=self._attachment.doubts)
 
     def _place(self) -> int:
         peers, coordinator = self._peers, self._state.coordinator
