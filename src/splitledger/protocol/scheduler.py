@@ -61,7 +61,7 @@ class Situation(NamedTuple):
     credits: Mapping[str, int]  # that each server offers
     most_running: int
     batches: Mapping[str, Batches]
-    started_s: Mapping[str, float]  # when each site last got a credit
+    started_s: Mapping[str, float]  # when each site last had its turn
     step_s: float  # how long a credit is usually held
     step_s_at: Mapping[str, float]  # the same, at each server
     cycle_s: float  # how often a usual site could start a step, if it never had to wait
@@ -69,7 +69,7 @@ class Situation(NamedTuple):
 
 def schedule(now: Situation, now_s: float) -> dict[Waiting, str]:
     """The steps that are to start, each with its server. If that is another, it must ask there."""
-    overdue_before_s = now_s - max(OVERDUE_S, OVERDUE_TIMES * now.step_s)
+    overdue_before_s = now_s - _overdue_after_s(now.step_s)
     slow = {step.hospital for step in now.running if step.since_s < overdue_before_s}
     overdue = [step for step in now.running if step.hospital in slow]
     free = min(now.most_running, sum(now.credits.values())) - len(now.running) + len(overdue)
@@ -83,6 +83,10 @@ def schedule(now: Situation, now_s: float) -> dict[Waiting, str]:
         starts[step] = server = _place(step, loads, shares)
         loads[server] += 1
     return starts
+
+
+def _overdue_after_s(usual_s: float) -> float:
+    return max(OVERDUE_S, OVERDUE_TIMES * usual_s)
 
 
 def _due(now: Situation, slow: set[str], now_s: float) -> list[Waiting]:
@@ -152,11 +156,7 @@ class Scheduler:
         self._step_s_at.pop(server, None)
 
     def decide(self, state: State, now_s: float) -> dict[Waiting, str]:
-        for answered in self._answered.values():
-            for ticket, running in answered.items():
-                if running and state.is_over(running.step):
-                    self._time(running, now_s)
-                    answered[ticket] = None
+        self._look_at_the_running(state, now_s)
         starts = schedule(self._situation(state), now_s)
         for (asked_at, request), server in starts.items():
             hospital, running = request.step.hospital, None
@@ -165,6 +165,18 @@ class Scheduler:
                 self._uploading.add(hospital)
             self._answered[asked_at][request.ticket] = running
         return starts
+
+    def _look_at_the_running(self, state: State, now_s: float) -> None:
+        overdue_after_s = _overdue_after_s(statistics.median(self._steps_s))
+        for answered in self._answered.values():
+            for ticket, step in answered.items():
+                if step and state.is_over(step.step):
+                    self._time(step, now_s)
+                    answered[ticket] = None
+                elif step and (overdue_s := step.since_s + overdue_after_s) < now_s:
+                    # Its turn has lasted until then, or a hung site would be first in line again.
+                    turn_s = self._started_s.get(step.hospital, overdue_s)
+                    self._started_s[step.hospital] = max(turn_s, overdue_s)
 
     def _time(self, ended: Running, now_s: float) -> None:
         """One step says little of its server, since its site may be what is slow."""
