@@ -32,6 +32,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Long links](long-links.md) | keep to the connection that is up to speed | overlapping uploads; larger buffers |
 | [Memory](memory.md) | keep freed memory, within an allowance | keeping all of it, or none |
 | [Holding](holding.md) | hold the autograd graph | computing it again |
+| [Slots](slots.md) | a gradient is written over an old one, for one sync | a file each; one file with `O_DIRECT` and a sync for many |
 | [etcd as a log](etcd-as-a-log.md) | its JSON gateway | gRPC |
 | [Bundles](bundles.md) | one server writes many steps to the ledger at once | a write for each step |
 | [Rounds](rounds.md) | one server closes them, and they stretch | fixed rounds, closed in turn |

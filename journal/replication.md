@@ -49,4 +49,4 @@ without a commit were only timed.
 
 Slots are cheapest, but need a format of their own, which `verify` would have to learn. Writing over old
 files gets half of the gain, and a blob is still a plain file named by its digest. We had taken the disk
-for the main cost. It is the two transfers.
+for the main cost. It is the two transfers. We have since moved to [slots](slots.md).
