@@ -6,7 +6,9 @@ import pytest
 import torch
 from torch import nn
 
+from splitledger.config.job import Job
 from splitledger.learning.network import convolutions
+from splitledger.learning.network.building import network_of
 
 FUSED = nn.Sequential(nn.Conv2d(3, 16, 3, padding=1), nn.ReLU())
 OURS = {
@@ -87,3 +89,9 @@ def test_a_gradient_can_be_differentiated() -> None:
         return torch.autograd.grad(first.square().sum(), module[0].weight)
 
     torch.testing.assert_close(second(quickened(FUSED)), second(FUSED))
+
+
+def test_a_jobs_network_is_quickened() -> None:
+    network = network_of(Job(studies=(32,)))
+    bottom = network.bottom
+    assert is_ours(bottom.train(bottom.initial, network.made_up_scans(4)).output)
