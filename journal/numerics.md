@@ -7,7 +7,7 @@ that is the strongest test that the split is right.
 
 **The decision.** Muon's Newton–Schulz steps run on a smaller matrix (0b18a38), and NumPy sums one bias
 (367a62c). NumPy also takes Adam's square root (11c2d0a), as PyTorch's differs between processors. Rows
-without a commit were trials.
+without a commit were trials. The products and the bias have since been [done another way](arithmetic.md).
 
 The machine's speed varied twofold from minute to minute, so the options were timed in turn, 40 times
 each, and these are medians.

@@ -1,6 +1,6 @@
 """Trains any network's `nn.Conv2d` layers more cheaply, with PyTorch's own bits.
 
-With AVX2, oneDNN works out the gradient of a layer's filters at half the speed of its other
+With AVX2, oneDNN works out the gradient of a layer's filters more slowly than its other
 passes, and then reads the whole gradient again for the biases. `filters.c` makes the same sums in
 the same order, in one reading. Where a ReLU follows a first layer, whose maps are a network's
 largest, that is done in the same reading too.

@@ -69,24 +69,27 @@ static void find_corners(const struct work *work, struct chunk *chunk) {
     }
 }
 
-/* Takes the chunk's gradient for some filters, back through the ReLU, and adds it to the biases'. */
+/* Eight gradients, back through the ReLU if there is one. */
+KERNEL static inline __m256 gradient_at(const float *gradient, const float *output, long at) {
+    __m256 values = _mm256_loadu_ps(gradient + at);
+    if (!output)
+        return values;
+    __m256 passed = _mm256_cmp_ps(_mm256_loadu_ps(output + at), _mm256_setzero_ps(), _CMP_NLE_UQ);
+    return _mm256_and_ps(values, passed);
+}
+
+/* Takes the chunk's gradient for FILTERS filters, and adds it to their biases'. */
 KERNEL static void gather(const struct work *work, struct chunk *chunk, long filter) {
-    for (int half = 0; half < 2; half++) {
-        long at = chunk->first * work->filters + filter + 8 * half;
-        __m256 sum = _mm256_loadu_ps(work->of_biases + filter + 8 * half);
-        const float *gradients = work->gradient, *outputs = work->output;
-        for (long place = 0, count = chunk->count, step = work->filters; place < count; place++) {
-            __m256 gradient = _mm256_loadu_ps(gradients + at);
-            if (outputs) {
-                __m256 output = _mm256_loadu_ps(outputs + at), zero = _mm256_setzero_ps();
-                gradient = _mm256_and_ps(gradient, _mm256_cmp_ps(output, zero, _CMP_NLE_UQ));
-            }
-            chunk->gradient[place][half] = gradient;
-            sum = _mm256_add_ps(sum, gradient);
-            at += step;
-        }
-        _mm256_storeu_ps(work->of_biases + filter + 8 * half, sum);
+    const float *gradient = work->gradient, *output = work->output;
+    float *sums = work->of_biases + filter;
+    long count = chunk->count, filters = work->filters, at = chunk->first * filters + filter;
+    __m256 low = _mm256_loadu_ps(sums), high = _mm256_loadu_ps(sums + 8);
+    for (long place = 0; place < count; place++, at += filters) {
+        low += chunk->gradient[place][0] = gradient_at(gradient, output, at);
+        high += chunk->gradient[place][1] = gradient_at(gradient, output, at + 8);
     }
+    _mm256_storeu_ps(sums, low);
+    _mm256_storeu_ps(sums + 8, high);
 }
 
 /* Carries the chains of TAPS taps of FILTERS filters through the chunk. */
@@ -121,16 +124,17 @@ KERNEL void filter_gradients(const struct work *work) {
         long next = chunk.first + chunk.count, end = least(next + CHUNK_PLACES, places);
         const float *read = chunk.corners[chunk.count - 1] + reach;
         struct ahead input = spread(read, corner_of(work, end - 1) + reach - read, shares);
-        struct ahead gradient = spread(work->gradient + next * filters, (end - next) * filters, shares);
-        struct ahead output = {0};
+        long at = next * filters, floats = (end - next) * filters;
+        struct ahead gradient = spread(work->gradient + at, floats, shares), output = {0};
         if (work->output)
-            output = spread(work->output + next * filters, (end - next) * filters, shares);
+            output = spread(work->output + at, floats, shares);
 
         for (long filter = 0; filter < filters; filter += FILTERS) {
             gather(work, &chunk, filter);
             for (long tap = 0; tap < work->tap_count; tap += TAPS) {
                 fetch_share(&input), fetch_share(&gradient), fetch_share(&output);
-                add_up(&chunk, work->taps + tap, work->of_weights + tap * filters + filter, filters);
+                float *sums = work->of_weights + tap * filters + filter;
+                add_up(&chunk, work->taps + tap, sums, filters);
             }
         }
     }
