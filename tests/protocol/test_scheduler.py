@@ -201,14 +201,11 @@ def test_a_credit_is_given_once_and_is_free_when_its_step_is_decided() -> None:
     assert server.report(0.3, [second]) == [second]
 
 
-def test_a_credit_is_free_as_soon_as_the_log_shows_the_decision() -> None:
-    server, second = Server(), request("hospital-1")
-    land(server.state, Begin("job", "numerics"), Join(A, 1, DIGEST, ()))
-    first = Request(-1, step(0).id, may_move=True)
+def test_a_credit_is_free_as_soon_as_its_server_no_longer_reports_it() -> None:
+    server, first, second = Server(), request(A), request("hospital-1")
     assert server.report(0.0, [first]) == [first]
     assert server.report(0.1, [second], running=[first]) == []
-    land(server.state, save(step(0)))
-    assert server.report(0.2, [second], running=[first]) == [second]
+    assert server.report(0.2, [second]) == [second]
 
 
 @pytest.mark.parametrize(("unapplied", "running"), [(0, 16), (4, 12), (30, FEWEST_RUNNING)])

@@ -45,6 +45,7 @@ METRICS_EVERY_S = 10.0
 
 # The coordinator and the other servers.
 HEARTBEAT_S = 0.25  # each hears from the other at least this often
+GRACE_S = 3 * HEARTBEAT_S  # a server that is unheard, or behind the log, then takes no more work
 CANDIDATES_APART_S = 0.25  # servers stand for election one after another
 COMMIT_S_A_SERVER = 0.002  # the more servers a write wakes, the longer a group commit collects
 LONGEST_COMMIT_S = 0.04

@@ -1,7 +1,7 @@
 """When a step may start, and where. It bears on speed and staleness, and never on safety.
 
-A step needs a *credit*, from before it reads any weights until it is decided. `schedule` hands them
-out by four rules:
+A step needs a *credit*, from before it reads any weights until its `Save` is proposed. `schedule`
+hands them out by four rules:
 
 1. **Few steps run at once.** Each server offers as many credits as it can use without a queue, and
    the job caps their total, because each step that is saved makes all those that run staler.
@@ -156,7 +156,7 @@ class Scheduler:
         self._step_s_at.pop(server, None)
 
     def decide(self, state: State, now_s: float) -> dict[Waiting, str]:
-        self._look_at_the_running(state, now_s)
+        self._lengthen_turns(now_s)
         starts = schedule(self._situation(state), now_s)
         for (asked_at, request), server in starts.items():
             hospital, running = request.step.hospital, None
@@ -166,15 +166,12 @@ class Scheduler:
             self._answered[asked_at][request.ticket] = running
         return starts
 
-    def _look_at_the_running(self, state: State, now_s: float) -> None:
+    def _lengthen_turns(self, now_s: float) -> None:
+        """A turn lasts until its step is overdue, or a hung site would be first in line again."""
         overdue_after_s = _overdue_after_s(statistics.median(self._steps_s))
         for answered in self._answered.values():
-            for ticket, step in answered.items():
-                if step and state.is_over(step.step):
-                    self._time(step, now_s)
-                    answered[ticket] = None
-                elif step and (overdue_s := step.since_s + overdue_after_s) < now_s:
-                    # Its turn has lasted until then, or a hung site would be first in line again.
+            for step in filter(None, answered.values()):
+                if (overdue_s := step.since_s + overdue_after_s) < now_s:
                     turn_s = self._started_s.get(step.hospital, overdue_s)
                     self._started_s[step.hospital] = max(turn_s, overdue_s)
 
@@ -194,12 +191,13 @@ class Scheduler:
         ]
         answered = (step for steps in self._answered.values() for step in steps.values())
         step_s = statistics.median(self._steps_s)
+        # A step starts out stale by those that are in the log, but in no version yet.
+        unsummed = len(state.unapplied) + sum(len(of.prepared) for of in state.accounts.values())
         return Situation(
             waiting,
             running=[step for step in answered if step and step.hospital in batches],
             credits={server: report.credits for server, report in self._reports.items()},
-            # A step starts out stale by those that are saved, but in no version yet.
-            most_running=max(FEWEST_RUNNING, self._staleness_steps - len(state.unapplied)),
+            most_running=max(FEWEST_RUNNING, self._staleness_steps - unsummed),
             batches=batches,
             started_s=self._started_s,
             step_s=step_s,

@@ -91,9 +91,6 @@ class TrunkServer:
         self._election = Election(state, reader, peers, link, network)
         self._replicas = replicas = Replicas(peers, blobs, network, waits)
         self._repair = Repair(archive, peers, replicas, blobs, parts, waits)
-        self._lifecycle = Lifecycle(
-            archive, peers, reader, replicas, lambda: bool(link.steps), blobs, waits, job.lease_s
-        )
 
         # Rounds.
         self._versions = versions = Versions(
@@ -130,6 +127,9 @@ class TrunkServer:
         )
         self._feeds = Feeds(archive, reader, peers, lambda: link.is_in_touch, shares.entries.take)
 
+        self._lifecycle = Lifecycle(
+            archive, peers, reader, replicas, lambda: proposals.has_open, blobs, waits, job.lease_s
+        )
         self._inspection = Inspection(archive, reader, budget, self._load, self._holds_all, waits)
         self._probes = Probes(terms)
 

@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from splitledger.concurrency import Signal, now_s, race
-from splitledger.config.timing import HEARTBEAT_S, timing
+from splitledger.config.timing import GRACE_S, HEARTBEAT_S, timing
 from splitledger.protocol.duties import syncs_at_once
 from splitledger.protocol.entries import Save, Seal
 from splitledger.protocol.messages import Attach, Credits, Health, Heartbeat, Report, Request
@@ -44,6 +44,7 @@ class Attachment:
         self._requests: dict[int, Request] = {}
         self._answers: dict[int, asyncio.Future[str]] = {}  # by ticket: where the step may start
         self._entries: dict[Save | Seal, None] = {}
+        self._to_read = 0, 0.0  # a position that a heartbeat called replicated, and when
         self._offered = 0
         self._has_news = False
         self._news = Signal()
@@ -61,7 +62,9 @@ class Attachment:
     @property
     def is_in_touch(self) -> bool:
         """With the ledger and a coordinator. It outlasts an election, so that hospitals stay."""
-        return self._reader.ready and now_s() < self._in_touch_until_s
+        position, since_s = self._to_read
+        lags = self._archive.state.position < position and now_s() - since_s > GRACE_S
+        return self._reader.ready and not lags and now_s() < self._in_touch_until_s
 
     @property
     def steps(self) -> list[StepId]:
@@ -79,8 +82,7 @@ class Attachment:
             yield answer
         finally:
             del self._requests[ticket], self._answers[ticket]
-            if not self._archive.state.is_over(step):  # or the coordinator has read that itself
-                self.report_soon()
+            self.report_soon()
 
     def hand_in(self, entry: Save | Seal) -> None:
         """For the next group commit. It may be lost on the way, or land at any later time."""
@@ -118,6 +120,8 @@ class Attachment:
         finally:
             if self._link is link:
                 self._led_s = -math.inf
+                if coordinator == self._peers.name:  # and its successor has not dialled it yet
+                    self._lose_touch_soon()
 
     def take(self, coordinator: str, message: Heartbeat | Credits) -> None:
         if isinstance(message, Credits):
@@ -126,17 +130,21 @@ class Attachment:
                     answer.set_result(server)
             return
         name, archive = self._peers.name, self._archive
-        is_heard = name in message.servers
-        self._led_s = now_s() if is_heard and message.is_fit else -math.inf
-        # Silence may be an election. But this says that the fault is here, unless it soon passes.
-        if is_heard and not archive.is_behind:
-            self._in_touch_until_s = now_s() + timing().out_of_touch_s
+        if name not in message.servers:  # its reports are late, or do not get through
+            self._lose_touch_soon()
         else:
-            self._in_touch_until_s = min(self._in_touch_until_s, now_s() + 3 * HEARTBEAT_S)
-        if is_heard:
+            self._in_touch_until_s = now_s() + timing().out_of_touch_s
+            self._led_s = now_s() if message.is_fit else -math.inf
+            if archive.state.position >= self._to_read[0]:
+                self._to_read = message.replicated[0], now_s()
             self._peers.note(coordinator, message)
             archive.syncs_at_once = syncs_at_once(name, self._peers.line)
             archive.note_replicated(coordinator, *message.replicated)
+
+    def _lose_touch_soon(self) -> None:
+        """Silence may be an election, but now the fault seems to be here."""
+        self._in_touch_until_s = min(self._in_touch_until_s, now_s() + GRACE_S)
+        self._led_s = -math.inf
 
     def _report(self) -> Report:
         archive, ready = self._archive, self._reader.ready

@@ -98,11 +98,6 @@ class Archive:
     def replicated(self) -> int:
         return min(self._replicated, self.state.position)
 
-    @property
-    def is_behind(self) -> bool:
-        """It has yet to read what the last heartbeat called replicated."""
-        return self.state.position < self._replicated
-
     async def until_replicated(self, position: int, timeout_s: float | None = None) -> bool:
         return await self._stored.until(lambda: self.replicated >= position, timeout_s)
 

@@ -33,6 +33,10 @@ class Proposals:
     def __post_init__(self) -> None:
         self._open: dict[StepId, Ask] = {}
 
+    @property
+    def has_open(self) -> bool:
+        return bool(self._open)
+
     def require_untried(self, step: Step) -> None:
         """An ID is for one attempt."""
         if not self._log.state.may_grant(step) or step.id in self._open:

@@ -84,9 +84,9 @@ class Passes:
             if (server := await self._until_scheduled(step.id, credit)) != self._name:
                 return await channel.send(Redirect(server))
             await self._compute_and_propose(channel, ask)
-            # While this conversation lasts, the hospital knows that its step is in good hands.
-            while not await self._log.until(lambda: state.is_over(step.id), KEEPALIVE_S):
-                self._require_in_touch()
+        # While this conversation lasts, the hospital knows that its step is in good hands.
+        while not await self._log.until(lambda: state.is_over(step.id), KEEPALIVE_S):
+            self._require_in_touch()
         if state.accounts[channel.peer].batches.needs(step.batch):  # after a false vote, say
             self._shares.entries.spend(channel.peer)
         return await channel.send(Done())
