@@ -125,6 +125,7 @@ class Heat:
             "loopback_mib": spent["loopback", "", ""] / 1000 / 2**20,
             "cpu_ms_by_thread": threads,
             "cpu_ms_by_stage": meter.by_stage(spent),
+            "peak_rss_mib": meter.peak_rss_mib(self._pids),
         }
 
     def _reading(self) -> tuple[float, int, meter.Spent]:

@@ -4,6 +4,7 @@ import collections
 import contextlib
 import json
 import os
+import re
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -22,6 +23,7 @@ _THREAD_STAGES = {
     "blobs": "replication",
     "asyncio": "replication",
     "records": "ledger",
+    "history": "ledger",
 }
 
 
@@ -43,6 +45,17 @@ def read(pids: list[int], probes: Path) -> Spent:
             for stage, seconds in json.loads((probes / f"{process.pid}.json").read_text()).items():
                 spent["loop", role, stage] += seconds
     return spent
+
+
+def peak_rss_mib(pids: list[int]) -> dict[str, float]:
+    """By role: the most that any one of its processes has held since it began."""
+    peaks: dict[str, float] = collections.defaultdict(float)
+    for process in family(pids):
+        with contextlib.suppress(OSError, psutil.Error):
+            role, status = _role(process.cmdline()), Path(f"/proc/{process.pid}/status").read_text()
+            if peak := re.search(r"VmHWM:\s*(\d+) kB", status):  # one that has ended has none
+                peaks[role] = max(peaks[role], int(peak[1]) / 1024)
+    return dict(peaks)
 
 
 def family(pids: list[int]) -> Iterator[psutil.Process]:

@@ -1,7 +1,8 @@
 """Starts a reference's nodes, with the addresses and credentials that splitledger's would have.
 
 A reference trains without end, with every hospital always at work, and is timed once all are. So it
-pays for no start, no tail of a few large sites, and no final snapshot.
+pays for no start, no tail of a few large sites, and no final snapshot. Its nodes keep to the cores
+that splitledger's would, unless it is given the word `unpinned`.
 """
 
 import json
@@ -16,6 +17,7 @@ from msgspec.structs import replace
 
 from benchmarks.heat import BUILD, Heat, Result
 from splitledger.cluster.links import Links
+from splitledger.cluster.machine import cores_for
 from splitledger.cluster.preparation import prepared, write_node_files
 
 _PEERS, _REQUIREMENTS = BUILD / "peers", Path(__file__).with_name("requirements.txt")
@@ -25,7 +27,7 @@ _WARM_STEPS = 8  # of every hospital, before the clock starts
 def run_unsplit(heat: Heat, words: list[str]) -> Result:
     studies = (max(heat.job.studies),) * len(os.sched_getaffinity(0))
     heat.job = replace(heat.job, studies=studies)
-    return _run(heat, sys.executable, "unsplit", words, servers=False)
+    return _run(heat, sys.executable, "unsplit", [*words, "unpinned"], servers=False)
 
 
 def run_bare(heat: Heat, words: list[str]) -> Result:
@@ -56,7 +58,9 @@ def _run(
         for role, names in (("trunk", job.servers if servers else []), ("hospital", job.hospitals)):
             for name in names:
                 command = python, "-m", f"benchmarks.references.{module}", role
-                heat.start(*command, folder.node_file(name), *words)
+                node = heat.start(*command, folder.node_file(name), *words)
+                if "unpinned" not in words:
+                    os.sched_setaffinity(node.pid, cores_for(name, job))
         heat.until(lambda: sum(steps >= _WARM_STEPS for steps in heat.saved()) == len(job.studies))
         return heat.time_stretch() | {"loss": _losses(heat)}
 

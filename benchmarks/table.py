@@ -15,6 +15,8 @@ STAGES = ("arithmetic", "moving", "replication", "rounds", "ledger", "other")
 def line(name: str, run: Result) -> str:
     words = f"{name}: {_steady(run):.1f} steps/s, {run['cpu_ms']:.0f} CPU ms"
     words += f" and {run['loopback_mib']:.0f} MiB of loopback a step"
+    peaks = (f"{role} {run['peak_rss_mib'].get(role, 0):.0f}" for role in ("trunk", "hospital"))
+    words += f", peak RSS in MiB: {' and '.join(peaks)}"
     return words + (
         ", loss {first:.3f} to {last:.3f}".format(**run["loss"]) if "loss" in run else ""
     )

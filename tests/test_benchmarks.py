@@ -24,6 +24,7 @@ def test_a_contestant_is_timed_and_its_cost_explained(name: str, tmp_path: Path)
     assert run["cpu_ms_by_stage"]["arithmetic"] > 0
     assert run["cpu_ms_by_stage"]["moving"] > 0
     assert sum(run["cpu_ms_by_stage"].values()) == pytest.approx(run["cpu_ms"])
+    assert min(run["peak_rss_mib"][role] for role in ("trunk", "hospital")) > 100  # with PyTorch
 
 
 def test_a_version_is_found_and_built_without_a_tag(

@@ -1,9 +1,10 @@
 """splitledger's pipeline with durability and the ledger left out.
 
 The product sets up each process as it always does, and hands this module the ports that it would
-have handed its own nodes: the same sockets, TLS, threads, allocator and model. Steps wait for room
-and train one trunk, whose versions spread down a tree. But nothing is recorded, copied, digested,
-ordered or decided, and a server sends the sum of its share of a round instead of each gradient.
+have handed its own nodes: the same sockets, TLS, threads, allocator and model. Steps wait for a
+server's credit and memory, and train one trunk, whose versions spread down a tree. But nothing is
+recorded, replicated, digested, ordered or decided. No coordinator hands out the credits, and a
+server sends the sum of its share of a round instead of each gradient.
 """
 
 import asyncio
@@ -15,8 +16,6 @@ from pathlib import Path
 from types import SimpleNamespace
 from typing import TypeVar
 
-from splitledger.protocol.room import Claim, Room
-
 from benchmarks.references import History, command_line, parties
 from splitledger.concurrency import Signal, now_s, race
 from splitledger.config.job import BATCH_STUDIES
@@ -24,10 +23,13 @@ from splitledger.hospital import process as hospital_process
 from splitledger.hospital.node import HospitalPorts
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.protocol import messages
+from splitledger.protocol.budget import Budget, bytes_for_passes
 from splitledger.protocol.ports import Channel, LinkError
+from splitledger.protocol.scheduler import FULL
 from splitledger.protocol.steps import Blob
 from splitledger.trunk import process as trunk_process
 from splitledger.trunk.aggregation.versions import FAN_OUT
+from splitledger.trunk.passes.admission import Admission, Admitted
 from splitledger.trunk.server import ServerPorts
 
 T = TypeVar("T")
@@ -85,9 +87,12 @@ class Server:
     def __init__(self, *handed: object) -> None:
         self._model, self._ports = _pick(handed, parties.Trunk), _pick(handed, ServerPorts)
         self._place = job.servers.index(config.name)
-        self._room = Room(job.trunk_memory_mib << 20, slots=_pick(handed, int))
         self._rounds = parties.Rounds(self._model, job)
         self._version, self._served = 0, self._rounds.served
+        self._pass_bytes = pass_bytes = self._model.held_bytes(BATCH_STUDIES)
+        limit_bytes = bytes_for_passes(job.trunk_memory_mib << 20, pass_bytes, len(self._served))
+        self._admission = Admission(Budget(limit_bytes, 1.0, job.in_flight), job.lease_s)
+        self._credits = asyncio.Semaphore(math.ceil(FULL * _pick(handed, int)))
         self._sums: collections.deque[tuple[int, bytes]] = collections.deque(maxlen=256)
         self._changed = Signal()
 
@@ -98,38 +103,30 @@ class Server:
     async def _answer(self, channel: Channel, opening: messages.Message) -> None:
         match opening:
             case messages.Recompute():
-                await self._with_room(channel)
+                async with (
+                    self._credits,
+                    self._admission.admit(channel, self._pass_bytes) as admitted,
+                ):
+                    await self._pass(admitted)
             case messages.Store():
                 self._sums.append((int(opening.blob.label), bytes(await channel.receive_payload())))
                 self._changed.notify()
                 await channel.send(messages.Done())
-            case messages.FetchVersion():
-                await self._changed.until(lambda: self._version >= opening.at_least)
+            case messages.Version():  # the one that the caller has
+                await self._changed.until(lambda: self._version > opening.version)
                 await channel.send(messages.Version(self._version), self._served)
 
-    async def _with_room(self, channel: Channel) -> None:
-        size_bytes = self._model.held_bytes(BATCH_STUDIES)
-        self._room.ask(claim := Claim(channel.peer, size_bytes, 1.0, now_s(), channel.silent_s))
-        try:
-            self._room.grant(now_s())
-            self._changed.notify()
-            await self._changed.until(lambda: claim.granted_s)
-            await self._pass(channel)
-        finally:
-            self._room.release(claim)
-            self._room.grant(now_s())
-            self._changed.notify()
-
-    async def _pass(self, channel: Channel) -> None:
-        run = self._ports.passes.run
-        await channel.send(messages.Grant())
-        await channel.receive(messages.Activations)
-        activations = await channel.receive_payload(parties.CUT_BYTES)
+    async def _pass(self, admitted: Admitted) -> None:
+        run, channel = self._ports.passes.run, admitted.channel
+        await admitted.grant()
+        activations = await admitted.receive(messages.Activations, parties.CUT_BYTES)
         trunk_pass = await run(self._model.forward, self._served, activations)
+        del activations  # so that going backward frees them
         await channel.send(messages.Features(), trunk_pass.features)
-        await channel.receive(messages.FeatureGradient)
-        answer, gradient = await run(trunk_pass.backward, await channel.receive_payload())
+        pulled = await admitted.receive(messages.FeatureGradient, len(trunk_pass.features))
+        answer, gradient = await run(trunk_pass.backward, pulled)
         self._sums.append((1, gradient))
+        self._changed.notify()
         await channel.send(messages.ActivationGradient(0, bytes(16)), answer)
 
     async def _take_sums(self, fewest: int) -> list[tuple[int, bytes]]:
@@ -158,7 +155,7 @@ class Server:
         while True:
             try:
                 async with self._ports.network.dial(parent) as channel:
-                    await channel.send(messages.FetchVersion(self._version + 1))
+                    await channel.send(messages.Version(self._version))
                     version = (await channel.receive(messages.Version)).version
                     self._version, self._served = version, bytes(await channel.receive_payload())
                 self._changed.notify()
