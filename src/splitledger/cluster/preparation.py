@@ -32,7 +32,7 @@ from splitledger.storage.files import exclusive
 
 log = logging.getLogger(__name__)
 
-_CREDITS_A_CORE = 1.5
+_CREDITS_A_CORE = 1
 
 
 @contextlib.contextmanager

@@ -11,7 +11,7 @@ order of their numbers, beginning with the coordinator.
 import math
 
 LOG_SYNCERS = 3  # any two make an entry replicated, so one that is slow delays nothing
-_UNBURDENED_SERVERS = 32  # among so many, the coordinator has no time left for passes
+_UNBURDENED_SERVERS = 16  # among so many, the coordinator has no time left for passes
 
 
 def line_of(coordinator: str, ready: list[str]) -> list[str]:
@@ -37,4 +37,4 @@ def credits_of(server: str, usual: int, line: list[str]) -> int:
     """Every step waits for the coordinator, so it runs the fewer itself, the more depend on it."""
     if line[:1] != [server]:
         return usual
-    return max(1, round(usual * (1 - len(line) / _UNBURDENED_SERVERS)))
+    return max(0, math.ceil(usual * (1 - len(line) / _UNBURDENED_SERVERS)))
