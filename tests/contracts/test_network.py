@@ -3,14 +3,26 @@
 import asyncio
 import contextlib
 import struct
+from pathlib import Path
 
 import pytest
 
 from splitledger.config.timing import timing
 from splitledger.identity.authorities import Authorities
-from splitledger.protocol.messages import Attach, Content, Credits, Done, Grant, Inspect, Message
+from splitledger.protocol.entries import encode
+from splitledger.protocol.messages import (
+    Attach,
+    Content,
+    Credits,
+    Done,
+    Grant,
+    Inspect,
+    Message,
+    OtherRelease,
+)
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Network
 from splitledger.transport.channel import MAX_MESSAGE_BYTES
+from splitledger.transport.limits import MOST_TOLD, ConnectionLimits
 from splitledger.transport.network import TlsNetwork
 from tests.contracts.benches import CLIENT, SERVER, Bench, RealBench, on_both, on_real
 
@@ -209,6 +221,63 @@ async def test_a_certificate_of_another_alliance_is_turned_away(bench: RealBench
         with pytest.raises(LinkError):
             await echoed(TlsNetwork(forged, {SERVER: bench.address}))
         assert await echoed(network)
+
+
+def test_whoever_is_turned_away_is_logged_once_with_the_reason(
+    tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    async def test(bench: RealBench) -> None:
+        async with bench.served_by(echo) as network:
+            forged = Authorities.found(tmp_path / "foreign").issue(CLIENT, tmp_path / "forged")
+            bench.authorities.introduce(forged)
+            for _ in range(3):
+                with pytest.raises(LinkError):
+                    await echoed(TlsNetwork(forged, {SERVER: bench.address}))
+            assert await echoed(network)
+
+    RealBench(tmp_path).run(test)
+    [said] = caplog.messages
+    assert said.startswith("rejected a connection from 127.0.0.1: certificate verify failed: ")
+
+
+def test_a_flood_of_callers_cannot_fill_the_log(caplog: pytest.LogCaptureFixture) -> None:
+    async def flood() -> None:
+        limits = ConnectionLimits()
+        for host in range(250):
+            limits.tell(f"10.0.0.{host}", "wrong version number")
+
+    asyncio.run(flood())
+    assert caplog.messages[MOST_TOLD:] == ["further rejections in this minute are not logged"]
+
+
+@on_real
+async def test_frames_are_found_however_they_are_cut_into_records(bench: RealBench) -> None:
+    async def reflect(channel: Channel, opening: Message) -> None:
+        while True:
+            await channel.send(await channel.receive_any(), await channel.receive_payload())
+
+    other = OtherRelease("splitledger")
+    sent = [
+        (Done(), b""),
+        (Content(), b"\0\1\0"),
+        (other, b""),
+        (other, BULK[:9000]),
+        (Done(), b""),
+    ]
+    stream = b"".join(
+        struct.pack("!xxBII", 1, len(encode(message)), len(payload)) + encode(message) + payload
+        for message, payload in sent
+    )
+    async with bench.served_by(reflect) as network, network.dial(SERVER) as channel:
+        await channel.send(Inspect())
+        channel._mid_send = True  # or a keepalive could land in a frame
+        for size in (2, 7, 4095, len(stream)):
+            for start in range(0, len(stream), size):
+                await channel._write(stream[start : start + size])
+                await asyncio.sleep(0)
+            for message, payload in sent:
+                assert await channel.receive_any() == message
+                assert await channel.receive_payload() == payload
 
 
 @on_real

@@ -58,7 +58,7 @@ class Routes:
                     + ("" if self._proxy else ", or set `proxy` in the node file")
                 ) from None
             unless_connected.pop_all()
-        return plain
+        return unpaced_if_local(plain)
 
     async def _resolve(self, host: str) -> str:
         with contextlib.suppress(ValueError):
@@ -113,4 +113,12 @@ def without_delay(connection: socket.socket) -> socket.socket:
     """No call on it blocks, and small writes are sent at once."""
     connection.setblocking(False)
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    return connection
+
+
+def unpaced_if_local(connection: socket.socket) -> socket.socket:
+    """Within one machine nothing is congested, and BBR's timers are a tenth of a payload's cost."""
+    with contextlib.suppress(OSError):
+        if ipaddress.ip_address(connection.getpeername()[0]).is_loopback:
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
     return connection
