@@ -23,6 +23,7 @@ from splitledger.errors import FatalError
 CONTESTANTS = {
     table.OURS: product.run,
     "bare": reference.run_bare,
+    "workers": reference.run_workers,
     "unsplit": reference.run_unsplit,
     "torch-rpc": partial(reference.run_peer, "torch_rpc"),
     "flower": partial(reference.run_peer, "flower"),
@@ -32,7 +33,10 @@ USUAL = [*CONTESTANTS, "flower:tls", "flare:shareable", "unsplit:free", "splitle
 
 
 def scaled_job(hospitals: int, servers: int, in_flight: int, steps: int) -> Job:
-    """The main job in small: its proportions, its rounds, and whole batches only."""
+    """The main job in small: its proportions, its rounds, and whole batches only.
+
+    A server that has many more hospitals than the main job's has more memory for them.
+    """
     main = load_job(ROOT / "examples/alliance.toml")
     last = len(main.studies) - 1
     sizes = [main.studies[round(i * last / max(1, hospitals - 1))] for i in range(hospitals)]
@@ -40,6 +44,7 @@ def scaled_job(hospitals: int, servers: int, in_flight: int, steps: int) -> Job:
         main,
         studies=tuple(BATCH_STUDIES * max(1, round(steps * s / sum(sizes))) for s in sizes),
         trunk_servers=servers,
+        trunk_memory_mib=main.trunk_memory_mib * max(1, hospitals // (5 * servers)),
         in_flight=in_flight,
         data=replace(main.data, held_out=BATCH_STUDIES),
         training=replace(main.training, round_steps=main.round_steps),

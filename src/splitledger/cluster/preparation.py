@@ -196,5 +196,5 @@ def _credits(job: Job) -> int:
 
 
 def _threads(like_nodes: int) -> int:
-    """Two, so that a long pass holds up no other. Past four, a node's event loop is the limit."""
-    return max(2, min(4, usable_cores() // like_nodes))
+    """Two, so that a long pass holds up no other, or else this node's share of the cores."""
+    return max(2, usable_cores() // like_nodes)
