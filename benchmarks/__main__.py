@@ -23,7 +23,6 @@ from splitledger.errors import FatalError
 CONTESTANTS = {
     table.OURS: product.run,
     "bare": reference.run_bare,
-    "workers": reference.run_workers,
     "unsplit": reference.run_unsplit,
     "torch-rpc": partial(reference.run_peer, "torch_rpc"),
     "flower": partial(reference.run_peer, "flower"),

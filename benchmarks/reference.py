@@ -34,10 +34,6 @@ def run_bare(heat: Heat, words: list[str]) -> Result:
     return _run(heat, sys.executable, "bare", words)
 
 
-def run_workers(heat: Heat, words: list[str]) -> Result:
-    return _run(heat, sys.executable, "workers", words)
-
-
 def run_peer(module: str, heat: Heat, words: list[str]) -> Result:
     return _run(heat, peers_python(), module, words)
 

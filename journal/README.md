@@ -29,6 +29,8 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | speed | we chose | over |
 |---|---|---|
 | [Transport](transport.md) | OpenSSL on our own buffers, and two loops in C | Python's `ssl`; gRPC |
+| [Public TLS](public-tls.md) | one C module on the system's OpenSSL, lent Intel's AES where it is old | private bindings; `ssl`; pyOpenSSL's public calls |
+| [Workers](workers.md) | a large server forks a process for each pass that it computes at once | threads alone |
 | [Long links](long-links.md) | keep to the connection that is up to speed | overlapping uploads; larger buffers |
 | [Memory](memory.md) | keep freed memory, within an allowance | keeping all of it, or none |
 | [Holding](holding.md) | hold the autograd graph | computing it again |

@@ -1,5 +1,7 @@
 # Moving 16 MiB through TLS
 
+This is release 0.1's way. Its calls into private names have since [been replaced](public-tls.md).
+
 **The problem.** At 15af7e8 a step cost 273 ms of processor time, of which 88 were arithmetic. About half
 was the nodes' event loops, moving the step's 16 MiB through TLS. And as all of that was on one thread, no
 server could use more than two or three cores.

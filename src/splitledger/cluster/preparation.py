@@ -181,7 +181,7 @@ def write_node_files(job: Job, run: str, folder: RunFolder, links: Links) -> Non
             members=members,
             listen=links.listens.get(name),
             listen_peer=links.peer_listens.get(name),
-            threads=_threads(len(job.servers if role == "trunk" else job.hospitals)),
+            threads=_threads(job, role),
         )
         if role == "trunk" and not job.pace:
             config = replace(config, credits=min(2 * config.threads, _credits(job)))
@@ -195,6 +195,8 @@ def _credits(job: Job) -> int:
     return math.ceil(_CREDITS_A_CORE * usable_cores() / len(job.servers))
 
 
-def _threads(like_nodes: int) -> int:
-    """Two, so that a long pass holds up no other, or else this node's share of the cores."""
-    return max(2, usable_cores() // like_nodes)
+def _threads(job: Job, role: str) -> int:
+    """Two, so that a long pass holds up no other. Past four, only for a server of many sites."""
+    like_nodes = len(job.servers if role == "trunk" else job.hospitals)
+    most = max(4, len(job.hospitals) // like_nodes)
+    return max(2, min(most, usable_cores() // like_nodes))

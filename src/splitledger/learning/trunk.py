@@ -25,7 +25,7 @@ from splitledger.learning.tensors import (
     split,
     to_wire,
 )
-from splitledger.protocol.models import Buffer, ModelError, NonFiniteError, RoundFacts
+from splitledger.protocol.models import Buffer, ModelError, NonFiniteError, RoundFacts, TrunkPass
 
 
 @contextlib.contextmanager
@@ -62,7 +62,7 @@ class Trunk:
         return encode({n: w + optimisers.kept(tensors, "lead", n) for n, w in weights.items()})
 
     @_users_code()
-    def forward(self, served: bytes, activations: Buffer) -> "_Pass":
+    def forward(self, served: bytes, activations: Buffer) -> TrunkPass:
         return _Pass(self._network, self._weights(served), activations)
 
     @_users_code()

@@ -25,6 +25,7 @@ from splitledger.storage.files import PartFiles
 from splitledger.storage.ownership import own_records
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.upkeep import keep_up
+from splitledger.trunk.forks import MOST_THREADS, ForkedTrunk
 from splitledger.trunk.server import ServerPorts, TrunkServer
 
 log = logging.getLogger(__name__)
@@ -45,12 +46,15 @@ async def run_server(config: NodeConfig) -> None:
     check_network(job)
     check_budget(job, Path(config.job))
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
-    model = Trunk(job, credentials.starting_weights())
+    start, is_large = credentials.starting_weights(), config.threads > MOST_THREADS
+    model = ForkedTrunk(job, start, config.threads) if is_large else Trunk(job, start)
     authority = Certificate.read(credentials.edge_authority).der
     terms = replace(own_terms(job, digest(model.initial_state())), authority=authority)
     members = [member.client for member in config.members.values()]
     random.shuffle(members)  # so that the servers spread over them
-    passes = PassWorkers(config.threads, (job.trunk_memory_mib << 20) * 3 // 4)
+    # A thread that waits for a busy fork must not keep work from an idle one.
+    threads = config.threads * (2 if is_large else 1)
+    passes = PassWorkers(threads, (job.trunk_memory_mib << 20) * 3 // 4)
     rounds = ThreadWorkers(2, "rounds")
     log.info("starting in run %s, on %s", config.run, config.listen)
 

@@ -1,0 +1,49 @@
+# One server on many cores
+
+**The problem.** One server with 32 cores should serve 80% of what eight with four each do. We thought that
+its event loop filled first. But with `threads = 32` it did not finish 2,000 steps in the 70 s that we gave
+it, where eight servers took 43 s with their start. Passes at the usual niceness changed nothing, and nor did
+cores of its own.
+
+**The decision.** A server with more than four `threads` forks as many processes, which compute its passes
+(`trunk/forks.py`). Connections, the budget and the lease stay with its one event loop.
+
+## What fills first
+
+A prototype (04a2c31, `python -m benchmarks workers workers:threads --servers 1 --seconds 8`) had no event
+loop, ledger or disk. Each worker received, computed and sent on one thread, into a buffer made once. One run
+each, on 32 AMD threads with 40 hospitals:
+
+| one server's workers are | steps/s | the server's CPU ms a step | of which in the kernel |
+|---|---|---|---|
+| threads | 31.7 | 153 | 82 |
+| processes, each with a trunk of its own | 190.3 | 95 | 12 |
+
+So it is not the loop. It is not the time for which Python's lock is held either, but how often it changes
+hands. PyTorch lets go of it for every operation, and whenever it frees a tensor. With eight threads `perf`
+counted 580 context switches a step, nearly all in `take_gil`.
+
+## Forks
+
+The prototype's workers own their connections. Real ones would then each need the versions, the budget, the
+lease and the replicas, which is to be a server. So only the arithmetic moved, behind `TrunkModel`, at the price
+of copying 16 MiB into shared memory and 16 MiB back.
+
+On eight cores that others used too, with 10 hospitals, 700 steps, two runs each in turn:
+
+| | steady steps/s |
+|---|---|
+| one server, 8 threads | 19.7, 17.0 |
+| two servers, 4 threads each | 28.2, 34.3 |
+| **one server, 8 forks** | 40.8, 29.1 |
+
+A lone server sends no replicas, which favours it. These forks had one pool of slots, and trimmed their heaps
+so often that a pass spent 17 ms in the kernel. With slots of their own and twice the allowance it is 3.
+
+## What it costs
+
+Memory: with eight forks the processes came to 992 MiB together (PSS), where eight threads had a peak RSS of
+about 840. A server's reported RSS is that of its first process alone. A fork that is killed stops the server, as
+a thread would. With four threads or fewer, as in the main job, nothing changes.
+
+The event loop is the next limit. It took 11 ms a step here.

@@ -1,0 +1,174 @@
+"""Computes a large server's passes in forked processes, each with an interpreter of its own.
+
+PyTorch hands over Python's lock for every tensor, some hundreds of times a pass, and with more than
+a few threads those hand-overs are all that a process does (journal/workers.md). So here a thread
+only passes the work on and waits. The activations, and then their gradient, lie in a *slot* of
+memory that one fork shares with the server. A pass goes backward in the fork that went forward.
+"""
+
+import collections
+import contextlib
+import mmap
+import os
+import signal
+import socket
+import threading
+import weakref
+from pathlib import Path
+from typing import NoReturn, TypeVar
+
+import msgspec
+import numpy as np
+
+from splitledger.config.job import BATCH_STUDIES, Job
+from splitledger.errors import FatalError
+from splitledger.heap import Heap
+from splitledger.learning.trunk import Trunk
+from splitledger.process import PASS_NICENESS, dying_with_us
+from splitledger.protocol.models import Buffer, ModelError, NonFiniteError, TrunkPass
+
+MOST_THREADS = 4  # that can share an interpreter to any profit
+_SLOTS = 4  # of each fork. With none free, a pass is computed by the server itself
+_ERRORS = {error.__name__: error for error in (ModelError, NonFiniteError)}
+
+T = TypeVar("T")
+
+
+class _Order(msgspec.Struct, array_like=True):
+    start: int  # of the slot
+    size_bytes: int
+    is_forward: bool
+    data: bytes  # the features' gradient, or the weights unless they are the fork's last
+    ended: list[int]  # slots whose passes are over, whether or not they went backward
+
+
+class _Answer(msgspec.Struct, array_like=True):
+    data: bytes  # the features, the trunk's gradient, or what went wrong
+    gradient_norm: float = 0.0
+    error: str = ""
+
+
+class _Fork:
+    def __init__(self, line: socket.socket, memory: memoryview) -> None:
+        self.memory = memory
+        # The last to be freed is the next to be used, so the others' pages are never touched.
+        self.free = list(range(0, len(memory), len(memory) // _SLOTS))
+        self._ended: collections.deque[int] = collections.deque()
+        self._line, self._lock, self._served = line, threading.Lock(), b""
+
+    def release(self, start: int) -> None:
+        """Any thread may come here at any moment, so it takes no lock."""
+        self._ended.append(start)
+        self.free.append(start)
+
+    def ask(self, start: int, size_bytes: int, is_forward: bool, data: bytes) -> _Answer:
+        with self._lock:
+            if is_forward:
+                data, self._served = b"" if data is self._served else data, data
+            ended = [self._ended.popleft() for _ in range(len(self._ended))]
+            try:
+                _send(self._line, _Order(start, size_bytes, is_forward, data, ended))
+                answer = _receive(self._line, _Answer)
+            except (OSError, MemoryError) as error:
+                self._line.close()  # or the next pass could be given this one's answer
+                raise FatalError(
+                    f"A process that computes passes is lost ({error!r}). "
+                    "Start this server again, with fewer `threads` if memory is short."
+                ) from None
+        if answer.error:
+            raise _ERRORS[answer.error](answer.data.decode())
+        return answer
+
+
+class ForkedTrunk(Trunk):
+    """Make it before any thread starts or any folder is locked."""
+
+    def __init__(self, job: Job, start: bytes | None, forks: int) -> None:
+        super().__init__(job, start)
+        pages = -(-BATCH_STUDIES * self.cut.activation_bytes // mmap.PAGESIZE)
+        self._slot_bytes = pages * mmap.PAGESIZE
+        self._choosing = threading.Lock()
+        self._forks = [self._fork((job.trunk_memory_mib << 20) // forks) for _ in range(forks)]
+
+    def forward(self, served: bytes, activations: Buffer) -> TrunkPass:
+        with self._choosing:
+            fork = max(self._forks, key=lambda each: len(each.free))
+            start = fork.free.pop() if fork.free and len(activations) <= self._slot_bytes else None
+        if start is None:
+            return super().forward(served, activations)
+        slot = np.frombuffer(fork.memory, np.uint8, len(activations), start)
+        weakref.finalize(slot, fork.release, start)
+        slot[:] = np.frombuffer(activations, np.uint8)
+        return _ForkedPass(fork, start, slot.data, served)
+
+    def _fork(self, allowance_bytes: int) -> _Fork:
+        (ours, theirs), die_with_us = socket.socketpair(), dying_with_us()
+        memory = memoryview(mmap.mmap(-1, _SLOTS * self._slot_bytes))
+        if os.fork():
+            theirs.close()
+            return _Fork(ours, memory)
+        with contextlib.suppress(BaseException):
+            die_with_us()
+            signal.signal(signal.SIGINT, signal.SIG_IGN)
+            os.nice(PASS_NICENESS)
+            with contextlib.suppress(OSError):
+                Path("/proc/self/comm").write_text("passes")  # for `top`
+            self._serve(theirs, memory, Heap(allowance_bytes))
+        os._exit(1)
+
+    def _serve(self, line: socket.socket, memory: memoryview, heap: Heap) -> NoReturn:
+        passes: dict[int, TrunkPass] = {}
+        served = b""
+        while True:
+            order = _receive(line, _Order)
+            for start in order.ended:
+                passes.pop(start, None)
+            heap.trim_if_large()
+            slot = memory[order.start : order.start + order.size_bytes]
+            try:
+                if order.is_forward:
+                    served = order.data or served
+                    passes[order.start] = super().forward(served, slot)
+                    answer = _Answer(passes[order.start].features)
+                else:
+                    answer = _go_backward(passes.pop(order.start), order.data, slot)
+            except (ModelError, NonFiniteError) as error:
+                answer = _Answer(str(error).encode(errors="replace"), error=type(error).__name__)
+            _send(line, answer)
+
+
+class _ForkedPass:
+    """Its slot is free again once this and the gradient that it returns are both gone."""
+
+    def __init__(self, fork: _Fork, start: int, slot: memoryview, served: bytes) -> None:
+        self._fork, self._start, self._slot = fork, start, slot
+        self.features = fork.ask(start, len(slot), True, served).data
+        self.gradient_norm = 0.0
+
+    def backward(self, feature_gradient: Buffer) -> tuple[memoryview, bytes]:
+        answer = self._fork.ask(self._start, len(self._slot), False, bytes(feature_gradient))
+        self.gradient_norm = answer.gradient_norm
+        return self._slot, answer.data
+
+
+def _go_backward(trunk_pass: TrunkPass, feature_gradient: bytes, slot: memoryview) -> _Answer:
+    slot[:], gradient = trunk_pass.backward(np.frombuffer(feature_gradient, np.uint8).copy().data)
+    return _Answer(gradient, trunk_pass.gradient_norm)
+
+
+def _send(line: socket.socket, message: _Order | _Answer) -> None:
+    body = msgspec.msgpack.encode(message)
+    line.sendall(len(body).to_bytes(8) + body)
+
+
+def _receive(line: socket.socket, kind: type[T]) -> T:
+    return msgspec.msgpack.decode(_read(line, int.from_bytes(_read(line, 8))), type=kind)
+
+
+def _read(line: socket.socket, size: int) -> bytes:
+    data = b""
+    while len(data) < size:
+        if not (more := line.recv(size - len(data), socket.MSG_WAITALL)):
+            raise ConnectionError("it has ended")
+        data += more
+    return data

@@ -1,0 +1,66 @@
+"""A large server's passes, which other processes compute."""
+
+import os
+import signal
+from collections.abc import Iterator
+
+import numpy as np
+import psutil
+import pytest
+
+from splitledger.config.job import Job
+from splitledger.errors import FatalError
+from splitledger.learning.trunk import Trunk
+from splitledger.protocol.models import NonFiniteError
+from splitledger.trunk.forks import ForkedTrunk
+
+JOB = Job(studies=(32,))
+
+
+@pytest.fixture
+def forks() -> Iterator[tuple[ForkedTrunk, list[psutil.Process]]]:
+    others = set(psutil.Process().children())
+    trunk = ForkedTrunk(JOB, None, forks=2)
+    processes = list(set(psutil.Process().children()) - others)
+    yield trunk, processes
+    for process in processes:
+        process.kill()
+        process.wait()
+
+
+def floats(size_bytes: int, seed: int) -> memoryview:
+    return np.random.default_rng(seed).random(size_bytes // 4, np.float32).data.cast("B")
+
+
+def side_by_side(trunk: Trunk, count: int) -> list[tuple[bytes, bytes, bytes, float]]:
+    """On two versions by turns. All go forward, then backward, and only then is any result read."""
+    first = trunk.served(trunk.initial_state())
+    versions = first, first[:-4] + np.float32(0.5).tobytes()
+    passes = [
+        trunk.forward(versions[seed % 3 % 2], floats(2 * trunk.cut.activation_bytes, seed))
+        for seed in range(count)
+    ]
+    results = [
+        (each.features, *each.backward(floats(len(each.features), 0)), each.gradient_norm)
+        for each in reversed(passes)
+    ]
+    del passes
+    trunk.forward(first, floats(2 * trunk.cut.activation_bytes, count))
+    return [(features, bytes(view), *rest) for features, view, *rest in results]
+
+
+def test_they_give_the_same_bits_as_threads_also_when_the_slots_run_out(forks) -> None:
+    assert side_by_side(forks[0], 11) == side_by_side(Trunk(JOB), 11)
+
+
+def test_a_pass_that_fails_or_is_dropped_leaves_its_slot_and_a_lost_fork_is_told(forks) -> None:
+    trunk, processes = forks
+    served, size_bytes = trunk.served(trunk.initial_state()), trunk.cut.activation_bytes
+    for seed in range(10):
+        trunk.forward(served, floats(size_bytes, seed))
+        with pytest.raises(NonFiniteError, match="activations"):
+            trunk.forward(served, memoryview(bytearray(b"\xff" * size_bytes)))
+    for process in processes:
+        os.kill(process.pid, signal.SIGKILL)
+    with pytest.raises(FatalError, match="is lost"):  # without a slot it would not have been asked
+        trunk.forward(served, floats(size_bytes, 0))
