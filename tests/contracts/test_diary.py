@@ -230,3 +230,13 @@ def test_a_start_that_fails_does_not_lock_the_next_one_out(tmp_path, monkeypatch
         patch.setattr(os, "open", short_of_descriptors)
         DiaryFiles(tmp_path, history, Waits())
     DiaryFiles(tmp_path, history, Waits()).close()
+
+
+def test_a_join_names_only_the_steps_of_the_self_that_it_fences(tmp_path: Path) -> None:
+    async def live() -> None:
+        async with started(tmp_path) as history:
+            history.submitted(step(0))
+            history.submitted(later := step(0, incarnation=2))
+            assert history.left_open(2) == (later,)
+
+    asyncio.run(live())

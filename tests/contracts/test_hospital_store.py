@@ -2,7 +2,7 @@
 
 from unittest import mock
 
-from splitledger.hospital.store import Store
+from splitledger.hospital.store import CHECKPOINT_FACTS, Store
 from splitledger.protocol.steps import StepId
 from tests.contracts.benches import Bench, on_both
 
@@ -34,3 +34,62 @@ async def test_going_back_for_a_snapshot_leaves_the_checkpoint(bench: Bench) -> 
         assert store.state.states == [b"first"]
         await store.checkpoint(1)
     assert store.state.states == store_on(bench).state.states == [b"present"]
+
+
+def save_of(store: Store, step: StepId, gradient: bytes) -> mock.Mock:
+    return mock.Mock(step=mock.Mock(id=step), private_digest=store.digest(gradient))
+
+
+@on_both
+async def test_only_the_very_gradient_that_was_saved_is_found(bench: Bench) -> None:
+    store, step = store_on(bench), StepId("hospital-0", 1, 0)
+    await store.record(step, b"gradient")
+    assert store.gradient(save_of(store, step, b"another")) is None
+
+
+@on_both
+async def test_a_checkpoint_drops_the_gradients_of_decided_steps_and_no_others(
+    bench: Bench,
+) -> None:
+    store, steps = store_on(bench), [StepId("hospital-0", *at) for at in [(1, 9), (2, 0), (2, 1)]]
+
+    def kept() -> list[bool]:
+        return [bool(store.gradient(save_of(store, step, b"gradient"))) for step in steps]
+
+    for step in steps:
+        await store.record(step, b"gradient")
+    with store.rewound(0):
+        store.state.incarnation = 3
+        await store.checkpoint(0)
+    assert kept() == [True, True, True]
+    store.state.incarnation, store.state.sequence = 2, 1
+    await store.checkpoint()
+    assert kept() == [False, False, True]
+
+
+@on_both
+async def test_a_checkpoint_is_due_every_so_many_facts_but_not_while_rewound(bench: Bench) -> None:
+    def is_due_at(heard: int) -> bool:
+        store.state.heard = heard
+        return store.is_checkpoint_due
+
+    store = store_on(bench)
+    assert is_due_at(CHECKPOINT_FACTS)
+    await store.checkpoint()
+    with store.rewound(0):
+        assert not is_due_at(CHECKPOINT_FACTS)
+        await store.checkpoint(0)
+        store.state.heard = 1
+        await store.checkpoint(1)
+    assert [is_due_at(2 * CHECKPOINT_FACTS + more) for more in (-1, 0)] == [False, True]
+
+
+@on_both
+async def test_it_knows_which_marker_it_wrote_last(bench: Bench) -> None:
+    store = store_on(bench)
+    assert store.last_marker == -1
+    await store.checkpoint(3)
+    await store.checkpoint()
+    assert store.last_marker == 3
+    with store.rewound(3):
+        assert store.last_marker == -1

@@ -1,16 +1,19 @@
 """What becomes of gradients in their slots, when writes tear, syncs fail and bits flip."""
 
 import asyncio
+import contextlib
 import errno
 import os
 import time
 from pathlib import Path
 from unittest import mock
 
+import psutil
 import pytest
 
 from splitledger.protocol.steps import Blob, digest
 from splitledger.storage.blobs import BlobFiles, blob_folder
+from splitledger.storage.files import make_folder
 from splitledger.storage.slots import HEADER_BYTES, MOST_FREE_SLOTS, slot_paths
 from tests.contracts.benches import RealBench, on_real
 
@@ -110,6 +113,16 @@ def test_of_two_slots_with_one_gradient_the_whole_one_is_read(tmp_path: Path, sp
     RealBench(tmp_path).run(test)
 
 
+@on_real
+async def test_of_three_slots_with_one_gradient_the_whole_one_is_read(bench: RealBench) -> None:
+    await bench.blobs().write(OLD, OLD_DATA)
+    [path] = slots_of(bench)
+    whole = path.read_bytes()
+    for number, content in enumerate([whole[:-1], whole, whole[:-1]]):
+        path.with_name(f"gradient.{number}.slot").write_bytes(content)
+    assert await bench.blobs().read(OLD) == OLD_DATA
+
+
 @pytest.mark.parametrize("at", [3, HEADER_BYTES + 3])
 def test_a_damaged_slot_is_not_written_over(tmp_path: Path, at: int) -> None:
     async def test(bench: RealBench) -> None:
@@ -147,3 +160,24 @@ async def test_no_write_lands_after_closing(bench: RealBench) -> None:
         files.close()
         assert bench.blobs().held() == [OLD]
         await writing
+
+
+@on_real
+async def test_free_slots_are_used_up_before_a_new_one_is_made(bench: RealBench) -> None:
+    (make_folder(blob_folder(bench.folder)) / "gradient.0.slot").touch()
+    (blob_folder(bench.folder) / "gradient.1.slot").write_bytes(bytes(HEADER_BYTES))
+    blobs, many = bench.blobs(), dict(map(gradient, range(3)))
+    descriptors = psutil.Process().num_fds()
+    for _ in range(2):
+        for blob, data in many.items():
+            await blobs.write(blob, data)
+        for blob in many:
+            await blobs.drop([blob])
+    assert len(slots_of(bench)) == 3
+    assert psutil.Process().num_fds() <= descriptors
+
+
+@on_real
+async def test_a_gradient_that_is_in_no_slot_cannot_be_read(bench: RealBench) -> None:
+    with contextlib.closing(BlobFiles(bench.folder)) as files, pytest.raises(OSError):
+        await files.read(OLD)

@@ -9,7 +9,7 @@ import pytest
 
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.steps import Blob, digest
-from splitledger.storage.blobs import blob_path
+from splitledger.storage.blobs import BlobStore, blob_folder, blob_path
 from splitledger.storage.records import RecordReader, records_path, set_aside
 from tests.clusters import without_descriptors
 from tests.contracts.benches import Bench, RealBench, on_both, on_real
@@ -162,3 +162,27 @@ async def test_a_part_waits_out_a_full_disk(bench: RealBench) -> None:
     with mock.patch("os.fsync", side_effect=[OSError(errno.ENOSPC, "full"), None, None]):
         await parts.write(0, DATA)
     assert await parts.read(0) == DATA
+
+
+@on_real
+async def test_a_start_syncs_what_it_finds_and_takes_only_blobs_for_blobs(bench: RealBench) -> None:
+    await bench.blobs().write(BLOB, DATA)
+    await bench.blobs().write(gradient := Blob("gradient", "hospital-0_1_0", digest(DATA)), DATA)
+    folder, content = blob_folder(bench.folder), digest(DATA).hex()
+    strays = ["sum.2.%s.old", "sum.two.%s.safetensors", "gradient.2.%s.safetensors"]
+    for name in [*strays, "sum.2.%s.draft"]:
+        (folder / (name % content)).write_bytes(DATA)
+    with mock.patch("os.fsync") as sync_names, mock.patch("os.fdatasync") as sync_slot:
+        assert bench.blobs().held() == [BLOB, gradient]
+    assert sync_names.call_count == sync_slot.call_count == 1
+    assert len(list(folder.iterdir())) == 2 + len(strays)
+
+
+@on_real
+async def test_a_blob_that_is_dropped_while_it_is_read_stays_dropped(_: RealBench) -> None:
+    for data in DATA, b"garbled":
+        medium = mock.Mock(found=lambda: [BLOB], remove=mock.AsyncMock())
+        medium.read = lambda _, data=data: asyncio.sleep(0.01, (data, digest(data)))
+        blobs = BlobStore(medium)
+        await asyncio.gather(blobs.read(BLOB), blobs.drop([BLOB]))
+        assert (blobs.held(), blobs.doubts(BLOB), await blobs.read(BLOB)) == ([], False, None)

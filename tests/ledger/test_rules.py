@@ -186,3 +186,51 @@ def test_a_later_cluster_supersedes_only_a_copy_whose_entries_it_has() -> None:
     assert not copy("abd", "xy").supersedes(copy("abc", "x"))
     assert not copy("aaaa", "xy", trimmed=2).supersedes(copy("aa", "x", trimmed=1))
     assert not copy("abc", "xy").supersedes(copy("ab", "xz"))
+
+
+def test_a_copy_supersedes_its_equal_and_none_whose_start_it_has_trimmed() -> None:
+    assert copy("ab").supersedes(copy("ab"))
+    assert copy("abc", "xy").supersedes(copy("ab", "x"))
+    assert not copy("aaaaa", "xy", trimmed=2).supersedes(copy("a", "x"))
+
+
+def test_a_copy_that_is_unreadable_or_was_carried_over_does_not_vouch_for_a_successor() -> None:
+    moved = [replace(seen("a"), moves={"ledger-1": Move("ledger-1", 1, "a:1", "a:2")})] * 4
+    for disk in UNREADABLE, replace(copy("a"), is_from_elsewhere=True):
+        assert isinstance(verdict([copy("a"), disk], *moved), Wait)
+
+
+def test_an_unreadable_copy_is_never_bootstrapped_from() -> None:
+    spoilt = replace(copy("ab"), is_readable=False)
+    assert verdict([copy("a"), spoilt], *[seen("a")] * 4) == BootstrapFrom(copy("a"))
+
+
+def test_three_members_need_only_as_much_as_the_log_is_known_to_have_reached() -> None:
+    assert verdict([copy("ab")] * 3, seen("a"), seen("a"), reached=2) == BootstrapFrom(copy("ab"))
+    assert isinstance(verdict([None] * 3, *[seen("ab")] * 4, reached=2), Fetch)
+
+
+def test_a_server_that_is_behind_the_trimming_does_not_stand_in_the_way() -> None:
+    disk, marks = copy("abcd", trimmed=2), [seen("a"), *[seen("abcd")] * 3]
+    assert verdict([disk, None], *marks) == BootstrapFrom(disk)
+    assert not has_gap(2, dict(zip(SERVERS, marks, strict=True)), SERVERS, reached=0)
+
+
+def test_no_gap_is_filled_from_a_copy_that_begins_beyond_every_server() -> None:
+    disks = {"ledger-0": [copy("abcd", trimmed=2)], "ledger-1": [], "ledger-2": []}
+    assert isinstance(decide(disks, dict.fromkeys(SERVERS, seen("a")), SERVERS), Fetch)
+
+
+def test_with_no_server_to_hear_the_members_wait() -> None:
+    disks = {f"ledger-{index}": [copy("a")] for index in range(3)}
+    assert decide(disks, {}, []) == Wait("a server to say how far the log had come")
+
+
+def test_nothing_is_given_up_while_a_server_that_is_being_retired_may_yet_answer() -> None:
+    asked = replace(seen("a"), retiring=("trunk-3",))
+    assert isinstance(verdict([copy("a")] * 3, *[asked] * 3, reached=2), Wait)
+
+
+def test_a_fetch_that_is_out_of_date_is_made_again() -> None:
+    disks, marks = {"ledger-0": [], "ledger-1": []}, dict.fromkeys(SERVERS, seen("ab"))
+    assert isinstance(decide(disks, marks, SERVERS, [copy("abcd", trimmed=3)]), Fetch)

@@ -85,3 +85,8 @@ def test_pruning_keeps_what_later_steps_read_and_refuses_older_reads(
     land(state, Part(0, B, 1, DIGEST), Prune(0))
     assert state.pruned == 1
     assert land(state, save(late := step(0, hospital=B))) == [Refused(late, "pruned")]
+
+
+def test_the_newest_server_takes_its_share_from_those_added_before_it_too() -> None:
+    roster = Roster({f"trunk-{index}": Place() for index in range(4)}, 1)
+    assert [roster.first_for(number) for number in range(7)] == [3, 0, 1, 2, 3, 0, 2]

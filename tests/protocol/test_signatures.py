@@ -1,6 +1,10 @@
 """Whoever has a server's key can write any entry. None counts in a hospital's name."""
 
 import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import Encoding
 from msgspec.structs import replace
 
 from splitledger.errors import FatalError
@@ -17,7 +21,7 @@ from splitledger.protocol.entries import (
     Voucher,
 )
 from splitledger.protocol.messages import Ask
-from splitledger.protocol.signatures import Signer
+from splitledger.protocol.signatures import Signer, vouches_for
 from splitledger.protocol.state import State
 from tests.protocol.scripts import DIGEST, A, B, kinds, land, prepare, save, sealed, step
 from tests.signing import certificate_of, honest, key_of, secret_of, signer_of, voucher_of
@@ -99,3 +103,19 @@ def test_once_it_has_joined_not_even_its_certificate_changes_its_key(state: Stat
 def test_no_server_serves_a_run_that_was_begun_under_another_authority(authority: bytes) -> None:
     with pytest.raises(FatalError, match="another authority"):
         Begin("job", "numerics", authority=authority).require(honest(Begin("job", "numerics")))
+
+
+def test_a_certificate_with_another_kind_of_key_vouches_for_nothing() -> None:
+    true = x509.load_der_x509_certificate(certificate_of(C))
+    key, day = Ed25519PrivateKey.generate().public_key(), true.not_valid_before_utc
+    draft = x509.CertificateBuilder(true.issuer, true.subject, key, 1, day, day)
+    certificate = draft.sign(key_of("edge"), hashes.SHA256()).public_bytes(Encoding.DER)
+    assert not vouches_for(C, replace(voucher_of(C), certificate=certificate), None)
+
+
+def test_a_hospital_knows_its_own_voucher_and_signature_again() -> None:
+    signer = signer_of(A)
+    assert signer.voucher(certificate_of(A), key_of(A)) == voucher_of(A)
+    assert vouches_for(A, voucher_of(A), authority=None)
+    assert signer.has_signed(prepare(step(0)))
+    assert not signer.has_signed(THIEF.signed(prepare(step(0))))

@@ -1,0 +1,25 @@
+"""Who may begin which conversation with a trunk server."""
+
+import pytest
+
+from splitledger.protocol.messages import Fetch, Message, Probe, Store
+from splitledger.protocol.rights import may_open
+from splitledger.protocol.steps import Blob
+from tests.protocol.scripts import DIGEST, step
+
+CALLERS = ["hospital-0", "trunk-0", "ledger-0", "operator"]
+GRADIENT, SUM = Blob.gradient(step(0).id, DIGEST), Blob("sum", "1", DIGEST)
+
+
+@pytest.mark.parametrize(
+    ("opening", "callers"),
+    [
+        (Probe(0), CALLERS),
+        (Fetch(SUM), ["trunk-0", "operator"]),
+        (Fetch(GRADIENT), ["trunk-0"]),
+        (Store(GRADIENT), ["trunk-0"]),
+        (Store(Blob("sum", "one", DIGEST)), []),
+    ],
+)
+def test_who_may_open(opening: Message, callers: list[str]) -> None:
+    assert [name for name in CALLERS if may_open(name, opening)] == callers

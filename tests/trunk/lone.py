@@ -1,0 +1,155 @@
+"""One server's parts, in virtual time, with the ledger and the other servers played by the test.
+
+The simulator shows that the whole keeps its promises. Here each guard is met alone, also those
+that another would cover for, and those that only a fault beyond the model reaches.
+"""
+
+import asyncio
+import collections
+import contextlib
+import functools
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
+from typing import Any
+from unittest import mock
+
+from splitledger.concurrency import Signal, Waits
+from splitledger.config.job import Job
+from splitledger.protocol.entries import Begin, Entry, Join, encode
+from splitledger.protocol.messages import Fetch, FetchLog, Health, Heartbeat, Log, Store
+from splitledger.protocol.ports import LedgerUnavailableError, LinkError, TrimmedError
+from splitledger.protocol.steps import Blob, first_chain_hash, next_chain_hash
+from splitledger.storage.blobs import BlobStore
+from splitledger.trunk.log.archive import Archive
+from splitledger.trunk.log.reader import LogReader
+from splitledger.trunk.membership.peers import Peers
+from splitledger.trunk.replicas.placement import Replicas
+from tests.protocol.scripts import DIGEST, A, B
+from tests.signing import honest
+from tests.simulation.disk import Disk, FakeBlobFiles, FakeParts, FakeRecords
+from tests.simulation.world import Process, World
+
+JOB = Job(studies=(32_000, 64), trunk_servers=5)
+TERMS = honest(Begin("job", "numerics"))
+OPENING = TERMS, Join(A, 1, DIGEST, ()), Join(B, 1, DIGEST, ())
+T0, T1, T2, T3, T4 = JOB.servers
+
+
+def encoded(*entries: Entry) -> list[bytes]:
+    return [encode(honest(entry)) for entry in entries]
+
+
+def chain_hash_of(entries: list[bytes]) -> bytes:
+    return functools.reduce(next_chain_hash, entries, first_chain_hash("run"))
+
+
+class ScriptedLedger:
+    def __init__(self) -> None:
+        self.entries = encoded(*OPENING)
+        self.trimmed = 0
+        self.is_down = False
+        self.changed = Signal()
+        self.fence, self.learn, self.trim = mock.Mock(), mock.Mock(), mock.AsyncMock()
+
+    async def append(self, proposal: bytes) -> int:
+        await asyncio.sleep(0.01)
+        if self.is_down:
+            raise LedgerUnavailableError
+        self.entries.append(proposal)
+        self.changed.notify()
+        return len(self.entries)
+
+    async def follow(self, after: int) -> AsyncIterator[list[bytes]]:
+        if after < self.trimmed:
+            raise TrimmedError(self.trimmed)
+        while True:
+            await self.changed.until(lambda at=after: len(self.entries) > at)
+            after += 1
+            yield [self.entries[after - 1]]
+
+
+class Other:
+    """Another server, and the channel to it."""
+
+    def __init__(self) -> None:
+        self.blobs: dict[Blob, bytes] = {}
+        self.log: list[bytes] = []
+        self.delay_s = 0.01
+        self.is_down = False
+        self.asked: list[Store | Fetch | FetchLog] = []
+
+    async def send(self, message: Store | Fetch | FetchLog, payload: bytes = b"") -> None:
+        self.asked.append(message)
+        await asyncio.sleep(self.delay_s)
+        if self.is_down:
+            raise LinkError("it is down")
+        if isinstance(message, Store):
+            self.blobs[message.blob] = payload
+
+    async def receive(self, expected: type) -> Log | None:
+        if expected is Log:
+            return Log(self.log[self.asked[-1].after :], chain_hash_of(self.log))
+        return None
+
+    async def receive_payload(self) -> bytes:
+        return self.blobs.get(self.asked[-1].blob, b"")
+
+
+class Lone:
+    def __init__(self, process: Process, name: str = T0, job: Job = JOB) -> None:
+        self.process, self.job = process, job
+        self.disk = Disk(process.world, sync_s=0.001)
+        self.records = FakeRecords(process, self.disk)
+        self.blobs = BlobStore(FakeBlobFiles(process, self.disk))
+        self.parts = FakeParts(process, self.disk)
+        self.ledger = ScriptedLedger()
+        self.others: dict[str, Other] = collections.defaultdict(Other)
+        self.network = mock.Mock(servers=job.servers)
+        self.network.dial = lambda peer: contextlib.nullcontext(self.others[peer])
+        self.archive = self.reopened()
+        self.state = self.archive.state
+        self.peers = Peers(name, self.state.roster, self.network)
+        self.reader = LogReader(TERMS, self.archive, self.peers, self.ledger, self.network, Waits())
+        self.replicas = Replicas(self.peers, self.blobs, self.network, Waits())
+        self.hears_of(*job.servers)
+
+    def reopened(self) -> Archive:
+        return Archive(self.job, "run", self.records)
+
+    def hears_of(self, *live: str, durable: int = 0) -> None:
+        healths = dict.fromkeys(live, Health(durable, True))
+        self.peers.note(T0, Heartbeat(True, healths, (0, b""), {}, ()))
+
+    def reads(self, *entries: Entry) -> None:
+        self.archive.extend(encoded(*entries))
+
+    def hears_all_is_replicated(self) -> None:
+        self.archive.note_replicated(T1, self.state.position, self.state.chain_hash)
+
+    def holders(self, blob: Blob) -> list[str]:
+        here = [self.peers.name] if self.blobs.holds(blob) else []
+        return sorted(here + [name for name, other in self.others.items() if blob in other.blobs])
+
+    async def follows_the_ledger(self) -> asyncio.Task[None]:
+        await started(self.archive.keep_writing(lambda: None))
+        return await started(self.reader.run())
+
+
+async def started(work: Coroutine[Any, Any, Any], after_s: float = 0.2) -> asyncio.Task[Any]:
+    task = asyncio.create_task(work)
+    await asyncio.sleep(after_s)
+    return task
+
+
+def alone(test: Callable[[Lone], Awaitable[None]]) -> Callable[[], None]:
+    def run() -> None:
+        async def story() -> None:
+            await test(Lone(process))
+
+        world = World(0)
+        process = Process(world, T0)
+        task = process.create_task(story())
+        world.run(lambda: task.done() or world.now_s > 10_000)
+        process.unwind()
+        task.result()
+
+    return run

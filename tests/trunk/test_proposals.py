@@ -1,0 +1,68 @@
+"""What a server proposes for a step that it has granted."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from splitledger.concurrency import now_s
+from splitledger.config.timing import PROPOSE_AGAIN_S
+from splitledger.protocol import points
+from splitledger.protocol.entries import Join, Refuse, Seal
+from splitledger.protocol.lease import Lease
+from splitledger.protocol.messages import Ask
+from splitledger.protocol.ports import DeclinedError
+from splitledger.trunk.passes.proposals import Proposals
+from tests.protocol.scripts import DIGEST, A, prepare, step
+from tests.signing import honest, signer_of
+from tests.trunk.lone import OPENING, Lone, alone
+
+
+def opened(server: Lone, hand_in: mock.Mock, *sequences: int) -> Proposals:
+    server.reads(*OPENING)
+    proposals = Proposals(server.archive, server.reader, hand_in, asyncio)
+    for sequence in sequences:
+        proposals.open(signer_of(A).signed(Ask(step(sequence), 0)))
+    return proposals
+
+
+@alone
+async def test_an_id_is_granted_once_and_only_while_the_log_has_it_open(server: Lone) -> None:
+    proposals = opened(server, mock.Mock(), 1)
+    server.reads(Refuse(step(0), "no-room"))
+    for sequence in 0, 1:
+        with pytest.raises(DeclinedError, match="fenced"):
+            proposals.open(Ask(step(sequence), 0))
+
+
+@alone
+async def test_a_step_is_refused_in_its_turn_and_is_open_until_then(server: Lone) -> None:
+    proposals = opened(server, mock.Mock(), 0, 1, 3)
+    await server.follows_the_ledger()
+    for sequence in 3, 1, 0:
+        proposals.refuse(step(sequence), "hospital-lost")
+        await asyncio.sleep(1)
+    assert sum(b"Refuse" in entry for entry in server.ledger.entries) == server.state.refused == 2
+    assert proposals.has_open
+    await server.reader.propose(honest(Join(A, 2, DIGEST, ())))
+    await asyncio.sleep(0.1)
+    assert not proposals.has_open
+
+
+@alone
+async def test_a_save_and_its_seal_are_handed_in_until_they_are_read(server: Lone) -> None:
+    proposals, save = opened(server, hand_in := mock.Mock(), 0), prepare(step(0))
+    with mock.patch.object(points, "observers", [reached := mock.Mock()]):
+        proposals.save(Lease(step(0), now_s() + 10), save)
+        await asyncio.sleep(1.5 * PROPOSE_AGAIN_S)
+        server.reads(save)
+        await asyncio.sleep(0.01)
+        first, second, seal = (call.args[0] for call in hand_in.call_args_list)
+        assert first == second == save and isinstance(seal, Seal)
+        server.reads(seal)
+        await asyncio.sleep(0.01)
+    assert (server.state.saved, proposals.has_open) == (1, False)
+    assert [call.args[0] for call in reached.call_args_list] == [
+        *["trunk.proposed"] * 3,
+        "trunk.decided",
+    ]

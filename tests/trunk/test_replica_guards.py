@@ -1,0 +1,312 @@
+"""Where a server puts replicas, which it fetches for itself, and when it may delete one."""
+
+import asyncio
+from unittest import mock
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from splitledger.concurrency import Waits, now_s
+from splitledger.config.job import Job
+from splitledger.config.timing import ABSENT_S, SCRUB_S, SLOW_S
+from splitledger.protocol.entries import (
+    TRUNK,
+    Drain,
+    Mark,
+    Part,
+    Prune,
+    Refuse,
+    Retire,
+    Round,
+    Save,
+)
+from splitledger.protocol.messages import Done, Fetch, Inventory, Store
+from splitledger.protocol.ports import DamagedError, DeclinedError
+from splitledger.protocol.rounds import CHECKPOINT_ROUNDS
+from splitledger.protocol.steps import UNSIGNED, Blob, digest
+from splitledger.trunk.replicas.repair import Repair
+from tests.protocol.scripts import DIGEST, A, B, prepare, sealed, step
+from tests.signing import honest
+from tests.simulation.disk import Harm
+from tests.trunk.lone import JOB, OPENING, T0, T1, T2, T3, T4, Lone, alone, started
+
+DATA = b"some numbers"
+
+
+def blob(kind: str, version: int) -> Blob:
+    return Blob(kind, str(version), digest(DATA))
+
+
+def gradient(sequence: int) -> Blob:
+    return Blob.gradient(step(sequence).id, digest(DATA))
+
+
+SUM = blob("sum", 5)  # whose ring begins with trunk-0
+
+
+def prepared(sequence: int, shard: tuple[str, ...] = (T0,), version: int = 0) -> Save:
+    save = prepare(step(sequence), private_version=sequence, version=version)
+    return honest(replace(save, shard=shard, trunk_digest=digest(DATA), signature=UNSIGNED))
+
+
+def close_rounds(server: Lone, through: int) -> None:
+    """Of one step each. Every other server gets all of their blobs."""
+    for version in range(server.state.version + 1, through + 1):
+        state = None if version % CHECKPOINT_ROUNDS else digest(DATA)
+        server.reads(sealed(prepared(version - 1, version=version - 1)))
+        server.reads(Round(version, version, T0, digest(DATA), DIGEST, state))
+        for name in T1, T2, T3, T4:
+            server.others[name].blobs |= {blob(kind, version): DATA for kind in ("sum", "state")}
+
+
+def held(server: Lone, kind: str) -> list[int]:
+    whole = filter(server.blobs.holds, server.blobs.held())
+    return sorted(int(each.label) for each in whole if each.kind == kind)
+
+
+async def repairing(server: Lone) -> Repair:
+    repair = Repair(
+        server.archive, server.peers, server.replicas, server.blobs, server.parts, Waits()
+    )
+    server.repairing = await started(repair.run(), 3)
+    return repair
+
+
+async def garble(server: Lone, spoilt: Blob) -> None:
+    await server.blobs.write(spoilt, DATA)
+    server.disk.blobs.visible[spoilt] = Harm.GARBLED
+
+
+# Placing.
+
+
+@alone
+async def test_a_gradient_goes_to_three_servers_and_its_partial_aggregator_is_named_first(
+    server: Lone,
+) -> None:
+    server.others[T4].delay_s = 0.5
+    assert await server.replicas.keep_gradient(gradient(0), DATA) == (T4, T0, T1)
+    assert server.holders(gradient(0)) == [T0, T1, T4]
+
+
+@alone
+async def test_a_server_that_fails_is_passed_over_and_two_disks_are_the_least(server: Lone) -> None:
+    server.disk.failing, server.others[T1].is_down = 1, True
+    assert await server.replicas.keep_gradient(gradient(0), DATA) == (T4, T2, T3)
+    assert server.peers.is_suspected(T1)
+    server.others[T2].is_down = True
+    assert await server.replicas.keep_gradient(gradient(1), DATA) == (T4, T3)
+    server.others[T3].is_down = True
+    with pytest.raises(DeclinedError, match="not-durable"):
+        await server.replicas.keep_gradient(gradient(2), DATA)
+    keeping = await started(server.replicas.keep_for_good(SUM, DATA), 5)
+    assert not keeping.done()
+    server.disk.failing = 0
+    await keeping
+    assert server.holders(SUM) == [T0, T4]
+
+
+@alone
+async def test_a_slow_disk_is_waited_for_only_if_it_is_needed(server: Lone) -> None:
+    async def kept_in_s(sequence: int, *shard: str) -> float:
+        began_s = now_s()
+        assert await server.replicas.keep_gradient(gradient(sequence), DATA) == shard
+        return round((now_s() - began_s) / SLOW_S, 1)
+
+    server.hears_of(T0, T1, T2)
+    server.others[T2].delay_s = 5 * SLOW_S
+    assert await kept_in_s(0, T0, T1) == 1 and server.peers.is_suspected(T2)
+    assert await kept_in_s(1, T0, T1) == 0.1
+    server.disk.failing = 1
+    assert await kept_in_s(2, T2, T1) == 5
+    server.others[T2].blobs.clear()
+    await asyncio.sleep(10 * SLOW_S)
+    assert not server.others[T2].blobs and not server.others[T3].asked
+
+
+@alone
+async def test_a_second_server_is_tried_although_none_seems_live(server: Lone) -> None:
+    server.hears_of()
+    assert await server.replicas.keep_gradient(gradient(0), DATA) == (T0, T1)
+
+
+@alone
+async def test_only_a_whole_replica_is_fetched(server: Lone) -> None:
+    server.others[T1].is_down = True
+    server.others[T2].blobs[SUM] = b"other numbers"
+    assert await server.replicas.fetch(SUM) is None
+    fetching = await started(server.replicas.until_fetched(SUM), 3)
+    server.others[T4].blobs[SUM] = DATA
+    assert await fetching == DATA
+
+
+@alone
+async def test_a_replica_is_acknowledged_only_by_a_disk_that_has_it_and_stays(server: Lone) -> None:
+    channel = mock.AsyncMock(receive_payload=mock.AsyncMock(return_value=DATA))
+    await server.replicas.answer(channel, Store(SUM))
+    with pytest.raises(DeclinedError, match="not-durable"):
+        await server.replicas.answer(channel, Store(replace(SUM, digest=DIGEST)))
+    server.reads(*OPENING, Drain(T0, 0))
+    with pytest.raises(DeclinedError, match="not-durable"):
+        await server.replicas.answer(channel, Store(gradient(0)))
+    channel.send.assert_awaited_once_with(Done())
+
+
+@alone
+async def test_an_inventory_lists_no_gradient_and_nothing_in_doubt(server: Lone) -> None:
+    channel, spoilt = mock.AsyncMock(), blob("sum", 6)
+    for each in SUM, gradient(0):
+        await server.blobs.write(each, DATA)
+    await garble(server, spoilt)
+    for message in Fetch(SUM), Fetch(spoilt), Inventory():
+        await server.replicas.answer(channel, message)
+    whole, none, inventory = (call.args[1] for call in channel.send.await_args_list)
+    assert (whole, none, msgspec.msgpack.decode(inventory, type=list[Blob])) == (DATA, b"", [SUM])
+
+
+@alone
+async def test_a_drain_waits_for_three_servers_that_stay_unless_so_many_are_absent(
+    server: Lone,
+) -> None:
+    server.reads(*OPENING, Drain(T0, 0))
+    await garble(server, SUM)
+    assert await server.blobs.read(SUM) is None
+    server.others[T1].is_down = server.others[T2].is_down = True
+    handing = await started(server.replicas.hand_over(SUM), 3)
+    server.others[T4].blobs[SUM] = DATA
+    await asyncio.sleep(3)
+    assert not handing.done()
+    server.others[T2].is_down = False
+    await handing
+    assert server.holders(SUM) == [T2, T3, T4]
+
+    await server.blobs.write(gradient(0), DATA)
+    server.hears_of(T0, T3, T4)
+    handing = await started(server.replicas.hand_over(gradient(0)), ABSENT_S - 1)
+    assert not handing.done()
+    await handing
+    await server.replicas.hand_over(gradient(1))  # which it does not have
+
+
+# Repairing.
+
+
+@alone
+async def test_a_server_fetches_its_share_and_that_of_one_that_is_absent(server: Lone) -> None:
+    server.reads(*OPENING)
+    close_rounds(server, 2)
+    repair = await repairing(server)
+    assert repair.settled and held(server, "sum") == []
+    close_rounds(server, 6)
+    assert not repair.settled
+    server.disk.failing = 1
+    await asyncio.sleep(3)
+    assert not repair.settled
+    server.disk.failing = 0
+    await asyncio.sleep(3)
+    assert repair.settled and held(server, "sum") == [3, 4, 5]
+    server.hears_of(T0, T1, T2, T3)
+    await asyncio.sleep(ABSENT_S + 3)
+    assert repair.settled and held(server, "sum") == [2, 3, 4, 5]
+    server.reads(Retire(T3))
+    assert not repair.settled
+
+
+@alone
+async def test_a_scrub_finds_damage_and_a_replica_is_made_good_though_it_is_no_duty(
+    server: Lone,
+) -> None:
+    server.reads(*OPENING)
+    close_rounds(server, 1)
+    server.archive.scrub = mock.AsyncMock(side_effect=[None, None, DamagedError])
+    await repairing(server)
+    await garble(server, blob("sum", 1))
+    await asyncio.sleep(SCRUB_S)
+    assert server.disk.blobs.visible[blob("sum", 1)] == DATA
+    with pytest.raises(DamagedError):
+        await server.repairing
+
+
+@alone
+async def test_a_server_is_not_settled_before_its_first_scrub(server: Lone) -> None:
+    server.archive.scrub = lambda: asyncio.sleep(10)
+    assert not (await repairing(server)).settled
+
+
+@alone
+async def test_a_gradient_that_lingers_is_brought_to_three_servers_that_stay(server: Lone) -> None:
+    server.reads(*OPENING, sealed(prepared(0, (T1, T2, T3))), prepared(1, (T3, T4)))
+    server.reads(prepared(2, (T2, T3, T4)))
+    server.others[T3].blobs = {gradient(sequence): DATA for sequence in range(3)}
+    await repairing(server)
+    assert server.blobs.held() == []
+    server.hears_of(T0, T1, T3, T4)
+    await asyncio.sleep(5)
+    assert set(server.blobs.held()) == {gradient(0), gradient(2)}
+    server.reads(Drain(T1, 0))
+    await asyncio.sleep(5)
+    assert server.blobs.holds(gradient(1))
+
+
+@alone
+async def test_a_snapshots_trunk_is_made_again_from_a_whole_part(server: Lone) -> None:
+    server = Lone(server.process, job=replace(JOB, trunk_servers=1))
+    server.reads(*OPENING, Mark(0), Mark(1), Part(1, TRUNK, 0, digest(DATA)))
+    await server.parts.write(1, b"spoilt")
+    repair = await repairing(server)
+    assert not repair.settled
+    await server.parts.write(1, DATA)
+    await asyncio.sleep(3)
+    assert repair.settled and held(server, "state") == [0]
+
+
+# Deleting.
+
+
+@alone
+async def test_a_gradient_is_deleted_only_once_what_ended_its_use_is_replicated(
+    server: Lone,
+) -> None:
+    server.reads(*OPENING, sealed(prepared(0)), Refuse(step(1), "no-room"))
+    for sequence in range(3):
+        await server.blobs.write(gradient(sequence), DATA)
+    await repairing(server)
+    assert len(server.blobs.held()) == 3
+    server.hears_all_is_replicated()
+    await asyncio.sleep(1)
+    assert server.blobs.held() == [gradient(0), gradient(2)]
+
+
+@alone
+async def test_a_sum_or_state_is_deleted_only_if_the_log_can_never_name_it(server: Lone) -> None:
+    server.reads(*OPENING)
+    close_rounds(server, 2)
+    server.reads(Mark(0))
+    close_rounds(server, 3)
+    server.hears_all_is_replicated()
+    losers = [replace(blob("sum", version), digest=digest(b"lost")) for version in range(1, 5)]
+    for loser in losers:
+        await server.blobs.write(loser, b"lost")
+    for each in blob("sum", 1), *(blob("state", version) for version in range(5)):
+        await server.blobs.write(each, DATA)
+    await repairing(server)
+    assert (held(server, "sum"), held(server, "state")) == ([1, 3, 4], [0, 2, 3, 4])
+
+
+@alone
+async def test_pruning_keeps_a_checkpoint_the_sums_after_it_and_the_snapshots(server: Lone) -> None:
+    server = Lone(server.process, job=Job(studies=JOB.studies, trunk_servers=3))
+    server.reads(*OPENING, Retire(B))
+    kept = 2 * CHECKPOINT_ROUNDS
+    for number, version in enumerate([2, kept + 2]):
+        close_rounds(server, version)
+        server.reads(Mark(number), Part(number, TRUNK, 0, digest(DATA)), Part(number, A, 1, DIGEST))
+    repair = await repairing(server)
+    assert held(server, "sum") == list(range(1, kept + 3))
+    server.reads(Prune(1))
+    server.hears_all_is_replicated()
+    assert not repair.settled
+    await asyncio.sleep(3)
+    assert held(server, "sum") == [kept + 1, kept + 2]
+    assert repair.settled and held(server, "state") == [2, kept, kept + 2]
