@@ -1,9 +1,11 @@
 """The ways in which a command ends with a message and no traceback, and those that pass."""
 
 import errno
+import os
 
 _PASSING = (errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOSPC, errno.EAGAIN, errno.EIO)
 _SHORTAGES = ("can't start new thread", "can't allocate memory")  # in Python's words, and PyTorch's
+_LOADER_SHORTAGES = ("failed to map segment", *map(os.strerror, _PASSING))  # it gives no number
 
 
 class BadInputError(Exception):
@@ -24,6 +26,8 @@ def is_passing(error: BaseException | None) -> bool:
         return is_passing(error.__context__)
     if isinstance(error, RuntimeError):
         return any(words in str(error) for words in _SHORTAGES)
-    return isinstance(error, MemoryError) or (
-        isinstance(error, OSError) and error.errno in _PASSING
-    )
+    if isinstance(error, OSError) and error.errno:
+        return error.errno in _PASSING
+    if isinstance(error, OSError | ImportError):
+        return any(words in str(error) for words in _LOADER_SHORTAGES)
+    return isinstance(error, MemoryError)

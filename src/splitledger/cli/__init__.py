@@ -14,6 +14,7 @@ import signal
 import sys
 from typing import NoReturn
 
+from splitledger.cli.shortages import outlasted_by_a_node
 from splitledger.errors import BadInputError, FatalError
 
 _FAILING_DISK = (errno.ENOSPC, errno.EDQUOT, errno.EIO)
@@ -21,7 +22,8 @@ _FAILING_DISK = (errno.ENOSPC, errno.EDQUOT, errno.EIO)
 
 def main() -> None:
     try:
-        _run_command()
+        with outlasted_by_a_node():
+            _run_command()
     except BadInputError as error:
         _fail(2, str(error))
     except FatalError as error:

@@ -2,6 +2,9 @@
 
 import asyncio
 import contextlib
+import functools
+import gc
+import importlib
 import logging
 from collections.abc import Iterator
 from pathlib import Path
@@ -51,7 +54,8 @@ def hospital(kit: Kit, form: Format = "text", metrics_file: MetricsFile = None) 
     """Run a hospital, until its studies are trained and its final snapshot is filed."""
     with _started("hospital", kit, form) as config:
         numerics.pin()
-        from splitledger.hospital.process import run_hospital
+        with _lasting_objects():
+            from splitledger.hospital.process import run_hospital
 
         asyncio.run(run_hospital(config, metrics_file))
 
@@ -61,6 +65,11 @@ def trunk(kit: Kit, form: Format = "text") -> None:
     """Run a trunk server."""
     with _started("trunk", kit, form) as config:
         numerics.pin()
+        with _lasting_objects():
+            from splitledger.trunk.starting import answer_members_during
+
+            load = functools.partial(importlib.import_module, "splitledger.trunk.process")
+            asyncio.run(answer_members_during(load, config))
         from splitledger.trunk.process import run_server
 
         asyncio.run(run_server(config))
@@ -73,6 +82,17 @@ def ledger(kit: Kit, form: Format = "text") -> None:
         from splitledger.ledger.member.process import run_member
 
         asyncio.run(run_member(config))
+
+
+@contextlib.contextmanager
+def _lasting_objects() -> Iterator[None]:
+    """A fifth of the time that PyTorch takes to import is spent looking for garbage in it."""
+    gc.disable()
+    try:
+        yield
+    finally:
+        gc.freeze()
+        gc.enable()
 
 
 @contextlib.contextmanager

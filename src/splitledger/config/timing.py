@@ -75,6 +75,7 @@ LONGEST_MEMBER_PATIENCE_S = 32.0
 LOG_TRANSFER_S = 20.0
 HIGH_WATER_MARK_S = 3.0
 BOOTSTRAP_APART_S = 2.0  # a member leaves the bootstrap this long to each whose name comes earlier
+ETCDS_APART_S = 0.15  # those of a new cluster start one after another
 REVOKING_APART_S = 8.0  # members start afresh one after another, so that two are always voting
 LOCATE_S = 15.0
 LOCATE_EVERY_S = 5.0

@@ -22,11 +22,10 @@ from splitledger.process import PassWorkers, ThreadWorkers, live_in
 from splitledger.protocol.steps import digest
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles
-from splitledger.storage.ownership import own_records
-from splitledger.transport.network import TlsNetwork
 from splitledger.transport.upkeep import keep_up
 from splitledger.trunk.forks import MOST_THREADS, ForkedTrunk
 from splitledger.trunk.server import ServerPorts, TrunkServer
+from splitledger.trunk.starting import opened
 
 log = logging.getLogger(__name__)
 
@@ -60,11 +59,7 @@ async def run_server(config: NodeConfig) -> None:
 
     async def serve(waits: Waits) -> None:
         async with contextlib.AsyncExitStack() as stack:
-            # Not its name: any server of the run can use another's log and replicas.
-            owner = f"a trunk server of run {config.run}"
-            records = await stack.enter_async_context(own_records(state, owner, waits))
-            network = TlsNetwork(credentials, config.servers, config.listen)
-            stack.callback(network.close)
+            records, network = await stack.enter_async_context(opened(config, waits))
             ledger = EtcdLedger(
                 members, network.trust.revocations.guard(credentials.client_context())
             )

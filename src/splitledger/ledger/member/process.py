@@ -19,6 +19,7 @@ import aiohttp
 from splitledger.concurrency import Waits, race, stop
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import (
+    ETCDS_APART_S,
     LONGEST_MEMBER_PATIENCE_S,
     LOOK_S,
     MEMBER_PATIENCE_S,
@@ -127,6 +128,9 @@ class _Member:
             position, members = way_in.bootstrap.position, ", ".join(cluster.members)
             log.info("bootstrapping the ledger at position %d with %s", position, members)
             self._say_waiting("the new cluster to elect its leader")
+            # A new etcd listens, asks the others if they know it, and only then answers. Any two
+            # that start together wait for each other until they time out, a second later.
+            await asyncio.sleep(ETCDS_APART_S * cluster.members.index(self._config.name))
         else:
             cluster = etcd.Cluster(way_in.members, token=None)
             log.info("joining the ledger as a learner")

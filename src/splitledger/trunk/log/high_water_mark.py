@@ -7,6 +7,8 @@ other nodes are now. `docs/ledger.md` says what it does with the answers.
 import asyncio
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from splitledger.concurrency import race
 from splitledger.config.node import role_of
 from splitledger.config.timing import KEEPALIVE_S, timing
@@ -15,6 +17,19 @@ from splitledger.protocol.ports import Channel, DeclinedError, Ledger
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.membership.peers import Peers
+
+
+def high_water_mark_of(archive: Archive, question: AskHighWaterMark) -> HighWaterMark:
+    state = archive.state
+    marks = (mark for mark in (*question.marks, state.position) if 0 <= mark <= state.position)
+    return HighWaterMark(
+        state.position,
+        chain_hashes={mark: archive.chain_hash_at(mark) for mark in marks},
+        retired_servers=tuple(node for node in state.retired if role_of(node) == "trunk"),
+        addresses=state.roster.addresses,
+        moves=state.moves,
+        durable=archive.durable,
+    )
 
 
 @dataclass
@@ -48,18 +63,13 @@ class HighWaterMarks:
     def answer(self, question: AskHighWaterMark) -> HighWaterMark:
         self._ledger.fence()  # or an entry that is on its way here could make the answer untrue
         self._reader.stop_copying()  # and so could one from another server
-        archive, state = self._archive, self._archive.state
-        marks = (mark for mark in (*question.marks, state.position) if 0 <= mark <= state.position)
+        state = self._archive.state
         asked = (
             name for line, name in self._orders.items() if line.silent_s() < timing().silence_s
         )
-        return HighWaterMark(
-            state.position,
-            chain_hashes={mark: archive.chain_hash_at(mark) for mark in marks},
-            retired_servers=tuple(node for node in state.retired if role_of(node) == "trunk"),
+        return replace(
+            high_water_mark_of(self._archive, question),
             addresses=self._peers.added_servers | state.roster.addresses,
-            moves=state.moves,
-            durable=archive.durable,
             retiring=tuple(asked) if state.terms else (),  # no entry counts before `Begin`
         )
 

@@ -1,0 +1,37 @@
+"""A node that runs short of descriptors or memory as it starts waits, and then starts afresh.
+
+It becomes a new program under the same process ID, because an import that has failed half way,
+PyTorch's above all, cannot be tried again. Once it runs, `process.live_in` does the waiting.
+"""
+
+import contextlib
+import os
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+
+from splitledger.concurrency import first_cause
+from splitledger.errors import is_passing
+
+_NODE_COMMANDS = {"start", "hospital", "trunk", "ledger"}
+_APART_S = 1.0
+
+
+@contextlib.contextmanager
+def outlasted_by_a_node() -> Iterator[None]:
+    try:
+        yield
+    except Exception as error:
+        cause = first_cause(error)
+        if not is_passing(cause) or _NODE_COMMANDS.isdisjoint(sys.argv[1:2]):
+            raise
+        with contextlib.suppress(OSError):
+            print(f"waiting for an error to pass, to start again: {cause!r}", file=sys.stderr)
+        while True:
+            time.sleep(_APART_S)
+            with contextlib.suppress(OSError, MemoryError, subprocess.CalledProcessError):
+                # There is no way back from `execv`, so first see that a program gets this far.
+                trial = [sys.executable, "-P", "-c", f"import {__name__}"]
+                subprocess.run(trial, check=True, capture_output=True)
+                os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
