@@ -28,6 +28,8 @@ The first commit that did the main job from start to finish is 61d4055, which th
 
 | speed | we chose | over |
 |---|---|---|
+| [One scheduler](scheduler.md) | credits from one place, taken before any weights are read | sixteen rules that each saw a part |
+| [One coordinator](coordinator.md) | a coordinator named in the log | duties that each server derives |
 | [Transport](transport.md) | OpenSSL on our own buffers, and two loops in C | Python's `ssl`; gRPC |
 | [Public TLS](public-tls.md) | one C module on the system's OpenSSL, lent Intel's AES where it is old | private bindings; `ssl`; pyOpenSSL's public calls |
 | [Workers](workers.md) | a large server forks a process for each pass that it computes at once | threads alone |
