@@ -3,6 +3,7 @@
 python -m benchmarks.holding examples/alliance.toml
 """
 
+import ctypes
 import statistics
 import sys
 import time
@@ -11,7 +12,6 @@ from pathlib import Path
 import psutil
 
 from splitledger.config.job import load_job
-from splitledger.heap import Heap
 from splitledger.learning import numerics
 
 WAITING = 3
@@ -22,7 +22,7 @@ def main(job_file: Path) -> None:
     from splitledger.data.opening import open_hospital
     from splitledger.learning.trunk import Trunk
 
-    job, heap = load_job(job_file), Heap(0)
+    job = load_job(job_file)
     hospital, trunk = open_hospital(job, "hospital-0", b"secret"), Trunk(job)
     own, served = hospital.begin(hospital.initial_state(), 0), trunk.served(trunk.initial_state())
     gradient = own.turn(trunk.forward(served, own.activations).features)
@@ -33,7 +33,7 @@ def main(job_file: Path) -> None:
         return time.process_time() - began_s
 
     def resident_bytes() -> int:
-        heap.trim_if_large()
+        ctypes.CDLL(None).malloc_trim(0)
         return psutil.Process().memory_info().rss
 
     took_s, idle_bytes = statistics.median(pass_s() for _ in range(9)), resident_bytes()

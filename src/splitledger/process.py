@@ -15,7 +15,6 @@ from typing import Any
 from splitledger.concurrency import Waits, first_cause, race, to_the_end
 from splitledger.config.timing import LOOK_S
 from splitledger.errors import is_passing
-from splitledger.heap import Heap
 from splitledger.protocol.ports import Args, DamagedError, R
 from splitledger.storage.files import exclusive
 from splitledger.storage.records import MalformedError, is_malformed, set_aside
@@ -33,21 +32,6 @@ class ThreadWorkers:
 
     async def run(self, function: Callable[[*Args], R], *args: *Args) -> R:
         return await to_the_end(self._pool.submit(function, *args))
-
-
-class PassWorkers(ThreadWorkers):
-    """Passes are what allocates, so each first sees that the heap is within its allowance."""
-
-    def __init__(self, threads: int, allowance_bytes: int) -> None:
-        super().__init__(threads, "passes", PASS_NICENESS)
-        self._heap = Heap(allowance_bytes)
-
-    async def run(self, function: Callable[[*Args], R], *args: *Args) -> R:
-        def compute() -> R:
-            self._heap.trim_if_large()
-            return function(*args)
-
-        return await super().run(compute)
 
 
 def _yield_by(niceness: int) -> None:

@@ -14,15 +14,21 @@ import signal
 import sys
 from typing import NoReturn
 
-from splitledger.cli.shortages import outlasted_by_a_node
+from splitledger.cli.shortages import shortages_outlasted
 from splitledger.errors import BadInputError, FatalError
+from splitledger.heap import set_large_blocks_apart
 
+_NODE_COMMANDS = {"start", "hospital", "trunk", "ledger"}
 _FAILING_DISK = (errno.ENOSPC, errno.EDQUOT, errno.EIO)
 
 
 def main() -> None:
     try:
-        with outlasted_by_a_node():
+        if _NODE_COMMANDS.intersection(sys.argv[1:2]):
+            with shortages_outlasted():
+                set_large_blocks_apart()
+                _run_command()
+        else:
             _run_command()
     except BadInputError as error:
         _fail(2, str(error))

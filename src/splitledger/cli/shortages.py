@@ -14,17 +14,16 @@ from collections.abc import Iterator
 from splitledger.concurrency import first_cause
 from splitledger.errors import is_passing
 
-_NODE_COMMANDS = {"start", "hospital", "trunk", "ledger"}
 _APART_S = 1.0
 
 
 @contextlib.contextmanager
-def outlasted_by_a_node() -> Iterator[None]:
+def shortages_outlasted() -> Iterator[None]:
     try:
         yield
     except Exception as error:
         cause = first_cause(error)
-        if not is_passing(cause) or _NODE_COMMANDS.isdisjoint(sys.argv[1:2]):
+        if not is_passing(cause):
             raise
         with contextlib.suppress(OSError):
             print(f"waiting for an error to pass, to start again: {cause!r}", file=sys.stderr)

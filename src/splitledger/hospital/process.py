@@ -21,7 +21,7 @@ from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.check import check_network
 from splitledger.learning.network.user_code import code_digest
 from splitledger.learning.terms import own_terms
-from splitledger.process import PassWorkers, ThreadWorkers, live_in
+from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in
 from splitledger.storage.files import PartFiles
 from splitledger.storage.ownership import own_records
 from splitledger.storage.records import SqliteRecords, salvage
@@ -29,9 +29,6 @@ from splitledger.transport.network import TlsNetwork
 from splitledger.transport.upkeep import keep_up
 
 log = logging.getLogger(__name__)
-
-# The activations, their gradient, that of the layer before, and as much again for holes.
-_TENSORS_A_STEP = 6
 
 
 async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> None:
@@ -47,8 +44,7 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
     model = BottomAndHead(job, config.name, secret, studies, credentials.starting_weights())
     check_network(job, len(model.findings), config.name)
     terms = own_terms(job)
-    step_bytes = job.batch_studies(config.name, 0) * model.cut.activation_bytes
-    passes = PassWorkers(config.threads, _TENSORS_A_STEP * job.in_flight * step_bytes)
+    passes = ThreadWorkers(config.threads, "passes", PASS_NICENESS)
     updates = ThreadWorkers(1, "updates")
 
     async def train(waits: Waits) -> None:

@@ -25,5 +25,5 @@ def pin() -> None:
     """Fixes this process's numerics. Call it before torch is imported and before threads start."""
     if "torch" in sys.modules and not _ENVIRONMENT.items() <= os.environ.items():
         raise RuntimeError("The numerics must be pinned before torch is imported.")
-    os.environ.update(_ENVIRONMENT, THP_MEM_ALLOC_ENABLE="1")  # huge pages change no bit
+    os.environ.update(_ENVIRONMENT)
     keep_freed_memory()

@@ -22,7 +22,6 @@ import numpy as np
 
 from splitledger.config.job import BATCH_STUDIES, Job
 from splitledger.errors import FatalError
-from splitledger.heap import Heap
 from splitledger.learning.trunk import Trunk
 from splitledger.process import PASS_NICENESS, dying_with_us
 from splitledger.protocol.models import Buffer, ModelError, NonFiniteError, TrunkPass
@@ -88,7 +87,7 @@ class ForkedTrunk(Trunk):
         pages = -(-BATCH_STUDIES * self.cut.activation_bytes // mmap.PAGESIZE)
         self._slot_bytes = pages * mmap.PAGESIZE
         self._choosing = threading.Lock()
-        self._forks = [self._fork((job.trunk_memory_mib << 20) // forks) for _ in range(forks)]
+        self._forks = [self._fork() for _ in range(forks)]
 
     def forward(self, served: bytes, activations: Buffer) -> TrunkPass:
         with self._choosing:
@@ -101,7 +100,7 @@ class ForkedTrunk(Trunk):
         slot[:] = np.frombuffer(activations, np.uint8)
         return _ForkedPass(fork, start, slot.data, served)
 
-    def _fork(self, allowance_bytes: int) -> _Fork:
+    def _fork(self) -> _Fork:
         (ours, theirs), die_with_us = socket.socketpair(), dying_with_us()
         memory = memoryview(mmap.mmap(-1, _SLOTS * self._slot_bytes))
         if os.fork():
@@ -113,17 +112,16 @@ class ForkedTrunk(Trunk):
             os.nice(PASS_NICENESS)
             with contextlib.suppress(OSError):
                 Path("/proc/self/comm").write_text("passes")  # for `top`
-            self._serve(theirs, memory, Heap(allowance_bytes))
+            self._serve(theirs, memory)
         os._exit(1)
 
-    def _serve(self, line: socket.socket, memory: memoryview, heap: Heap) -> NoReturn:
+    def _serve(self, line: socket.socket, memory: memoryview) -> NoReturn:
         passes: dict[int, TrunkPass] = {}
         served = b""
         while True:
             order = _receive(line, _Order)
             for start in order.ended:
                 passes.pop(start, None)
-            heap.trim_if_large()
             slot = memory[order.start : order.start + order.size_bytes]
             try:
                 if order.is_forward:

@@ -18,7 +18,7 @@ from splitledger.learning.network.check import check_network
 from splitledger.learning.terms import own_terms
 from splitledger.learning.trunk import Trunk
 from splitledger.ledger.client import EtcdLedger
-from splitledger.process import PassWorkers, ThreadWorkers, live_in
+from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in
 from splitledger.protocol.steps import digest
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles
@@ -53,7 +53,7 @@ async def run_server(config: NodeConfig) -> None:
     random.shuffle(members)  # so that the servers spread over them
     # A thread that waits for a busy fork must not keep work from an idle one.
     threads = config.threads * (2 if is_large else 1)
-    passes = PassWorkers(threads, (job.trunk_memory_mib << 20) * 3 // 4)
+    passes = ThreadWorkers(threads, "passes", PASS_NICENESS)
     rounds = ThreadWorkers(2, "rounds")
     log.info("starting in run %s, on %s", config.run, config.listen)
 
