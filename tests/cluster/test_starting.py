@@ -1,0 +1,45 @@
+"""A node's first seconds: what need not wait for PyTorch, and errors that pass."""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from splitledger.errors import is_passing
+from tests.alliance.kits import Kits
+from tests.clusters import wait_until, without_descriptors
+
+
+@pytest.fixture
+def kits(tmp_path: Path) -> Iterator[Kits]:
+    with Kits(tmp_path, "studies = [64000]", "trunk_servers = 1", "in_flight = 1") as kits:
+        kits.provision("--trial")
+        yield kits
+
+
+def test_the_ledger_comes_up_while_a_server_imports_pytorch(
+    kits: Kits, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (tmp_path / "torch.py").write_text("import threading\nthreading.Event().wait()\n")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    kits.start("trunk-0", "ledger-0", "ledger-1")  # two members must hear from every server
+    wait_until(lambda: "voting" in kits.said_by("ledger-0"), within_s=60)
+
+
+def test_nodes_outlast_a_want_of_descriptors_as_they_import(kits: Kits) -> None:
+    def has_loaded(name: str, library: str) -> bool:
+        return library in Path(f"/proc/{kits.processes[name].pid}/maps").read_text()
+
+    for name, library in (("ledger-0", "_rust"), ("trunk-0", "libc10"), ("hospital-0", "libc10")):
+        kits.start(name)
+        wait_until(lambda: has_loaded(name, library))  # noqa: B023
+        with without_descriptors(kits.processes[name].pid):
+            wait_until(lambda: "Too many open files" in kits.said_by(name), 60)  # noqa: B023
+    kits.start("ledger-1", "ledger-2")
+    kits.until_more_saved("hospital-0")
+
+
+def test_the_loader_tells_of_a_shortage_in_words_alone() -> None:
+    assert is_passing(ImportError("libtorch_cpu.so: failed to map segment from shared object"))
+    assert is_passing(OSError("libc10.so: cannot open shared object file: Too many open files"))
+    assert not is_passing(ImportError("libc10.so: cannot open shared object file: No such file"))
