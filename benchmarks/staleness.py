@@ -1,10 +1,11 @@
 """Trains a job in one process with the staleness of a cluster, and prints what it learned.
 
-    python -m benchmarks.staleness examples/alliance.toml --pass-ticks 70 --round-ticks 42
+    python -m benchmarks.staleness examples/alliance.toml --pass-ticks 36 --round-ticks 12
 
 The models are the ones that the nodes run; only the network and the ledger are left out. Time goes
 in ticks, and in each tick one step may start, so a tick is the inverse of the cluster's steps per
-second. The result depends on the arguments alone, not on how fast the threads happen to be.
+second. Sites take turns in proportion to their work, as under the scheduler. The result depends on
+the arguments alone, not on how fast the threads happen to be.
 """
 
 import argparse
@@ -33,8 +34,8 @@ from splitledger.protocol.rounds import round_span, step_weight
 
 
 class Timing(NamedTuple):
-    pass_ticks: float = 70  # from reading the weights to being saved, on average
-    round_ticks: float = 42  # from closing a round to serving its version
+    pass_ticks: float = 36  # from reading the weights to being saved: the steps that run at once
+    round_ticks: float = 12  # from closing a round to serving its version
     late_ticks: float = 0  # `pass_ticks` at hospital-0, if it is on a thin link
     pacing: float = 1  # a site's speed goes as its size to this power; at 0, small ones end early
 

@@ -28,6 +28,20 @@ def test_weaker_label_protection_is_refused(epsilon: float | None, is_accepted: 
             Policy(max_label_epsilon=2).require(job, "stand-in")
 
 
+def test_a_common_start_is_refused_unless_the_site_allows_it() -> None:
+    job = Job(studies=(32,), privacy=Privacy(common_start=True))
+    with pytest.raises(BadInputError, match="allow_common_start"):
+        Policy().require(job, "stand-in")
+    Policy(allow_common_start=True).require(job, "stand-in")
+
+
+def test_a_run_from_a_common_start_replays_and_is_told_that_it_is_short(tmp_path: Path) -> None:
+    job = write_job(tmp_path, "studies = [64, 64]\ntrunk_servers = 4\nprivacy.common_start = true")
+    said = splitledger("run", job, "--dir", tmp_path / "run")
+    assert "It suits `trunk_servers = 3`" in said.stdout + said.stderr
+    splitledger("replay", tmp_path / "run")
+
+
 def test_code_that_the_site_has_not_allowed_is_never_imported(tmp_path: Path) -> None:
     (package := tmp_path / "theirs").mkdir()
     (package / "__init__.py").write_text(f"open({str(tmp_path / 'ran')!r}, 'w')")

@@ -1,13 +1,18 @@
 """Splitting the network changes nothing: with no staleness, training equals plain PyTorch's."""
 
+import math
+
 import numpy as np
 import pytest
 import torch
 
 from splitledger.audit import disks
 from splitledger.audit.models import train_step
-from splitledger.config.job import load_job
+from splitledger.config.job import Job, load_job
 from splitledger.data.opening import open_hospital
+from splitledger.learning import optimisers
+from splitledger.learning.network.building import network_of
+from splitledger.learning.optimisers import Rule
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.models import RoundFacts
 from splitledger.storage.files import part_path
@@ -42,6 +47,31 @@ def test_the_parts_train_as_the_unsplit_network_does(tmp_path, optimiser) -> Non
         shared = trunk.advance(shared, trunk.add(None, [(1.0, of_trunk)]), facts)
 
     assert_same_bits(weights_in(private, shared), train_unsplit(job, hospital), initial)
+
+
+@pytest.mark.parametrize(
+    "name", ["bottom.conv.weight", "trunk.conv2.weight", "trunk.linear.weight"]
+)
+def test_muon_moves_a_matrix_as_pytorchs_does(name) -> None:
+    """Not to the bit, since PyTorch's orthogonalises in bfloat16."""
+    network = network_of(Job(studies=(32,)))
+    part = network.bottom if name.startswith("bottom") else network.trunk
+    state = {each: weight.clone() for each, weight in part.initial.items()}
+    rule = Rule("muon", learning_rate=0.02, momentum=0.9, share=1, weight_decay=0.5)
+    start = state[name].flatten(1).clone()
+    theirs = torch.nn.Parameter(start.clone())
+    # PyTorch's gives a tall matrix a higher learning rate, and the same decay for each step.
+    boost = math.sqrt(max(1, len(start) / start.shape[1]))
+    muon = torch.optim.Muon([theirs], lr=0.02 / boost, weight_decay=0.5 * boost, momentum=0.9)
+    chance = torch.Generator().manual_seed(0)
+    for _ in range(10):
+        gradients = {
+            each: torch.randn(state[each].shape, generator=chance) for each in part.trained
+        }
+        theirs.grad = gradients[name].flatten(1).clone()
+        muon.step()
+        optimisers.update(state, gradients, [part], {part.name: rule}, {})
+    assert (state[name].flatten(1) - theirs).norm() < 0.02 * (theirs - start).norm()
 
 
 def test_a_cluster_trains_as_the_unsplit_network_does(tmp_path, optimiser) -> None:

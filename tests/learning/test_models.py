@@ -9,9 +9,9 @@ import pytest
 import torch
 
 from splitledger.audit.models import train_step
-from splitledger.config.job import Job
+from splitledger.config.job import Job, Privacy
 from splitledger.config.network import NetworkChoice
-from splitledger.config.training import Training
+from splitledger.config.training import Training, length_warning
 from splitledger.data.opening import open_hospital
 from splitledger.learning import optimisers
 from splitledger.learning.scores import auroc
@@ -112,10 +112,10 @@ def moved(trunk, gradient, weight=5.0, staleness=0.0):
     ]
 
 
-def test_served_weights_run_ahead_by_the_staleness(hospital, trunk) -> None:
+def test_served_weights_run_ahead_by_most_of_the_staleness(hospital, trunk) -> None:
     real, served = moved(trunk, step(hospital, trunk)[1], staleness=15)
     assert real.norm() > 0.01
-    torch.testing.assert_close(served, 4 * real)
+    torch.testing.assert_close(served, (1 + 0.75 * 3) * real)
 
 
 def test_a_round_of_late_steps_moves_the_trunk_less(hospital, trunk) -> None:
@@ -146,6 +146,45 @@ def test_orthogonalising_evens_out_the_singular_values(shape) -> None:
     assert core.diagonal().min() > 0.6 and core.diagonal().max() < 1.3
     assert (core - core.diagonal().diag()).abs().max() < 0.01
     assert not optimisers.orthogonalise(torch.zeros(shape)).any()
+
+
+@pytest.mark.parametrize("shape", [(32, 25), (128, 1536)])
+def test_damping_finds_the_strong_directions_and_leaves_the_weak(shape) -> None:
+    noise = torch.randn(shape, generator=torch.Generator().manual_seed(0))
+    left, _, right = torch.linalg.svd(noise, full_matrices=False)
+    strengths = torch.tensor([1, 0.5, 0.3] + [0.005] * (len(right) - 3)) * 1e-4
+    found = optimisers.along_strong_directions(left @ right, left * strengths @ right)
+    expected = torch.tensor([1.0] * 3 + [0] * (len(right) - 3)).diag()
+    assert torch.allclose(left.T @ found @ right.T, expected, atol=0.01)
+    assert not optimisers.along_strong_directions(noise, torch.zeros(shape)).any()
+
+
+def test_centring_weakens_only_what_a_batch_asks_for_alike(hospital) -> None:
+    activations = hospital.begin(hospital.initial_state(), 0).activations
+
+    def gradient(optimiser, pulled):
+        trunk = Trunk(Job(studies=(32,), training=Training(optimiser=optimiser)))
+        inner = trunk.forward(trunk.served(trunk.initial_state()), activations)
+        return decode(inner.backward(pulled.tobytes())[1])["trunk.linear.weight"]
+
+    alike = np.tile(np.arange(128, dtype=np.float32), (32, 1))
+    opposed = alike * np.float32([[1], [-1]] * 16)
+    for pulled, share in [(alike, 0.3), (opposed, 1)]:
+        plain = share * gradient("adam", pulled)
+        assert (gradient("muon", pulled) - plain).norm() < 1e-4 * plain.norm()
+
+
+@pytest.mark.parametrize("is_common", [False, True])
+def test_bottoms_start_alike_only_if_the_job_says_so(is_common) -> None:
+    job = Job(studies=(32,), privacy=Privacy(common_start=is_common))
+    one, two = (open_hospital(job, "hospital-0", key).initial_state() for key in (b"one", b"two"))
+    assert (one == two) == is_common
+
+
+def test_only_a_job_that_is_short_for_its_servers_is_warned_of() -> None:
+    assert length_warning(100_000, 16) is None and length_warning(10, 3) is None
+    assert "`trunk_servers = 33`" in length_warning(100_000, 64)
+    assert length_warning(100_000, 33) is None
 
 
 def test_auroc_counts_ties_as_half_and_needs_both_classes() -> None:

@@ -4,12 +4,15 @@ import math
 
 import numpy as np
 import pytest
+import torch
 
 from splitledger.config.job import Job, Privacy
 from splitledger.data.opening import open_studies
 from splitledger.learning.hospital import BottomAndHead
-from splitledger.learning.privacy import noisy_labels, noisy_scans
+from splitledger.learning.network.definition import loss_of_known_labels
+from splitledger.learning.privacy import loss_of_answers, noisy_labels, noisy_scans
 from splitledger.learning.studies import Batch, Studies
+from splitledger.learning.tensors import decode, encode
 
 FINDINGS = tuple("abcdefghijklmn")
 SCANS = np.arange(5000, dtype=np.float32).reshape(-1, 1, 1)
@@ -27,11 +30,41 @@ def worst_log_odds(seen):
 
 
 @pytest.mark.parametrize("truth", [0, 1])
-def test_randomised_response_flips_as_epsilon_says_and_is_unbiased(truth) -> None:
+def test_randomised_response_flips_as_epsilon_says(truth) -> None:
     noisy = answers(truth, 2.0)
     assert noisy.dtype == np.float32
     assert ((noisy > 0.5) != truth).mean() == pytest.approx(1 / (1 + math.exp(2)), abs=0.005)
-    assert noisy.mean() == pytest.approx(truth, abs=0.007)
+
+
+@pytest.mark.parametrize("epsilon", [0.5, 2, 1e9])
+def test_the_default_loss_becomes_the_likelihood_of_the_answers(epsilon) -> None:
+    logits, said = torch.linspace(-9, 9, 12).view(4, 3), torch.tensor([[0, 1, math.nan]] * 4)
+    flip = math.exp(-epsilon) / (1 + math.exp(-epsilon))
+    yes = flip + (1 - 2 * flip) * logits.double().sigmoid()
+    expected = -torch.cat([1 - yes[:, 0], yes[:, 1]]).log().mean()
+    loss = loss_of_answers(loss_of_known_labels, Privacy(label_epsilon=epsilon))
+    assert float(loss(logits, said)) == pytest.approx(float(expected), rel=1e-5)
+
+
+def test_a_hospital_trains_on_the_likelihood() -> None:
+    """Stretched targets would let the loss fall without end, and raw ones would let it rise."""
+    job = Job(studies=(32,), privacy=Privacy(label_epsilon=2))
+    hospital = BottomAndHead(job, "hospital-0", b"secret", open_studies(job, "hospital-0"))
+    state = decode(hospital.initial_state())
+    state["head.linear.bias"].fill_(-100)
+    sure_of_no = hospital.begin(encode(state), 0)
+    sure_of_no.turn(bytes(32 * hospital.cut.feature_bytes))
+    said_yes = hospital.read(0).labels.mean()
+    assert sure_of_no.loss == pytest.approx(math.log(1 + math.exp(-2)) + 2 * said_yes, rel=1e-4)
+
+
+@pytest.mark.parametrize("truth", [0, 1])
+def test_a_networks_own_loss_gets_its_own_logits_and_unbiased_targets(truth) -> None:
+    loss = loss_of_answers(
+        lambda logits, labels: (logits + labels).mean(), Privacy(label_epsilon=2)
+    )
+    said = torch.tensor(answers(truth, 2.0))
+    assert float(loss(torch.full_like(said, 5), said)) == pytest.approx(5 + truth, abs=0.007)
 
 
 def test_two_runs_with_different_epsilons_cost_only_the_larger() -> None:

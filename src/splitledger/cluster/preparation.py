@@ -21,6 +21,7 @@ from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Job, load_job
 from splitledger.config.network import STAND_IN
 from splitledger.config.node import Member, role_of
+from splitledger.config.training import length_warning
 from splitledger.data.opening import check_data, open_studies
 from splitledger.errors import BadInputError
 from splitledger.identity.authorities import Authorities
@@ -48,7 +49,7 @@ def prepared(job_file: Path, folder: RunFolder) -> Iterator[tuple[Job, Logbook]]
             _check_folder(job, job_file, folder)  # another launcher may have been quicker
             if not logbook_path(folder).exists():
                 _check_scans(job, folder)
-                _check_export(job)
+                _warn(job)
             if not _is_the_folders(job_file, folder):
                 write_toml(folder.job_file, job)
             if not logbook_path(folder).exists():
@@ -77,10 +78,12 @@ def _is_the_folders(job_file: Path, folder: RunFolder) -> bool:
     return folder.job_file.exists() and folder.job_file.samefile(job_file)
 
 
-def _check_export(job: Job) -> None:
+def _warn(job: Job) -> None:
     from splitledger.results.export import export_warning
 
-    if warning := export_warning(job):
+    for warning in filter(
+        None, [export_warning(job), length_warning(job.total_steps, job.trunk_servers)]
+    ):
         log.warning(warning)
 
 

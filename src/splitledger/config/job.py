@@ -46,6 +46,7 @@ class Data(Section, frozen=True, kw_only=True):
 class Privacy(Section, frozen=True, kw_only=True):
     label_epsilon: Annotated[float, Meta(ge=0.01, le=1e9)] | None = None  # for each finding
     scan_noise: Annotated[float, Meta(gt=0, le=100)] | None = None  # a scan spans about -2 to 2
+    common_start: bool = False  # bottoms start from the seed, and not each from its site's secret
 
 
 class Start(Section, frozen=True, kw_only=True):

@@ -11,6 +11,7 @@ from splitledger.errors import BadInputError
 class Policy(Section, frozen=True, kw_only=True):
     model_code: tuple[str, ...] = ("stand-in",)  # the digests of the networks that may run here
     max_label_epsilon: Positive | None = None  # the weakest label protection that is accepted
+    allow_common_start: bool = False  # whether the bottom may start from weights that servers know
     share_scores: bool = False  # whether the alliance is told the mean held-out AUROC
 
     def require(self, job: Job, code: str) -> None:
@@ -27,4 +28,10 @@ class Policy(Section, frozen=True, kw_only=True):
             raise BadInputError(
                 f"The job {offered}, but `policy.max_label_epsilon` of this hospital's node file "
                 f"is {weakest:g}. Ask for a job with `privacy.label_epsilon` of that or less."
+            )
+        if job.privacy.common_start and not self.allow_common_start:
+            raise BadInputError(
+                "The job has `privacy.common_start`, so a trunk server could solve the activations "
+                "for the scans exactly. Ask for a job without it, or accept that under `[policy]` "
+                "in this hospital's node file, with `allow_common_start = true`."
             )

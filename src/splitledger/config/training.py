@@ -13,6 +13,9 @@ from splitledger.config.files import Section
 Optimiser = Literal["muon", "adam", "sgd"]
 Rate = Annotated[float, Meta(ge=0, le=1)]
 
+_STEPS_A_SERVER = 3000  # with fewer, staleness costs over 0.005 AUROC: journal/many-sites.md
+_FEWEST_SERVERS = 3  # so that one can be lost
+
 
 class Training(Section, frozen=True, kw_only=True):
     round_steps: Annotated[int, Meta(ge=1)] | None = None
@@ -34,7 +37,19 @@ def round_steps(training: Training, total_steps: int, servers: int) -> int:
     grow with them, so that a step costs no more and is as many rounds stale. A short job needs its
     updates more than that.
     """
-    return training.round_steps or max(2, min(max(32, 2 * servers), total_steps // 200))
+    return training.round_steps or max(2, min(max(24, servers), total_steps // 200))
+
+
+def length_warning(total_steps: int, servers: int) -> str | None:
+    """Each server keeps steps running, and a short job has few rounds to make up for stale ones."""
+    suited = max(_FEWEST_SERVERS, total_steps // _STEPS_A_SERVER)
+    if servers <= suited:
+        return None
+    return (
+        f"A job of {total_steps:,} steps is short for {servers} trunk servers: its gradients will "
+        f"be stale, and it may learn less than it could. It suits `trunk_servers = {suited}`, "
+        "or else more `epochs`."
+    )
 
 
 def staleness_steps(training: Training, round_steps: int) -> int:

@@ -9,6 +9,7 @@ import torch
 from splitledger.config.job import BATCH_STUDIES, Job
 from splitledger.learning import draws, hyperparameters, optimisers, privacy, scores
 from splitledger.learning.network.building import BuiltNetwork, network_of
+from splitledger.learning.network.definition import Loss
 from splitledger.learning.network.parts import Part
 from splitledger.learning.optimisers import Rule
 from splitledger.learning.studies import Batch, Indices, Studies
@@ -44,7 +45,8 @@ class BottomAndHead:
         self._secret = secret
         self._studies = studies
         self._network = network_of(job, len(studies.findings))
-        self._bottom = self._network.secret_bottom(secret)
+        self._bottom = self._network.bottom_of(job, secret)
+        self.loss = privacy.loss_of_answers(self._network.loss, job.privacy)
         self.findings = studies.findings
         self.cut = self._network.cut
         self._order = SampleOrder(job, name, secret)
@@ -62,7 +64,7 @@ class BottomAndHead:
 
     def begin(self, state: bytes, batch: int) -> HospitalPass:
         key = self.chance_key(batch)
-        return _Pass(self._network, self._bottom, decode(state), self.read(batch), key)
+        return _Pass(self._network, self._bottom, self.loss, decode(state), self.read(batch), key)
 
     def chance_key(self, batch: int) -> tuple[draws.Key, ...]:
         """Of whatever bottom and head draw in a pass, as for dropout."""
@@ -106,11 +108,12 @@ class _Pass:
         self,
         network: BuiltNetwork,
         bottom: Part,
+        loss: Loss,
         weights: Tensors,
         batch: Batch,
         key: tuple[draws.Key, ...],
     ) -> None:
-        self._network, self._weights, self._key = network, weights, key
+        self._network, self._loss, self._weights, self._key = network, loss, weights, key
         self._targets = torch.tensor(batch.labels)
         images = network.images(batch.scans)
         of_bottom = [weights[name] for name in bottom.initial]
@@ -124,7 +127,7 @@ class _Pass:
         network = self._network
         received = from_wire(features, network.feature_shape).requires_grad_()
         head = network.head.train(self._weights, received, *self._key)
-        loss = network.loss(head.output, self._targets)
+        loss = self._loss(head.output, self._targets)
         gradients = head.gradients(loss, torch.ones(()), features=received)
         require_finite("the loss or its gradient is", [loss, *gradients.values()])
         self.loss = loss.item()

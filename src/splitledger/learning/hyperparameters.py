@@ -11,13 +11,15 @@ from splitledger.config.training import Optimiser
 from splitledger.learning.optimisers import Rule
 from splitledger.protocol.models import RoundFacts
 
-_BOTTOM_LEARNING_RATES = {"muon": 0.012, "adam": 0.003, "sgd": 0.03}
+_BOTTOM_LEARNING_RATES = {"muon": 0.02, "adam": 0.003, "sgd": 0.03}
 _TRUNK_LEARNING_RATES = {"muon": 0.015, "adam": 0.001, "sgd": 0.03}
 _HEAD_LEARNING_RATES = {"muon": 0.001, "adam": 0.001, "sgd": 0.03}
 
 # The learning rates were tuned on a job of this size.
 _USUAL_ROUNDS = 3125
 _USUAL_HOSPITAL_STEPS = 2500
+
+_LOOK_AHEAD = 0.75  # the last round's change does not go on undiminished
 
 
 def trunk_rule(job: Job, facts: RoundFacts) -> Rule:
@@ -38,7 +40,8 @@ def trunk_rule(job: Job, facts: RoundFacts) -> Rule:
         min(0.5, 5 / (usual_learning_rate * rounds)) if training.optimiser == "muon" else 0
     )
     decay = _chosen(training.weight_decay, usual_decay)
-    return Rule(training.optimiser, learning_rate, _momentum(job), share, decay)
+    momentum = _momentum(job, math.sqrt(rounds) / 2)
+    return Rule(training.optimiser, learning_rate, momentum, share, decay, _damping(job))
 
 
 def hospital_rules(job: Job, updates: int, done: float, progress: float) -> dict[str, Rule]:
@@ -57,23 +60,37 @@ def hospital_rules(job: Job, updates: int, done: float, progress: float) -> dict
     head_share = _schedule(job, warmth=progress / 0.4, left=left)
     # Muon is for hidden layers; the last one is left to Adam.
     head_optimiser: Optimiser = "sgd" if training.optimiser == "sgd" else "adam"
+    momentum = _momentum(job, math.sqrt(_rounds(job)) / 4)
     return {
         "bottom": Rule(
-            training.optimiser, bottom_learning_rate * bottom_share, _momentum(job), bottom_share
+            training.optimiser,
+            bottom_learning_rate * bottom_share,
+            momentum,
+            bottom_share,
+            damping=_damping(job),
         ),
-        "head": Rule(head_optimiser, head_learning_rate * head_share, _momentum(job), head_share),
+        "head": Rule(head_optimiser, head_learning_rate * head_share, momentum, head_share),
     }
 
 
+def centring(job: Job) -> float:
+    """Not all of the mean, or nothing would keep the logits from drifting."""
+    return 0.7 if job.training.optimiser == "muon" else 0.0
+
+
 def rounds_ahead(job: Job, facts: RoundFacts) -> float:
-    """How many rounds will pass before a step that reads the new version is applied."""
-    return facts.mean_staleness / facts.steps if job.training.look_ahead else 0.0
+    """Most of the rounds that will pass before a step that reads the new version is applied."""
+    return _LOOK_AHEAD * facts.mean_staleness / facts.steps if job.training.look_ahead else 0.0
 
 
-def _momentum(job: Job) -> float:
-    """Remembers 5 updates in a short job, which changes fast, and up to 16 in a long one."""
-    memory = max(5, min(16, math.sqrt(_rounds(job)) / 4))
-    return _chosen(job.training.momentum, 1 - 1 / memory)
+def _damping(job: Job) -> float:
+    """It favours weak directions, in which later epochs would learn single studies by heart."""
+    return 0.8 / job.epochs
+
+
+def _momentum(job: Job, memory: float) -> float:
+    """Remembers 5 updates in a short job, which changes fast, and up to 20 in a long one."""
+    return _chosen(job.training.momentum, 1 - 1 / max(5, min(20, memory)))
 
 
 def _schedule(job: Job, warmth: float, left: float) -> float:

@@ -7,7 +7,8 @@ slow every restart; but a network may bring optimisers of its own, whose state i
 
 Muon moves a matrix equally far along every direction in which its momentum points. The strongest
 directions are the ones that stale gradients overshoot, and that pull a bottom's filters all the
-same way; Muon gives them no more than the weak ones.
+same way; Muon gives them no more than the weak ones. *Damping* then gives them less: it shortens
+the step along the directions in which the newest gradient is strong, which are also the noisiest.
 """
 
 import math
@@ -31,6 +32,7 @@ _SQUARE_MOMENTUM = 0.999
 _VECTOR_SHARE = 0.15  # of Muon's learning rate, for the biases and gains that it leaves to Adam
 _NEWTON_SCHULZ = (3.4445, -4.7750, 2.0315)  # Keller Jordan's quintic
 _NEWTON_SCHULZ_STEPS = 5
+_DAMPING_STEPS = 7  # so a direction is strong if it has a 128th of the gradient's squared norm
 
 
 class Rule(NamedTuple):
@@ -39,6 +41,7 @@ class Rule(NamedTuple):
     momentum: float
     share: float  # of its peak, which the schedule allows now; `learning_rate` includes it
     weight_decay: float = 0.0  # of matrices, decoupled from the gradient as in AdamW
+    damping: float = 0.0  # the share of Muon's step that is left out along the strong directions
 
 
 def update(
@@ -106,6 +109,23 @@ def orthogonalise(matrix: Tensor) -> Tensor:
         if steps_left:
             gram = factor @ gram @ factor
     return product @ matrix
+
+
+def along_strong_directions(step: Tensor, gradient: Tensor) -> Tensor:
+    """Projects the rows of `step` onto the strong directions among those of `gradient`.
+
+    That takes the inverse of the Gram matrix. Newton's iteration finds it for the strongest
+    directions first, and is stopped before it comes to the weak ones.
+    """
+    gram = gradient @ gradient.T
+    squared_norm = float(gram.trace())
+    if not 1e-30 < squared_norm < math.inf:
+        return torch.zeros_like(step)
+    gram /= squared_norm
+    inverse = torch.eye(len(gram))
+    for _ in range(_DAMPING_STEPS):
+        inverse = 2 * inverse - inverse @ gram @ inverse
+    return step @ gradient.T @ inverse @ (gradient / squared_norm)
 
 
 def square_root(tensor: Tensor) -> Tensor:
@@ -183,6 +203,7 @@ def _adam(state: Tensors, name: str, gradient: Tensor, rule: Rule, number: int) 
 def _muon(state: Tensors, name: str, gradient: Tensor, rule: Rule) -> None:
     mean = kept(state, "mean", name).lerp_(gradient, 1 - rule.momentum)
     direction = gradient.lerp(mean, rule.momentum)  # Nesterov's: the mean as it will be next time
-    state[name].add_(
-        orthogonalise(direction.flatten(1)).reshape(mean.shape), alpha=-rule.learning_rate
-    )
+    step = orthogonalise(direction.flatten(1))
+    if rule.damping:
+        step.sub_(along_strong_directions(step, gradient.flatten(1)), alpha=rule.damping)
+    state[name].add_(step.reshape(mean.shape), alpha=-rule.learning_rate)

@@ -6,8 +6,7 @@ the study's number. So a retry, an epoch, a rebuild or another run has nothing n
 
 **Labels** get randomised response. With probability 1 - tanh(ε/2) a label is replaced by a fair
 coin, which flips it with probability 1 / (1 + e^ε) and makes it ε-differentially private. The
-answer is then stretched so that its mean is the true label; the loss is linear in its target, so
-the gradient is unbiased.
+network still predicts the true label: `loss_of_answers` allows for the flips.
 
 Runs with different ε must agree too. Each label has a falling series of thresholds, with a coin for
 each, and the answer is the coin of the last threshold above tanh(ε/2). The series has no memory, so
@@ -21,9 +20,12 @@ from decimal import Decimal
 
 import numpy as np
 from blake3 import blake3
+from torch import Tensor
+from torch.nn.functional import logsigmoid
 
 from splitledger.config.job import Privacy
 from splitledger.learning import draws
+from splitledger.learning.network.definition import Loss, loss_of_known_labels
 from splitledger.learning.studies import Batch, Floats
 
 _THRESHOLDS = 32  # ε = 0.01 passes five of them, on average
@@ -38,9 +40,7 @@ def protect(batch: Batch, findings: tuple[str, ...], privacy: Privacy, secret: b
 
 def noisy_labels(batch: Batch, findings: tuple[str, ...], epsilon: float, secret: bytes) -> Floats:
     """A missing label (NaN) stays missing, and that it is missing is not hidden."""
-    odds = Decimal(-epsilon).exp()  # correctly rounded, which the C library's need not be
-    kept = float((1 - odds) / (1 + odds))
-    truth = batch.labels > 0.5
+    truth, kept = batch.labels > 0.5, _share_kept(epsilon)
     # The label is in the key. Otherwise an answer that changed when it was corrected would be true.
     keys = [
         ("label noise", secret, study, finding, label)
@@ -51,9 +51,26 @@ def noisy_labels(batch: Batch, findings: tuple[str, ...], epsilon: float, secret
     passed = (np.cumprod(1 - dice[:, 0], axis=1, dtype=np.float64) > kept).sum(axis=1)
     coins = dice[np.arange(len(dice)), 1, passed - 1] < 0.5
     answers = np.where(passed, coins, truth.ravel()).reshape(truth.shape)
-    stretched = (answers - (1 - kept) / 2) / kept
-    labels: Floats = np.where(np.isnan(batch.labels), np.nan, stretched).astype(np.float32)
+    labels: Floats = np.where(np.isnan(batch.labels), np.nan, answers).astype(np.float32)
     return labels
+
+
+def loss_of_answers(loss: Loss, privacy: Privacy) -> Loss:
+    """What is trained on in place of the network's `loss`, which is for true labels."""
+    if (epsilon := privacy.label_epsilon) is None:
+        return loss
+    kept = _share_kept(epsilon)
+
+    def by_likelihood(logits: Tensor, answers: Tensor) -> Tensor:
+        """With the log odds that the answer is yes, which lie within ±ε."""
+        return loss(logits + (logsigmoid(epsilon - logits) - logsigmoid(epsilon + logits)), answers)
+
+    def stretched(logits: Tensor, answers: Tensor) -> Tensor:
+        """With targets whose mean is the true label. It is noisier, but asks nothing of logits."""
+        return loss(logits, (answers - (1 - kept) / 2) / kept)
+
+    # Only of the default loss is it known that a logit is the log odds of one finding.
+    return by_likelihood if loss is loss_of_known_labels else stretched
 
 
 def noisy_scans(scans: Floats, privacy: Privacy, secret: bytes) -> Floats:
@@ -67,6 +84,11 @@ def noisy_scans(scans: Floats, privacy: Privacy, secret: bytes) -> Floats:
     # Rounded, because the last bits of a sum tell something of its terms.
     rounded: Floats = np.rint((scans + np.stack(noise) * np.float32(spread)) * _GREY_LEVELS)
     return rounded / _GREY_LEVELS
+
+
+def _share_kept(epsilon: float) -> float:
+    odds = Decimal(-epsilon).exp()  # correctly rounded, which the C library's need not be
+    return float((1 - odds) / (1 + odds))
 
 
 def _digest_of(scan: Floats) -> bytes:

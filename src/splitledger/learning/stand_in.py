@@ -4,13 +4,14 @@ import math
 from collections import OrderedDict
 
 import torch
-from torch import nn
+from torch import Tensor, nn
 
 from splitledger.learning.network.definition import Setting, SplitNetwork
 from splitledger.learning.studies import SIDE_PIXELS
 
 _FEATURES = 128
 _NORM_GROUPS = 4
+_BANK_NORM = 0.6
 
 
 def build(setting: Setting) -> SplitNetwork:
@@ -27,9 +28,11 @@ def build(setting: Setting) -> SplitNetwork:
 
     # Small, so that a few steps can turn each filter into what the trunk expects of its channel.
     _draw(setting, "bottom", bottom, gain=0.1)
+    if not setting.is_secret:
+        bottom.get_parameter("conv.weight").detach().copy_(_filter_bank())
     _draw(setting, "trunk", trunk, gain=1)
     # The bias expects about one finding a study.
-    _draw(setting, "head", head, gain=0.5, bias=0 - round(math.log(setting.findings), 2))
+    _draw(setting, "head", head, gain=1, bias=0 - round(math.log(setting.findings), 2))
     shape = (1, SIDE_PIXELS, SIDE_PIXELS)
     return SplitNetwork(bottom=bottom, trunk=trunk, head=head, input_shape=shape)
 
@@ -44,6 +47,14 @@ def _block(number: int, conv: nn.Conv2d) -> dict[str, nn.Module]:
         f"norm{number}": nn.GroupNorm(_NORM_GROUPS, conv.out_channels),
         f"relu{number}": nn.ReLU(inplace=True),
     }
+
+
+def _filter_bank() -> Tensor:
+    """The 16 smoothest orthogonal 5×5 filters, with both signs so that the ReLU loses nothing."""
+    rows = [[1, 1, 1, 1, 1], [-2, -1, 0, 1, 2], [2, -1, -2, -1, 2], [-1, 2, 0, -2, 1]]
+    units = torch.tensor([[each / math.hypot(*row) for each in row] for row in rows])
+    filters = torch.kron(units, units) * _BANK_NORM
+    return torch.stack([filters, -filters], 1).view(32, 1, 5, 5)
 
 
 @torch.no_grad()

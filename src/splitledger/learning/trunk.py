@@ -3,6 +3,10 @@
 A step's gradient is applied several rounds after it read the weights. So passes are not served the
 weights as they are, but where they will be by then if they keep moving as in the last round. The
 difference is the *lead*, and is kept with the optimiser's state.
+
+What all the studies of a batch ask of the features alike only shifts the logits. Stale gradients
+overshoot in that direction before any other, and a head's bias can do the same without delay. So a
+pass takes most of the batch's mean out of the features' gradient, which is called *centring*.
 """
 
 import contextlib
@@ -48,6 +52,7 @@ class Trunk:
         self._job = job
         self._network = network_of(job)
         self._last_read: tuple[bytes, Tensors] = (b"", {})
+        self._centring = 0 if self._network.optimisers else hyperparameters.centring(job)
         self.cut = self._network.cut
 
     def held_bytes(self, studies: int) -> int:
@@ -63,7 +68,7 @@ class Trunk:
 
     @_users_code()
     def forward(self, served: bytes, activations: Buffer) -> TrunkPass:
-        return _Pass(self._network, self._weights(served), activations)
+        return _Pass(self._network, self._weights(served), activations, self._centring)
 
     @_users_code()
     def infer(self, served: bytes, activations: Buffer) -> bytes:
@@ -105,7 +110,9 @@ class Trunk:
 
 
 class _Pass:
-    def __init__(self, network: BuiltNetwork, weights: Tensors, activations: Buffer) -> None:
+    def __init__(
+        self, network: BuiltNetwork, weights: Tensors, activations: Buffer, centring: float
+    ) -> None:
         received = network.wire.unpack(activations).requires_grad_()
         # A hospital that rebuilds its weights names no step, but it does send the same activations.
         key = blake3(activations).digest() if network.trunk.is_random else b""
@@ -113,7 +120,7 @@ class _Pass:
         # Every activation reaches every feature of its study, so 16 MiB need not be searched.
         require_finite("the activations or the trunk's features are", [forward.output])
         self._held = [(received, forward)]
-        self._network = network
+        self._network, self._centring = network, centring
         self.gradient_norm = 0.0
         self.features = bytes(to_wire(forward.output))
 
@@ -121,6 +128,8 @@ class _Pass:
     def backward(self, feature_gradient: Buffer) -> tuple[memoryview, bytes]:
         received, forward = self._held.pop()
         pulled = from_wire(feature_gradient, self._network.feature_shape)
+        if self._centring:
+            pulled = pulled.sub(pulled.mean(0), alpha=self._centring)
         gradients = forward.gradients(forward.output, pulled, activations=received)
         activation_gradient = gradients.pop("activations")
         trunk = self._network.trunk

@@ -23,6 +23,7 @@ from splitledger.config.network import STAND_IN
 from splitledger.config.node import Member, NodeConfig, role_of, split_address
 from splitledger.config.policy import Policy
 from splitledger.config.scans import Scans
+from splitledger.config.training import length_warning
 from splitledger.errors import BadInputError
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import CORE_ROLES, Credentials
@@ -39,6 +40,8 @@ def provision(alliance_file: Path, folder: RunFolder, is_trial: bool) -> list[st
     alliance, job = load_alliance(alliance_file)
     _check_folder(folder, job, alliance)
     job = _tried(job)
+    if warning := length_warning(job.total_steps, job.trunk_servers):
+        log.warning(warning)
     grown = job.grown(alliance.admitted)
     names = dict.fromkeys([*grown.nodes, *alliance.hosts, *alliance.others])
     new = [name for name in names if not folder.kit(name).job_file.exists()]
@@ -101,7 +104,8 @@ def write_node_file(folder: RunFolder, config: NodeConfig, job: Job, is_trial: b
         config = replace(config, **{key: getattr(written, key) for key in kept})
         config = replace(config, scans=config.scans or written.scans)
     elif is_trial and role_of(config.name) == "hospital":
-        config = replace(config, policy=Policy(model_code=(code_digest(job.network),)))
+        code, is_common = code_digest(job.network), job.privacy.common_start
+        config = replace(config, policy=Policy(model_code=(code,), allow_common_start=is_common))
     if job.data.findings and role_of(config.name) == "hospital" and not config.scans:
         config = replace(config, scans=_in_kit(job, config.name, Path(".."), is_trial))
     write_toml(path, config)

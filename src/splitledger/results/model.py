@@ -69,7 +69,7 @@ async def open_model(
     secret = Credentials(Path(config.credentials)).secret()
     findings = findings_of(job, config.name)
     network = network_of(job, len(findings))
-    bottom = network.secret_bottom(secret)
+    bottom = network.bottom_of(job, secret)
     trunk = FromTheDisks(folder, job) if from_disks else OverTheWire(config, job, network.cut)
     with contextlib.closing(trunk):
         terms, snapshots = await trunk.read_log()

@@ -31,6 +31,7 @@ from splitledger.config.job import Privacy
 from splitledger.learning.draws import Key
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import BuiltNetwork, network_of
+from splitledger.learning.network.definition import Loss
 from splitledger.learning.scores import auroc
 from splitledger.learning.studies import Batch, Indices
 from splitledger.learning.tensors import Tensors, decode, from_wire
@@ -94,8 +95,10 @@ def _windows(victim: Victim) -> Iterator[tuple[Seen, Seen]]:
     def see(step: Overheard) -> tuple[Seen, Seen]:
         truth = torch.tensor(bare.read(step.batch).labels)
         features = from_wire(step.features, network.feature_shape)
-        public = _Head(network, network.head.initial, features)
-        own = _Head(network, decode(step.state), features, *victim.chance_key(step.batch))
+        public = _Head(network, victim.loss, network.head.initial, features)
+        own = _Head(
+            network, victim.loss, decode(step.state), features, *victim.chance_key(step.batch)
+        )
 
         def seen(truth: Tensor, sent: bytes) -> Seen:
             gradients = from_wire(sent, network.feature_shape).flatten(1)
@@ -118,15 +121,15 @@ class _Head:
     """A study's gradient is a sum of one direction a finding, each scaled by that one's error."""
 
     def __init__(
-        self, network: BuiltNetwork, weights: Tensors, features: Tensor, *key: Key
+        self, network: BuiltNetwork, loss: Loss, weights: Tensors, features: Tensor, *key: Key
     ) -> None:
         features = features.detach().requires_grad_()
         logits = network.head.train(weights, features, *key).output
         slope = functools.partial(torch.autograd.grad, retain_graph=True)
         directions = [slope(logit.sum(), features)[0].flatten(1) for logit in logits.T]
         self._inverse = torch.linalg.pinv(torch.stack(directions, 2).double())
-        (self._if_absent,) = slope(network.loss(logits, torch.zeros_like(logits)), logits)
-        (self._if_present,) = slope(network.loss(logits, torch.ones_like(logits)), logits)
+        (self._if_absent,) = slope(loss(logits, torch.zeros_like(logits)), logits)
+        (self._if_present,) = slope(loss(logits, torch.ones_like(logits)), logits)
         self.logits = logits.detach()
 
     def errors(self, gradients: Tensor) -> Tensor:
@@ -137,7 +140,7 @@ class _Head:
         """Right only for the very head. Any other would mix in its own reading of the scan."""
         labels = (self.errors(gradients) - self._if_absent) / (self._if_present - self._if_absent)
         # Rounded, or the last bits would break ties by what the scan shows.
-        return labels.nan_to_num().round(decimals=3).float()
+        return labels.nan_to_num().round(decimals=1).float()
 
 
 # The attacks.

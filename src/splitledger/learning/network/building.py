@@ -2,8 +2,8 @@
 
 The function that builds it is called with the job's seed for a key, which gives every party the
 same trunk, and every site the same head: so all ask the trunk for the same features from the start.
-A hospital calls it again with its secret in the key, and takes its bottom from that. A trunk that
-knew a bottom's weights could solve the activations for the scans.
+A hospital calls it again with its secret in the key, and takes its bottom from that, unless the job
+asks for a common start. A trunk that knows a bottom can solve the activations for the scans.
 """
 
 import contextlib
@@ -69,7 +69,7 @@ def build_network(choice: NetworkChoice, setting: Setting) -> SplitNetwork:
 
 
 class BuiltNetwork:
-    """All that is the same at every party. `bottom` is one that no hospital has."""
+    """All that is the same at every party. `bottom` is a hospital's only in a common start."""
 
     def __init__(self, choice: NetworkChoice, seed: int, findings: int) -> None:
         self.choice, self.seed, self.setting = choice, seed, Setting(findings, (seed,))
@@ -100,6 +100,9 @@ class BuiltNetwork:
         if self.choice.cut != "float32":
             study_bytes += self.cut.activation_bytes  # one of them packed, beside its tensor
         return studies * study_bytes + _WEIGHT_COPIES * self._weight_bytes
+
+    def bottom_of(self, job: Job, secret: bytes) -> Part:
+        return self.bottom if job.privacy.common_start else self.secret_bottom(secret)
 
     def secret_bottom(self, secret: bytes) -> Part:
         network = build_network(self.choice, Setting(self.setting.findings, (self.seed, secret)))

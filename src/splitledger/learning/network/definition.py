@@ -15,6 +15,7 @@ if TYPE_CHECKING:
     from torch.optim import Optimizer
 
 PartName = Literal["bottom", "trunk", "head"]
+Loss = Callable[["Tensor", "Tensor"], "Tensor"]  # of logits and labels
 OptimiserFactory = Callable[[list["nn.Parameter"]], "Optimizer"]
 
 
@@ -36,7 +37,7 @@ class SplitNetwork:
     trunk: nn.Module
     head: nn.Module
     input_shape: tuple[int, int, int]  # of one scan: channels, height, width
-    loss: Callable[[Tensor, Tensor], Tensor] = loss_of_known_labels
+    loss: Loss = loss_of_known_labels
     # A part that is left out follows the job's `[training]` table.
     optimisers: Mapping[PartName, OptimiserFactory] = field(default_factory=dict)
 
@@ -47,6 +48,11 @@ class Setting:
 
     findings: int  # made up at a trunk server, which is not told, and keeps only the trunk
     key: tuple[int | bytes, ...] = field(default=(0,), repr=False)  # may hold a hospital's secret
+
+    @property
+    def is_secret(self) -> bool:
+        """Whether the bottom is one hospital's own. If not, all may start from it."""
+        return len(self.key) > 1
 
     def uniform(self, shape: tuple[int, ...], name: str) -> Tensor:
         """Numbers in [0, 1) that depend on `name` and the key, and not on PyTorch's version."""
