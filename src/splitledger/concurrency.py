@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
 from concurrent.futures import Future
 from typing import Any, TypeVar
@@ -13,6 +14,13 @@ U = TypeVar("U")
 def now_s() -> float:
     """The only clock that a node decides by. It never jumps."""
     return asyncio.get_running_loop().time()
+
+
+class WakefulLoop(asyncio.SelectorEventLoop):
+    """Unlike asyncio's own, its clock counts the time for which the machine was suspended."""
+
+    def time(self) -> float:
+        return time.clock_gettime(time.CLOCK_BOOTTIME)
 
 
 class Signal:

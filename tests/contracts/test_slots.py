@@ -146,7 +146,8 @@ async def test_a_slot_outlasts_a_read_that_fails(bench: RealBench) -> None:
     await blobs.write(OLD, OLD_DATA)
     with mock.patch("os.pread", side_effect=OSError(errno.EIO, "I/O")):
         assert (await blobs.read(OLD), blobs.doubts(OLD)) == (None, True)
-        with pytest.raises(OSError):  # the node starts again, and does not take it for absent
+        # The node starts again, and does not take it for absent.
+        with pytest.raises(OSError, match=r"gradient\.0\.slot"):
             bench.blobs()
     assert (await blobs.read(OLD), await bench.blobs().read(OLD)) == (OLD_DATA, OLD_DATA)
 

@@ -33,7 +33,7 @@ from splitledger.protocol.messages import (
     Log,
     Message,
 )
-from splitledger.protocol.ports import Channel, LedgerUnavailableError
+from splitledger.protocol.ports import Channel, DeclinedError, LedgerUnavailableError
 from splitledger.protocol.steps import first_chain_hash, next_chain_hash
 from splitledger.transport.network import TlsNetwork
 from tests.clusters import is_alive
@@ -68,6 +68,7 @@ class Server:
         self.retired: tuple[str, ...] = ()
         self.added: dict[str, str] = {}
         self.moves: dict[str, Move] = {}
+        self.is_ready = True
         self.claims_durable = 0  # to a member that asks where the others are
         self.ledger = rig.client(name)
         self._network = TlsNetwork(rig.credentials(name), {}, rig.addresses[name])
@@ -99,6 +100,8 @@ class Server:
 
     async def _report_high_water_mark(self, channel: Channel, question: Message) -> None:
         if isinstance(question, Locate):
+            if not self.is_ready:
+                raise DeclinedError("not-ready")
             await channel.send(Located(self.added, self.moves, self.claims_durable))
             return
         if isinstance(question, FetchLog):

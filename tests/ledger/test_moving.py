@@ -40,3 +40,18 @@ async def test_a_successor_with_the_old_members_disk_does_not_stand_for_it(tmp_p
         rig.kill(A, B, C)  # now that it has had the log, one other member is enough
         rig.start(A, C)
         await rig.until_voting(A, C)
+
+
+@waited
+async def test_members_forget_a_move_that_the_log_has_dropped(tmp_path: Path) -> None:
+    async with running_rig(tmp_path) as rig:
+        await rig.commit(b"before")
+        rig.kill(A, B, C)
+        for server in rig.servers:
+            server.is_ready = False
+        rig.servers[0].moves = {C: Move(C, 1, "127.0.0.1:1", "127.0.0.1:2")}
+        rig.start(A, C)
+        await until(lambda: "given its place" in rig.waiting(C))
+        rig.servers[0].moves = {}  # it alone had read that, and has lost its disk
+        await until(lambda: all("voting" in rig.output(name) for name in (A, C)), within_s=60)
+        await rig.assert_log(b"before")

@@ -118,6 +118,15 @@ def test_a_successor_stands_for_a_member_only_once_it_has_had_the_log() -> None:
     assert isinstance(verdict([copy("ab"), copy("a")], *high_water_marks), BootstrapFrom)
 
 
+def test_a_member_that_moves_back_does_not_stand_on_the_copy_that_it_left() -> None:
+    back = Move("ledger-1", 2, "a:1", "a:2")
+    whole = replace(copy("ab", "xy"), entries=[b"a", b"b", encode(back)])
+    said = [replace(seen("ab"), moves={"ledger-1": back}, moved_at=3)] * 4
+    for left in (copy("a"), copy("abcd")):
+        assert isinstance(verdict([whole, left], *said), Wait)
+    assert isinstance(verdict([whole, whole], *said), BootstrapFrom)
+
+
 def test_what_was_fetched_must_hold_every_servers_log() -> None:
     def with_fetched(log: str, *logs: str) -> Verdict:
         disks = {f"ledger-{index}": [UNREADABLE] for index in range(3)}

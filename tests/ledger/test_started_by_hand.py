@@ -91,3 +91,20 @@ def test_the_loss_of_every_disk_is_noticed(kits: Kits) -> None:
     )
     assert bootstraps(kits) == before
     assert any("saved steps are lost" in kits.said_by(name) for name in members)
+
+
+def test_a_second_member_is_replaced_only_once_the_first_successor_votes(kits: Kits) -> None:
+    old = kits.processes["ledger-2"]
+    kits.kit("ledger-2").rename(kits.home / "old")  # so that the new kit has its place
+    kits.hosts["ledger-2"] += "0"
+    os.killpg(old.pid, signal.SIGKILL)
+    old.wait()
+    shutil.rmtree(RunFolder(kits.home / "old").state("ledger-2"))
+    kits.provision("--trial")
+    splitledger("replace", kits.root, "ledger-2")
+    second = subprocess.run([*SPLITLEDGER, "replace", kits.root, "ledger-1"], capture_output=True)
+    assert second.returncode and b"does not vote" in second.stderr
+
+    kits.start("ledger-2")
+    wait_until(lambda: kits.said_by("ledger-2").count("ledger-2: voting") >= 2)
+    splitledger("replace", kits.root, "ledger-1")

@@ -51,7 +51,7 @@ class FakeLedger:
             self._log.onlooker.trimmed(through)
             etcd.cluster.trimmed = max(etcd.cluster.trimmed, through)
 
-    async def raft_roles(self) -> dict[str, RaftRole]:
+    async def raft_roles(self, moves: object) -> dict[str, RaftRole]:
         return {}
 
     def learn(self, addresses: Iterable[str]) -> None:

@@ -107,6 +107,8 @@ class Replay:
                 ] += 1
             case Join():
                 self._join(entry)
+            case Round(aggregator=aggregator) if aggregator in self.retired:
+                pass
             case Round() if entry.version == len(self.versions):
                 self._close(entry)
             case Round():

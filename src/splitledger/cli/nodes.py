@@ -13,6 +13,7 @@ from typing import Annotated
 import typer
 
 from splitledger.cli.arguments import Kit
+from splitledger.concurrency import WakefulLoop
 from splitledger.config.folder import load_kit
 from splitledger.config.job import load_job
 from splitledger.config.node import NodeConfig, role_of
@@ -72,7 +73,8 @@ def trunk(kit: Kit, form: Format = "text") -> None:
             asyncio.run(answer_members_during(load, config))
         from splitledger.trunk.process import run_server
 
-        asyncio.run(run_server(config))
+        with asyncio.Runner(loop_factory=WakefulLoop) as runner:  # for the leases
+            runner.run(run_server(config))
 
 
 @app.command(rich_help_panel=_PANEL)

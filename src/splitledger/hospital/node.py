@@ -256,6 +256,7 @@ class Hospital:
             self._changed.notify()
             if isinstance(item.fact, Marked):
                 await self._checkpoint(item.fact.snapshot)
+                self._parts.note_kept(item.fact.snapshot)
             elif self._store.is_checkpoint_due:
                 await self._checkpoint()
 

@@ -26,8 +26,12 @@ class OwnParts:
     _home: HomeServer
     _changed: Signal
 
+    def __post_init__(self) -> None:
+        self._unkept: set[int] = set()  # snapshots whose marker's checkpoint is yet to be durable
+
     async def write(self, marked: Marked) -> None:
         state = self._store.state
+        self._unkept.add(marked.snapshot)
         await self._files.write(marked.snapshot, state.states[-1])
         reach("hospital.part-written")
         state.parts[marked.snapshot] = self._store.digest(state.states[-1])
@@ -35,10 +39,17 @@ class OwnParts:
         if marked.final:
             state.final_snapshot = marked.snapshot
 
+    def note_kept(self, snapshot: int) -> None:
+        """Only now may the part be filed, since that lets the history before it be pruned."""
+        self._unkept.remove(snapshot)
+        self._changed.notify()
+
     async def keep_filing(self) -> None:
         state = self._store.state
         while True:
-            await self._changed.until(lambda: state.unfiled)
+            await self._changed.until(
+                lambda: state.unfiled and state.unfiled[0] not in self._unkept
+            )
             await self._file(state.unfiled[0])
 
     def note_filed(self, filed: Filed) -> None:

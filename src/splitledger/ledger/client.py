@@ -12,7 +12,7 @@ import asyncio
 import contextlib
 import functools
 import ssl
-from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterable
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterable, Mapping
 from typing import NamedTuple
 
 import aiohttp
@@ -22,6 +22,7 @@ from splitledger.errors import FatalError
 from splitledger.ledger import layout
 from splitledger.ledger.gateway import Changes, Gateway, Header, MemberError, Watch, open_session
 from splitledger.ledger.layout import Bootstrap
+from splitledger.protocol.entries import Move
 from splitledger.protocol.messages import RaftRole
 from splitledger.protocol.ports import DamagedError, LedgerUnavailableError, TrimmedError
 
@@ -90,10 +91,15 @@ class EtcdLedger:
             if "has been compacted" not in str(error):
                 raise LedgerUnavailableError(f"could not trim: {error}") from error
 
-    async def raft_roles(self) -> dict[str, RaftRole]:
+    async def raft_roles(self, moves: Mapping[str, Move]) -> dict[str, RaftRole]:
         """Whether each member that answers is the leader, a follower and so on, by its name."""
-        answers = await asyncio.gather(*map(self._raft_role_at, self._addresses))
-        return dict(filter(None, answers))
+        addresses = list(self._addresses)
+        answers = await asyncio.gather(*map(self._raft_role_at, addresses))
+        return dict(
+            answer
+            for address, answer in zip(addresses, answers, strict=True)
+            if answer and (answer[0] not in moves or moves[answer[0]].client == address)
+        )
 
     async def _raft_role_at(self, address: str) -> tuple[str, RaftRole] | None:
         member = Gateway(self._session, address)

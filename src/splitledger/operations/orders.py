@@ -17,7 +17,7 @@ from splitledger.config.node import Member
 from splitledger.config.timing import ORDER_PATIENCE_S, RETRY_S
 from splitledger.errors import BadInputError, FatalError
 from splitledger.operations.operator import Operator
-from splitledger.protocol.entries import Add, Admit, Drain, Move, Pause, Prune, Resume
+from splitledger.protocol.entries import Add, Admit, Drain, Move, Pause, Prune, Resume, last_move
 from splitledger.protocol.messages import Status
 from splitledger.protocol.roster import FEWEST_STAYING
 from splitledger.protocol.snapshots import Snapshot
@@ -161,17 +161,32 @@ async def move(operator: Operator, member: str, to: Member) -> None:
             f"The ledger will be bootstrapped anew, for which it must hear {', '.join(silent)}. "
             "Start or retire every trunk server that is down."
         )
-    last = before.moves.get(member)
-    is_new = last is None or (last.client, last.peer) != (to.client, to.peer)
-    entry = Move(member, (last.generation if last else 0) + is_new, to.client, to.peer)
+    entry, last = before.moves.get(member), last_move(before.moves)
+    if entry is None or (entry.client, entry.peer) != (to.client, to.peer):
+        if last and last.member != member:
+            await _require_voting(operator, last, statuses)
+        entry = Move(member, (last.generation if last else 0) + 1, to.client, to.peer)
     after = await operator.propose(
-        entry, lambda now: member in now.moves and now.moves[member].generation >= entry.generation
+        entry, lambda now: any(each.generation >= entry.generation for each in now.moves.values())
     )
-    if after.moves[member] != entry:
-        raise FatalError(f"Someone has just moved {member} to {after.moves[member].client}.")
+    if after.moves.get(member) != entry:
+        raise FatalError("Another `replace` has just taken effect. Give this one again.")
     for server in servers:
         while not ((now := await operator.inspect(server)) and now.durable >= after.position):
             await asyncio.sleep(RETRY_S)
+
+
+async def _require_voting(
+    operator: Operator, last: Move, statuses: dict[str, Status | None]
+) -> None:
+    """Or the two members that are replaced could go on as a ledger of their own."""
+    aware = {name: its for name, its in statuses.items() if its and last in its.moves.values()}
+    roles = await operator.raft_roles({**aware}) or {}
+    if roles.get(last.member) not in ("leader", "follower"):
+        raise FatalError(
+            f"{last.member} was replaced last, and does not vote at {last.client}. "
+            "Start its kit there, wait until its log says `voting`, and give this again."
+        )
 
 
 def snapshot_to_prune_to(status: Status, number: int | None) -> int:

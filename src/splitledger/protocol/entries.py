@@ -234,7 +234,7 @@ class Move(Tagged, frozen=True):
     """A ledger member is replaced by one at another address."""
 
     member: str
-    generation: Number  # 1 for its first replacement
+    generation: Number  # 1 for the run's first replacement, of whichever member
     client: Address
     peer: Address
 
@@ -353,6 +353,10 @@ Fact = (
     | Paused
     | Rearranged
 )
+
+
+def last_move(moves: dict[str, Move]) -> Move | None:
+    return max(moves.values(), key=lambda move: move.generation, default=None)
 
 
 def concerned(fact: Fact) -> list[str] | None:

@@ -274,6 +274,7 @@ class HighWaterMark(Tagged, frozen=True):
     moves: dict[str, Move] = {}
     durable: int = 0  # how much of the log is on its disk
     retiring: tuple[str, ...] = ()  # the servers that an operator is asking it to retire just now
+    moved_at: int = 0  # the position of the last of `moves`
 
 
 class Locate(Tagged, frozen=True):

@@ -18,6 +18,7 @@ from typing import Literal, NamedTuple, Protocol, TypeVar, TypeVarTuple
 
 import msgspec
 
+from splitledger.protocol.entries import Move
 from splitledger.protocol.messages import Message, RaftRole
 from splitledger.protocol.models import Buffer, NonFiniteError, Scores
 from splitledger.protocol.steps import Blob, Reason
@@ -119,7 +120,7 @@ class Ledger(Protocol):
 
     async def trim(self, through: int) -> None: ...
 
-    async def raft_roles(self) -> dict[str, RaftRole]:
+    async def raft_roles(self, moves: Mapping[str, Move]) -> dict[str, RaftRole]:
         """Of the members that answer. It is for people to read, and nothing is decided by it."""
 
     def learn(self, addresses: Iterable[str]) -> None:

@@ -51,7 +51,7 @@ class Roster(msgspec.Struct):
 
     def retire(self, server: str, position: int) -> None:
         """If too few would stay, those that were draining must stay too."""
-        self.places[server].stage = "retired"
+        self.places[server].stage, self.places[server].since = "retired", position
         if len(self.at("serving")) < FEWEST_STAYING:
             for place in map(self.places.__getitem__, self.at("draining")):
                 place.stage, place.since = "serving", position

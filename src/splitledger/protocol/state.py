@@ -65,6 +65,7 @@ from splitledger.protocol.entries import (
     Score,
     Seal,
     decode_entry,
+    last_move,
 )
 from splitledger.protocol.roster import Place, Roster
 from splitledger.protocol.rounds import (
@@ -101,6 +102,7 @@ class State(msgspec.Struct):
     snapshots: list[Snapshot] = []
     retired: list[str] = []  # hospitals and servers, the drained among them
     moves: dict[str, Move] = {}  # the latest of each ledger member that has been replaced
+    moved_at: int = 0  # the position of the last of those
     pauses: int = 0  # that are over
     paused: bool = False
     pruned: int = 0  # versions before this one are no longer served
@@ -272,7 +274,8 @@ class State(msgspec.Struct):
     # Rounds.
 
     def _close_round(self, entry: Round) -> list[Fact]:
-        if entry.version != self.version + 1:
+        """A retired server may have added up steps that the ledger has since dropped."""
+        if entry.version != self.version + 1 or entry.aggregator in self.retired:
             return []
         if not self.applied < entry.steps <= min(self.saved, self.marker_after(self.applied)):
             return []
@@ -411,10 +414,11 @@ class State(msgspec.Struct):
         return [Rearranged(elect)]
 
     def _move(self, move: Move) -> list[Fact]:
-        last = self.moves.get(move.member)
+        """All members' moves are numbered together, so each knew of the one before."""
+        last = last_move(self.moves)
         if move.generation != (last.generation if last else 0) + 1:
             return []
-        self.moves[move.member] = move
+        self.moves[move.member], self.moved_at = move, self.position
         return [Rearranged(move)]
 
     def _pause(self, entry: Pause | Resume) -> list[Fact]:

@@ -160,5 +160,9 @@ def _opened(path: Path, flags: int) -> Iterator[int]:
     descriptor = os.open(path, flags, 0o666)
     try:
         yield descriptor
+    except OSError as error:
+        if error.errno:  # a call on a descriptor names no file
+            error.filename = str(path)
+        raise
     finally:
         os.close(descriptor)

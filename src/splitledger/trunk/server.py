@@ -196,8 +196,7 @@ class TrunkServer:
             case messages.Ask():
                 await self._passes.train(channel, opening)
             case messages.Recompute():
-                with self._attendance.recomputing(channel.peer):
-                    await self._passes.recompute(channel, opening)
+                await self._recompute(channel, opening)
             case messages.Follow():
                 is_newcomer = not self._attendance.is_here(channel.peer)
                 self._attendance.came(channel.peer)
@@ -206,6 +205,8 @@ class TrunkServer:
                 await channel.send(await self._feeds.snapshots(channel.peer))
             case messages.Propose():
                 await self._propose_for(channel, opening)
+            case messages.Attach() | messages.PreVote() if self._is_retired(channel.peer):
+                raise DeclinedError("forbidden")
             case messages.Attach():
                 await self._link.answer(channel, opening)
             case messages.PreVote():
@@ -230,7 +231,23 @@ class TrunkServer:
                 vitals = self._inspection.vitals(self._attendance.lately_here())
                 await channel.send(messages.Examined(vitals))
             case messages.LookAround():
-                await channel.send(messages.Surroundings(await self._ledger.raft_roles()))
+                await channel.send(
+                    messages.Surroundings(await self._ledger.raft_roles(self._state.moves))
+                )
+
+    def _is_retired(self, server: str) -> bool:
+        """For good, so that it may be told to stop."""
+        place = self._state.roster.places.get(server)
+        return bool(place and place.stage == "retired" and place.since <= self.archive.replicated)
+
+    async def _recompute(self, channel: Channel, request: messages.Recompute) -> None:
+        try:
+            with self._attendance.recomputing(channel.peer):
+                await self._passes.recompute(channel, request)
+        except DeclinedError as declined:
+            if declined.reason in ("fenced", "pruned"):  # at which a hospital stops
+                await self._feeds.until_replicated(self._state.position)
+            raise
 
     async def _require_admitted(self, hospital: str) -> None:
         """It may have been admitted by an entry that this server has yet to read."""

@@ -8,6 +8,7 @@ at.
 
 import contextlib
 import logging
+import re
 import secrets
 import shutil
 from pathlib import Path
@@ -39,6 +40,9 @@ _OPERATION_PUT = 2  # of `RequestOp`
 _PUT_KEY, _PUT_VALUE = 1, 2  # of `PutRequest`
 _DELETE_KEY, _DELETE_END = 1, 2  # of `DeleteRangeRequest`
 _STORED_KEY, _STORED_REVISION, _STORED_VALUE = 1, 3, 5  # of `KeyValue`
+
+_SNAPSHOT = re.compile(r"[0-9a-f]+-([0-9a-f]+)\.snap")  # its term and its Raft index
+_COMPARED = 500  # Raft indexes
 
 
 class Disk:
@@ -197,6 +201,26 @@ class _Store:
             self._revision += 1
             self._entries.append(layout.unseal(put.blob(_PUT_VALUE)))
 
+    def check_applied(self, wal: Path, snapshot: int) -> None:
+        """`applied` has no checksum, and says where the write-ahead log takes over. So the
+        database must end with what that log has up to there, after etcd's `snapshot`."""
+        end = min([self.applied, *(each.number for each in read_wal_tail(wal, self.applied)[-1:])])
+        tail = read_wal_tail(wal, end - _COMPARED)
+        logged = _Store()
+        logged.constants = {} if tail and tail[0].number == 1 and not snapshot else self.constants
+        for entry in tail:
+            if snapshot < entry.number <= end:
+                logged.apply(entry)
+        own, theirs = self._entries[::-1], logged._entries[::-1]
+        most_ahead = min(self.applied - end, len(own) // 2)  # it may be written a moment earlier
+        agrees = any(
+            all(one == other for one, other in zip(own[ahead:], theirs, strict=False))
+            for ahead in range(most_ahead + 1)
+        )
+        is_whole = logged.constants is not self.constants and end == self.applied
+        if not agrees or (is_whole and logged._revision != self._revision):
+            raise DamagedError("it does not end where it says in the write-ahead log")
+
     def as_copy(self, term: int) -> Copy:
         bootstrap = layout.read_bootstrap(self.constants[BOOTSTRAP_KEY])
         entries = self._entries
@@ -210,10 +234,15 @@ class _Store:
 def _newest_store(folder: Path) -> _Store:
     """A database sent by the leader lies beside the member's own until it is moved into place."""
     stores = [_Store()]  # a young cluster's write-ahead log is enough by itself
+    names = (_SNAPSHOT.fullmatch(path.name) for path in files_in(folder, "*.snap"))
+    snapshots = [int(name[1], 16) for name in names if name]
     for path in files_in(folder, "db") + files_in(folder, "*.snap.db"):
         store = _Store()
         try:
             store.load(path)
+            if path.name == "db":
+                passed = (number for number in snapshots if number <= store.applied)
+                store.check_applied(folder.with_name("wal"), max(passed, default=0))
         except DamagedError as error:
             log.warning("%s is damaged: %s", path, error)
         else:

@@ -15,8 +15,9 @@ A silent server that an operator is asking to retire is not waited for, if neith
 with it. Its disk is then the one that is lost, and the new cluster begins with its `Retire`: so the
 order takes effect together with the bootstrap that relied on it, or not at all.
 
-A member that replaces another may stand for it only once it has made a copy of the log at its own
-address: it got that in a cluster that the other was no part of.
+A member that replaces another may stand for it only once it has made, at its own address, a copy of
+the log that has its `Move`: it got that in a cluster that the other was no part of. Only the last
+successor can be in doubt, as `replace` moves no second member until the first one's votes.
 """
 
 import itertools
@@ -27,7 +28,7 @@ import msgspec
 from msgspec.structs import replace
 
 from splitledger.config.job import LEDGER_MEMBERS
-from splitledger.protocol.entries import Retire, encode
+from splitledger.protocol.entries import Move, Retire, decode_entry, encode, last_move
 from splitledger.protocol.messages import HighWaterMark
 from splitledger.protocol.steps import next_chain_hash
 
@@ -62,6 +63,12 @@ class Copy(msgspec.Struct, frozen=True):
         start = other.trimmed - self.trimmed
         same = start >= 0 and self.entries[start : start + len(other.entries)] == other.entries
         return same and self.descends_from(other)
+
+    def has_passed(self, move: Move, position: int) -> bool:
+        """Whether it has that entry at that position, or has trimmed it."""
+        if not self.trimmed < position <= self.position:
+            return position <= self.trimmed
+        return decode_entry(self.entries[position - self.trimmed - 1]) == move
 
     def holds(self, high_water_marks: Sequence[HighWaterMark]) -> bool:
         """Whether it has the very entries that each server has seen, and not merely as many."""
@@ -119,12 +126,9 @@ def decide(
     """
     if len(disks) < 2:
         return Wait("another ledger member")
-    moved = {member for seen in high_water_marks.values() for member in seen.moves}
-    # Successors that have never had the log, and so may not yet stand for the members they replace.
-    untried = [m for m in moved & disks.keys() if not any(map(_is_own, disks[m]))]
-    if untried and len(disks) < LEDGER_MEMBERS:
-        return Wait(f"the third ledger member: the one that {min(untried)} replaces may be voting")
     heard, silent, awaited = _roll_call(high_water_marks, servers)
+    if (untried := _untried(disks, heard.values())) and len(disks) < LEDGER_MEMBERS:
+        return Wait(f"the third ledger member: the one that {untried} replaces may be voting")
     copies = [BLANK, *(copy for disk in disks.values() for copy in disk if copy.is_readable)]
     all_here = len(disks) == LEDGER_MEMBERS
 
@@ -187,8 +191,24 @@ def _roll_call(
     return heard, silent, [server for server in silent if server not in retiring]
 
 
-def _is_own(copy: Copy) -> bool:
-    return copy.is_readable and not copy.is_from_elsewhere
+def moves_in(high_water_marks: Mapping[str, HighWaterMark]) -> dict[str, Move]:
+    """Those that a bootstrap on these high-water marks would keep."""
+    heard, _, _ = _roll_call(high_water_marks, [])
+    latest = max(heard.values(), key=_generation, default=None)
+    return latest.moves if latest else {}
+
+
+def _generation(seen: HighWaterMark) -> int:
+    return max((move.generation for move in seen.moves.values()), default=0)
+
+
+def _untried(disks: Mapping[str, Sequence[Copy]], heard: Iterable[HighWaterMark]) -> str | None:
+    """The last successor, if it is here and may not yet stand for the member that it replaces."""
+    latest = max(heard, key=_generation, default=None)
+    if not latest or not (move := last_move(latest.moves)) or move.member not in disks:
+        return None
+    own = (copy for copy in disks[move.member] if copy.is_readable and not copy.is_from_elsewhere)
+    return None if any(copy.has_passed(move, latest.moved_at) for copy in own) else move.member
 
 
 def _has_lost_several(disks: Mapping[str, Sequence[Copy]]) -> bool:

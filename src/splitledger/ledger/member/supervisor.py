@@ -211,9 +211,10 @@ class Supervisor:
         disks = {member: shown[nonce] for member, nonce in nonces.items()}
         marks = {copy.trimmed for disk in (*disks.values(), fetched) for copy in disk}
         # Alone we can bootstrap nothing, and must not fence servers that may be hard at work.
-        high_water_marks = await self.high_water_marks(marks) if len(disks) > 1 else {}
-        for high_water_mark in high_water_marks.values():
-            self._whereabouts.heed(high_water_mark)
+        # But we may be alone only because we look for the others where they never went.
+        high_water_marks = {}
+        if len(disks) > 1 or self._whereabouts.is_unsure:
+            self._whereabouts.heed(high_water_marks := await self.high_water_marks(marks))
         if successor := self._whereabouts.successor:
             return Wait(f"the operator, who has given its place to the member at {successor}")
         for member, nonce in nonces.items():

@@ -6,7 +6,9 @@ mark, and on its way into a cluster. That last is what keeps out a member that h
 
 import asyncio
 import contextlib
+import math
 import random
+from collections.abc import Mapping
 
 from msgspec.structs import replace
 
@@ -15,6 +17,7 @@ from splitledger.config.node import Member, NodeConfig
 from splitledger.config.timing import LOCATE_EVERY_S, MEMBER_RETRY_S
 from splitledger.errors import FatalError
 from splitledger.ledger.member.progress import Progress
+from splitledger.ledger.member.rules import moves_in
 from splitledger.protocol.entries import Move
 from splitledger.protocol.messages import HighWaterMark, Locate, Located
 from splitledger.protocol.ports import LinkError, Network
@@ -26,17 +29,29 @@ class Whereabouts:
         self.moves: dict[str, Move] = {}
         self.progress = Progress(config)
         self.located_s = now_s()  # when a server that was ready last answered
+        self._ask_again_s = math.inf  # if since then a high-water mark has told of a move
+        self._in_the_file = config.members
+        self._replicated: dict[str, Move] = {}
         self._network = network
 
-    def heed(self, said: Located | HighWaterMark) -> None:
-        """Takes in what a trunk server has said of added servers and of moved members."""
-        self._network.learn(said.addresses)
-        for name, move in said.moves.items():
-            if name not in self.moves or move.generation > self.moves[name].generation:
-                self.moves[name] = move
-                if name != self.config.name and name in self.config.members:
-                    members = self.config.members | {name: _place(move)}
-                    self.config = replace(self.config, members=members)
+    def heed(self, high_water_marks: Mapping[str, HighWaterMark]) -> None:
+        """The log may yet drop a move that these tell of, so it stands only until the next."""
+        for said in high_water_marks.values():
+            self._network.learn(said.addresses)
+        if high_water_marks:
+            self._believe(_later(self._replicated, moves_in(high_water_marks)))
+        if self.moves != self._replicated or self._ask_again_s < math.inf:
+            self._ask_again_s = now_s() + LOCATE_EVERY_S
+
+    @property
+    def is_unsure(self) -> bool:
+        """Whether the servers should be asked again if what they told of a move still holds."""
+        return now_s() >= self._ask_again_s
+
+    def _believe(self, moves: dict[str, Move]) -> None:
+        others = self._in_the_file.keys() - {self.config.name}
+        moved = {name: _place(move) for name, move in moves.items() if name in others}
+        self.moves, self.config = moves, replace(self.config, members=self._in_the_file | moved)
 
     @property
     def others(self) -> dict[str, Member]:
@@ -61,8 +76,10 @@ class Whereabouts:
         server, said = await race(
             *(self._ask(s, MEMBER_RETRY_S * n) for n, s in enumerate(servers))
         )
-        self.heed(said)
-        self.located_s = now_s()
+        self._network.learn(said.addresses)
+        self._replicated = _later(self._replicated, said.moves)
+        self._believe(self._replicated)
+        self.located_s, self._ask_again_s = now_s(), math.inf
         if self.successor:
             raise FatalError(
                 f"This member has been replaced by one at {self.successor}. Turn it off, or "
@@ -79,6 +96,11 @@ class Whereabouts:
                     await channel.send(Locate())
                     return server, await channel.receive(Located)
             await asyncio.sleep(MEMBER_RETRY_S)
+
+
+def _later(known: dict[str, Move], told: dict[str, Move]) -> dict[str, Move]:
+    moves = sorted([*told.values(), *known.values()], key=lambda move: move.generation)
+    return {move.member: move for move in moves}
 
 
 def _place(move: Move) -> Member:

@@ -100,6 +100,7 @@ class Attachment:
     async def answer(self, channel: Channel, attach: Attach) -> None:
         async def listen() -> None:
             while isinstance(message := await channel.receive_any(), Heartbeat | Credits):
+                self._require_in_the_run(channel.peer)
                 self.take(channel.peer, message)
 
         await race(self.report_to(channel.peer, attach.term, channel.post), listen())
@@ -114,6 +115,7 @@ class Attachment:
         self._term, self._link = term, (link := object())
         try:
             while self._link is link:
+                self._require_in_the_run(coordinator)
                 post(self._report())
                 await self._news.until(lambda: self._has_news, HEARTBEAT_S)
             raise DeclinedError("fenced")
@@ -122,6 +124,10 @@ class Attachment:
                 self._led_s = -math.inf
                 if coordinator == self._peers.name:  # and its successor has not dialled it yet
                     self._lose_touch_soon()
+
+    def _require_in_the_run(self, coordinator: str) -> None:
+        if coordinator in self._archive.state.retired:  # its log may be another
+            raise DeclinedError("fenced")
 
     def take(self, coordinator: str, message: Heartbeat | Credits) -> None:
         if isinstance(message, Credits):

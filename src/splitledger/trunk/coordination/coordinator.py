@@ -33,6 +33,7 @@ from splitledger.trunk.coordination.attachment import Attachment
 from splitledger.trunk.coordination.attendance import Attendance
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.reader import LogReader
+from splitledger.trunk.membership.peers import stop_if_retired
 
 log = logging.getLogger(__name__)
 
@@ -107,11 +108,14 @@ class Coordinator:
                     while True:
                         self._take(server, await channel.receive(Report))
             except LinkError as error:
+                stop_if_retired(error)
                 self._posts.pop(server, None)
                 self._lose(server, str(error))
             await asyncio.sleep(HEARTBEAT_S)
 
     def _take(self, server: str, report: Report) -> None:
+        if server in self._state.retired:  # its log may be another
+            raise LinkError("it has left the run")
         if report.health.durable > self._replicated or server not in self._heard:
             self._archive.require_same_log(server, report.health.durable, report.chain_hash)
         if server not in self._heard and server != self._name:

@@ -17,7 +17,7 @@ from splitledger.protocol.ports import LinkError, Network
 from splitledger.protocol.state import State
 from splitledger.trunk.coordination.attachment import Attachment
 from splitledger.trunk.log.reader import LogReader
-from splitledger.trunk.membership.peers import Peers
+from splitledger.trunk.membership.peers import Peers, stop_if_retired
 
 log = logging.getLogger(__name__)
 
@@ -57,14 +57,15 @@ class Election:
     async def _others_agree(self) -> bool:
         """Most of those that answer, or that answer soon after the first."""
         others, answers = self._peers.ring(self._peers.name)[1:], list[bool]()
+        errors: list[LinkError] = []
 
         async def ask(server: str) -> None:
             try:
                 async with self._network.dial(server) as channel:
                     await channel.send(PreVote())
                     answers.append((await channel.receive(PreVoted)).agrees)
-            except LinkError:
-                return
+            except LinkError as error:
+                errors.append(error)
 
         asking = {asyncio.create_task(ask(server)) for server in others}
         try:
@@ -74,4 +75,6 @@ class Election:
                 await asyncio.wait(asking, timeout=RETRY_S)
         finally:
             await stop(*asking)
+        for error in errors:
+            stop_if_retired(error)
         return not others or 2 * sum(answers) > len(answers)

@@ -53,6 +53,9 @@ class LogView(Protocol):
     async def until(self, holds: Callable[[], object], timeout_s: float | None = None) -> bool:
         """Waits for a condition on the state, and returns whether it came true in time."""
 
+    async def until_replicated(self, position: int, timeout_s: float | None = None) -> bool:
+        """Waits until no loss of a disk could undo the log so far."""
+
     def closed(self, version: int) -> Closed: ...
 
 

@@ -33,7 +33,7 @@ class Feeds:
         await archive.until(lambda: lengths[hospital] > follow.heard, held_s)
         await self._require_same_log(hospital, follow)
         if items := archive.feed(hospital, follow.heard, _NEWS_ITEMS):
-            await self._until_replicated(items[-1].position)
+            await self.until_replicated(items[-1].position)
         return News(
             items=items,
             more=lengths[hospital] > follow.heard + len(items),
@@ -46,10 +46,10 @@ class Feeds:
         if not self._reader.ready:
             raise DeclinedError("not-ready")
         told = Snapshots(state.terms, [each.as_told_to(hospital) for each in state.snapshots])
-        await self._until_replicated(state.position)
+        await self.until_replicated(state.position)
         return told
 
-    async def _until_replicated(self, position: int) -> None:
+    async def until_replicated(self, position: int) -> None:
         while not await self._archive.until_replicated(position, KEEPALIVE_S):
             if not self._is_in_touch():
                 raise DeclinedError("not-ready")

@@ -71,10 +71,12 @@ class HighWaterMarks:
             high_water_mark_of(self._archive, question),
             addresses=self._peers.added_servers | state.roster.addresses,
             retiring=tuple(asked) if state.terms else (),  # no entry counts before `Begin`
+            moved_at=state.moved_at,
         )
 
     async def locate(self) -> Located:
-        if not await self._reader.read_to_the_end():
-            raise DeclinedError("not-ready")
         state = self._archive.state
+        # A member that hears of its successor stops, so it hears of none that could be dropped.
+        if not await self._reader.read_to_the_end() or state.moved_at > self._archive.replicated:
+            raise DeclinedError("not-ready")
         return Located(state.roster.addresses, state.moves, self._archive.durable)

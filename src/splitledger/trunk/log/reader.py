@@ -177,11 +177,14 @@ class LogReader:
         async with self._network.dial(peer) as channel:
             await channel.send(FetchLog(self._state.position))
             page = await channel.receive(Log)
-        if (
-            functools.reduce(next_chain_hash, page.entries, self._state.chain_hash)
-            != page.chain_hash
-        ):
+        if not page.entries:
             return False
+        chain_hash = functools.reduce(next_chain_hash, page.entries, self._state.chain_hash)
+        if chain_hash != page.chain_hash:
+            raise FatalError(
+                f"{peer} has another log than this server. Either this one has been retired, or "
+                "more disks were lost than the ledger can survive: see `splitledger status`."
+            )
         # Later entries must come from the ledger, where a fence can stop them.
         await self._take(page.entries[: max(0, self._copy_through - self._state.position)])
         return True

@@ -13,12 +13,19 @@ from collections.abc import Iterable
 
 from splitledger.concurrency import now_s
 from splitledger.config.timing import ABSENT_S, SUSPECT_S
+from splitledger.errors import FatalError
 from splitledger.protocol.duties import line_of
 from splitledger.protocol.messages import Health, Heartbeat
-from splitledger.protocol.ports import Network
+from splitledger.protocol.ports import DeclinedError, LinkError, Network
 from splitledger.protocol.roster import Roster
 
 log = logging.getLogger(__name__)
+
+
+def stop_if_retired(error: LinkError) -> None:
+    """A bootstrap may have put its `Retire` where it has read an entry that is now dropped."""
+    if isinstance(error, DeclinedError) and error.reason == "forbidden":
+        raise FatalError("This server has been retired from the run.")
 
 
 class Peers:

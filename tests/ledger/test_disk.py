@@ -1,0 +1,38 @@
+"""Reading the log off the files of a real etcd, in which a bit has flipped."""
+
+import asyncio
+import contextlib
+import shutil
+from pathlib import Path
+
+from splitledger.ledger.member.disk import read_copy
+from splitledger.ledger.member.formats import read_buckets
+from splitledger.protocol.ports import DamagedError
+from tests.ledger.rig import A, B, C, running_rig, waited
+
+INDEX = b"consistent_index"
+
+
+@waited
+async def test_a_flipped_index_neither_skips_nor_repeats_an_entry(tmp_path: Path) -> None:
+    entries = [b"%d" % number for number in range(40)]
+    async with running_rig(tmp_path) as rig:
+        await rig.commit(*entries[:20])
+        await rig.until_repaired()
+        await asyncio.sleep(0.5)
+        rig.back_up(A)
+        await rig.commit(*entries[20:])
+        await rig.until_repaired()
+        rig.kill(A, B, C)
+        [folder] = rig.state(A).glob("etcd-*")
+        database = folder / "member" / "snap" / "db"  # which may lag behind the write-ahead log
+        shutil.copy(tmp_path / f"{A}.old" / database.relative_to(rig.state(A)), database)
+        truth, content = read_copy(folder), database.read_bytes()
+        assert truth and list(dict.fromkeys(truth.entries)) == entries
+        applied = dict(read_buckets(database, [b"meta"])[0])[INDEX]
+        assert INDEX + applied in content
+        for bit in (*range(8), 20, 63):
+            flipped = (int.from_bytes(applied) ^ 1 << bit).to_bytes(8)
+            database.write_bytes(content.replace(INDEX + applied, INDEX + flipped))
+            with contextlib.suppress(DamagedError):
+                assert read_copy(folder) == truth, bit
