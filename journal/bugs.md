@@ -486,3 +486,43 @@ Both were found by reading.
   they met, the note ended up in the fingerprint, and the hospital would not start. The note has another name.
 - A member's `reached-RUN` had no checksum. A flipped bit kept the member from starting, or raised the position, so
   that it would stop saying that saved steps were lost. A damaged one now counts as missing.
+
+## A retired server came back, and stopped a healthy one
+
+- **Symptom.** Found by reading, and shown in the simulator. A bootstrap puts `Retire` where the server that it
+  gave up may have read another entry. That server then ran on with a log of its own, and whoever compared hashes
+  with it stopped, saying that too many disks were lost. A `Round` of steps that only it had read would have counted.
+- **Cause.** Nothing but reading its own `Retire` kept a server out.
+- **Fix.** Links to a retired server end, and once the `Retire` is replicated it is told to stop. Its `Round` counts
+  for nothing. The trunk's `Part` names no server, so it is proposed only once its round is replicated.
+
+## Two members were replaced in quick succession
+
+- **Symptom.** Found by reading. Both successors and the third member could bootstrap while the two old members
+  still committed. So could a member that had moved back onto its old disk, and one other.
+- **Fix.** `replace` waits for the last successor's vote, and moves share one numbering, so that the check cannot
+  be overtaken. A successor's copy must have its own `Move`. A rule in the bootstrap alone would not do: it cannot
+  tell two new successors from two old ones that have lost their disks.
+
+## Three things were done on an entry that could still be dropped
+
+All were found by reading.
+
+- Members believed a `Move` for good, and the old member stopped. Now servers locate members only by replicated
+  moves, and what a high-water mark tells stands only until the next. The test of that showed that an invited member
+  may look for its host at another address than the host has, so an invitation carries the moves.
+- A hospital was told `fenced` or `pruned`, at which it stops. Those answers now wait for replication.
+- A hospital filed its `Part` before its marker's checkpoint was durable, which let `prune` take what it might
+  need after a power cut. It now waits for the checkpoint.
+
+## A flipped bit made a member's copy of the log skip or repeat entries
+
+- **Symptom.** Found by reading, and shown on a real etcd's files.
+- **Cause.** `consistent_index` says where the write-ahead log takes over from the database, and has no checksum.
+- **Fix.** The database must end with the entries that the write-ahead log has up to there, or it counts as damaged.
+  A flip within a long run of like entries, or to beyond a snapshot, still passes.
+
+## A lease stood still while its machine was suspended
+
+Found by reading: asyncio's clock is `CLOCK_MONOTONIC`. A trunk server now runs on `CLOCK_BOOTTIME`. A hypervisor
+that hides a pause from its guest's clocks hides it from this one too.

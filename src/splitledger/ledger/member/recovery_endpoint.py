@@ -28,6 +28,7 @@ from splitledger.identity.credentials import peer_certificate
 from splitledger.ledger.layout import Bootstrap
 from splitledger.ledger.member.rules import Copy
 from splitledger.ledger.member.whereabouts import Whereabouts
+from splitledger.protocol.entries import Move
 
 Reply = TypeVar("Reply")
 
@@ -40,6 +41,7 @@ class Invitation(msgspec.Struct, frozen=True):
     nonces: dict[str, str]  # by member
     bootstrap: Bootstrap
     carried: list[bytes]
+    moves: dict[str, Move] = {}  # so that all look for each other in the same places
 
 
 class RecoveryEndpoint:

@@ -43,6 +43,7 @@ from splitledger.ledger.member.recovery_endpoint import (
 )
 from splitledger.ledger.member.rules import BootstrapFrom, Copy, Fetch, Stop, Verdict, Wait
 from splitledger.ledger.member.whereabouts import Whereabouts
+from splitledger.protocol.entries import Move
 from splitledger.protocol.messages import AskHighWaterMark, FetchLog, HighWaterMark, Log
 from splitledger.protocol.ports import LinkError, Network
 
@@ -82,7 +83,9 @@ class Supervisor:
         """Waits until we can join a cluster, bootstrap one, or are invited to bootstrap one."""
 
         async def invited() -> Invitation:
-            return await endpoint.invitation
+            invitation = await endpoint.invitation
+            self._whereabouts.suppose(invitation.moves)
+            return invitation
 
         return await race(invited(), self._bootstrap(endpoint), self._join())
 
@@ -188,7 +191,7 @@ class Supervisor:
                     waited_turns += 1
                     await asyncio.sleep(BOOTSTRAP_APART_S)
                 case BootstrapFrom(copy):
-                    invitation = _invitation(nonces, copy)
+                    invitation = _invitation(nonces, copy, self._whereabouts.moves)
                     if await self._invite(invitation):
                         return invitation
             await asyncio.sleep(MEMBER_RETRY_S)
@@ -263,6 +266,6 @@ class Supervisor:
         return any(await asyncio.gather(*(self.endpoints.invite(g, invitation) for g in guests)))
 
 
-def _invitation(nonces: dict[str, str], copy: Copy) -> Invitation:
+def _invitation(nonces: dict[str, str], copy: Copy, moves: dict[str, Move]) -> Invitation:
     bootstrap = Bootstrap((*copy.lineage, secrets.token_hex(8)), copy.trimmed, copy.position)
-    return Invitation(nonces, bootstrap, copy.entries)
+    return Invitation(nonces, bootstrap, copy.entries, moves)

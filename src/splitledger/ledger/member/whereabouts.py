@@ -35,11 +35,13 @@ class Whereabouts:
         self._network = network
 
     def heed(self, high_water_marks: Mapping[str, HighWaterMark]) -> None:
-        """The log may yet drop a move that these tell of, so it stands only until the next."""
         for said in high_water_marks.values():
             self._network.learn(said.addresses)
-        if high_water_marks:
-            self._believe(_later(self._replicated, moves_in(high_water_marks)))
+        self.suppose(moves_in(high_water_marks) if high_water_marks else self.moves)
+
+    def suppose(self, moves: dict[str, Move]) -> None:
+        """The log may yet drop these, so they stand only until the next word of it."""
+        self._believe(_later(self._replicated, moves))
         if self.moves != self._replicated or self._ask_again_s < math.inf:
             self._ask_again_s = now_s() + LOCATE_EVERY_S
 
