@@ -26,8 +26,10 @@ def stop_replicating(patch: Patch) -> None:
     patch.setattr(Archive, "note_replicated", lambda *_: None)
 
 
-@pytest.mark.parametrize("retired", [0, 2], ids=["the coordinator", "another"])
-def test_a_server_that_never_reads_its_retirement_stops_alone(retired: int, monkeypatch) -> None:
+@pytest.mark.parametrize(("retired", "away_s"), [(0, 0.0), (0, 5.0), (1, 0.0), (1, 5.0)])
+def test_a_server_that_never_reads_its_retirement_stops_alone(
+    retired: int, away_s: float, monkeypatch: Patch
+) -> None:
     """A bootstrap has put its `Retire` in the place of an entry that only it had read."""
     name, extend = f"trunk-{retired}", Archive.extend
     order = encode(Retire(name))
@@ -40,7 +42,13 @@ def test_a_server_that_never_reads_its_retirement_stops_alone(retired: int, monk
     with training_at_length(servers=3) as alliance:
         run_for(alliance, 2)
         monkeypatch.setattr(alliance.servers[retired], "_excuse", lambda _: "it has stopped")
+        others = [each.name for each in alliance.servers if each.name != name]
+        cuts = [link for other in others for link in ((name, other), (other, name))]
+        alliance.wires.cuts.update(cuts)
         alliance.log.land(order)
+        run_for(alliance, away_s)
+        alliance.wires.cuts.subtract(cuts)
+        alliance.wires.refresh()
         run_for(alliance, 8)
         saved = len(alliance.oracle.replay.steps)
         run_for(alliance, 1)
