@@ -526,3 +526,10 @@ All were found by reading.
 
 Found by reading: asyncio's clock is `CLOCK_MONOTONIC`. A trunk server now runs on `CLOCK_BOOTTIME`. A hypervisor
 that hides a pause from its guest's clocks hides it from this one too.
+
+## Every lease expired in the queue for a group commit
+
+- **Symptom.** Seed 375, with 40 hospitals, two entries to a group commit and a lease of 0.7 s, never finished.
+- **Cause.** A credit comes back at the vote, so nothing slowed new steps when the ledger was what limited the rate.
+  Each `Save` waited out its lease behind others that had done the same.
+- **Fix.** The coordinator gives no credit while it has more entries than one group commit takes.
