@@ -296,7 +296,7 @@ async def test_the_ledger_is_looked_for_where_the_log_or_a_heartbeat_has_moved_i
     await server.follows_the_ledger()
     assert known == {"read:1", "heard:1"}
     server.ledger.is_down = False
-    await server.reader.propose(Move("ledger-1", 1, "later:1", "later:2"))
+    await server.reader.propose(Move("ledger-1", 2, "later:1", "later:2"))
     await asyncio.sleep(1)
     assert "later:1" in known
 

@@ -187,7 +187,7 @@ class TrunkServer:
         )
 
     async def _answer(self, channel: Channel, opening: Message) -> None:
-        if not may_open(channel.peer, opening):
+        if not may_open(channel.peer, opening) or self._is_retired(channel.peer):
             raise DeclinedError("forbidden")
         if role_of(channel.peer) == "hospital" and not isinstance(opening, messages.Probe):
             await self._shares.conversations.take(channel.peer)
@@ -205,8 +205,6 @@ class TrunkServer:
                 await channel.send(await self._feeds.snapshots(channel.peer))
             case messages.Propose():
                 await self._propose_for(channel, opening)
-            case messages.Attach() | messages.PreVote() if self._is_retired(channel.peer):
-                raise DeclinedError("forbidden")
             case messages.Attach():
                 await self._link.answer(channel, opening)
             case messages.PreVote():
@@ -236,7 +234,7 @@ class TrunkServer:
                 )
 
     def _is_retired(self, server: str) -> bool:
-        """For good, so that it may be told to stop."""
+        """Of a server, and for good, since it stops when it is told."""
         place = self._state.roster.places.get(server)
         return bool(place and place.stage == "retired" and place.since <= self.archive.replicated)
 

@@ -36,7 +36,7 @@ from splitledger.protocol.ports import (
 )
 from splitledger.protocol.steps import next_chain_hash
 from splitledger.trunk.log.archive import Archive
-from splitledger.trunk.membership.peers import Peers
+from splitledger.trunk.membership.peers import Peers, stop_if_retired
 
 MAX_UNWRITTEN = 5000  # entries held in memory for a slow disk
 TRIM_ENTRIES = 1000  # the ledger keeps this many that are archived, for servers just behind
@@ -166,9 +166,11 @@ class LogReader:
         with self._waits.on("another trunk server to copy the log from"):
             while self._state.position < self._copy_through:
                 for peer in self._peers.others():
-                    with contextlib.suppress(LinkError):
+                    try:
                         while await self._copy_page(peer):
                             pass
+                    except LinkError as error:
+                        stop_if_retired(error)
                 await asyncio.sleep(RETRY_S)
 
     async def _copy_page(self, peer: str) -> bool:
@@ -177,14 +179,11 @@ class LogReader:
         async with self._network.dial(peer) as channel:
             await channel.send(FetchLog(self._state.position))
             page = await channel.receive(Log)
-        if not page.entries:
+        if (
+            functools.reduce(next_chain_hash, page.entries, self._state.chain_hash)
+            != page.chain_hash
+        ):
             return False
-        chain_hash = functools.reduce(next_chain_hash, page.entries, self._state.chain_hash)
-        if chain_hash != page.chain_hash:
-            raise FatalError(
-                f"{peer} has another log than this server. Either this one has been retired, or "
-                "more disks were lost than the ledger can survive: see `splitledger status`."
-            )
         # Later entries must come from the ledger, where a fence can stop them.
         await self._take(page.entries[: max(0, self._copy_through - self._state.position)])
         return True
