@@ -28,6 +28,7 @@ def high_water_mark_of(archive: Archive, question: AskHighWaterMark) -> HighWate
         retired_servers=tuple(node for node in state.retired if role_of(node) == "trunk"),
         addresses=state.roster.addresses,
         moves=state.moves,
+        moved_at=state.moved_at,
         durable=archive.durable,
     )
 
@@ -71,7 +72,6 @@ class HighWaterMarks:
             high_water_mark_of(self._archive, question),
             addresses=self._peers.added_servers | state.roster.addresses,
             retiring=tuple(asked) if state.terms else (),  # no entry counts before `Begin`
-            moved_at=state.moved_at,
         )
 
     async def locate(self) -> Located:
