@@ -74,8 +74,8 @@ def hospital_rules(job: Job, updates: int, done: float, progress: float) -> dict
 
 
 def centring(job: Job) -> float:
-    """Not all of the mean, or nothing would keep the logits from drifting."""
-    return 0.7 if job.training.optimiser == "muon" else 0.0
+    """Not all of the mean, or nothing would keep the logits from drifting. See `_damping` too."""
+    return 0.7 / job.epochs if job.training.optimiser == "muon" else 0.0
 
 
 def rounds_ahead(job: Job, facts: RoundFacts) -> float:
