@@ -46,4 +46,10 @@ Memory: with eight forks the processes came to 992 MiB together (PSS), where eig
 about 840. A server's reported RSS is that of its first process alone. A fork that is killed stops the server, as
 a thread would. With four threads or fewer, as in the main job, nothing changes.
 
-The event loop is the next limit. It took 11 ms a step here.
+## The target is missed
+
+`python -m benchmarks splitledger --steps 2000` with `--servers 8` and `--servers 1`, on 32 threads, three runs
+each in turn. Eight servers made 82.2 steps a second (73.5 to 83.1), and took 47 to 57 s in all. One server with
+32 forks never finished in the 60 s that we gave it, and kept about ten cores busy, against six or seven with
+threads. We have not found what it waits for. The event loop is the first suspect: it took 11 ms a step with 10
+hospitals, and there it coordinates 40. Until that is known, run several servers on a large machine.
