@@ -22,7 +22,7 @@ apt_install = $(if $(shell command -v apt-get), \
 		apt-get install -qq --yes --no-install-recommends $(1), \
 	@echo "There is no apt-get here. Install what Debian calls: $(1)" >&2; exit 1)
 
-.PHONY: demo test drills bench wheel lint install system-packages browser
+.PHONY: demo test drills mutants bench wheel lint install system-packages browser
 
 demo: install  ## trains a small alliance, kills nodes on the way, and checks the promises
 	$(BIN)/python examples/demo.py
@@ -32,6 +32,10 @@ test: lint browser  ## everything but the full-size and timed checks
 
 drills: install  ## the full-size and timed checks, one at a time so that their times mean something
 	$(BIN)/pytest -m drill
+
+mutants: install  ## breaks the code that bears on safety in small ways; MUTANTS holds options
+	$(BIN)/pip install --quiet --editable '.[mutants]'
+	$(BIN)/python -m tests.mutants $(MUTANTS)
 
 bench: install  ## splitledger and its references side by side; BENCH holds options
 	$(BIN)/python -m benchmarks $(BENCH)

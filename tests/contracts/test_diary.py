@@ -18,7 +18,7 @@ from splitledger.errors import BadInputError
 from splitledger.hospital.diary import DiaryFiles
 from splitledger.hospital.history import History
 from splitledger.hospital.progress import HistoryFile
-from splitledger.protocol.entries import Joined, Saved
+from splitledger.protocol.entries import Joined, Refused, Retired, Saved
 from splitledger.protocol.steps import Step, StepId
 from tests.protocol.scripts import A, prepare, step
 
@@ -240,3 +240,16 @@ def test_a_join_names_only_the_steps_of_the_self_that_it_fences(tmp_path: Path) 
             assert history.left_open(2) == (later,)
 
     asyncio.run(live())
+
+
+def test_a_refusal_or_a_retirement_closes_a_step_once(tmp_path: Path) -> None:
+    async def live() -> None:
+        async with started(tmp_path) as history:
+            history.submitted(step(0))
+            history.submitted(step(1))
+        async with started(tmp_path, cursor=step(0).id) as history:
+            for fact in *[Refused(step(0), "no-room")] * 2, Retired(A):
+                history.hear(fact)
+
+    asyncio.run(live())
+    assert told(tmp_path)[2:] == ["0 refused", "1 refused"]

@@ -76,6 +76,7 @@ async def test_a_checkpoint_is_due_every_so_many_facts_but_not_while_rewound(ben
     store = store_on(bench)
     assert is_due_at(CHECKPOINT_FACTS)
     await store.checkpoint()
+    assert not store.is_checkpoint_due
     with store.rewound(0):
         assert not is_due_at(CHECKPOINT_FACTS)
         await store.checkpoint(0)

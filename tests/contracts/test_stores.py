@@ -1,15 +1,19 @@
 """What `Records`, `Blobs` and `Parts` promise, of the real ones and of the simulator's."""
 
 import asyncio
+import contextlib
 import errno
 import os
+from pathlib import Path
 from unittest import mock
 
+import psutil
 import pytest
 
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.steps import Blob, digest
 from splitledger.storage.blobs import BlobStore, blob_folder, blob_path
+from splitledger.storage.files import make_folder, write_durably
 from splitledger.storage.records import RecordReader, records_path, set_aside
 from tests.clusters import without_descriptors
 from tests.contracts.benches import Bench, RealBench, on_both, on_real
@@ -186,3 +190,32 @@ async def test_a_blob_that_is_dropped_while_it_is_read_stays_dropped(_: RealBenc
         blobs = BlobStore(medium)
         await asyncio.gather(blobs.read(BLOB), blobs.drop([BLOB]))
         assert (blobs.held(), blobs.doubts(BLOB), await blobs.read(BLOB)) == ([], False, None)
+
+
+def test_a_new_folder_is_synced_into_each_one_above_it(tmp_path: Path) -> None:
+    synced, descriptors = [], psutil.Process().num_fds()
+    with mock.patch("os.fsync", lambda it: synced.append(Path(f"/proc/self/fd/{it}").readlink())):
+        for _ in range(2):
+            assert make_folder(tmp_path / "a/b").is_dir()
+    assert synced == [tmp_path, tmp_path / "a"] and psutil.Process().num_fds() <= descriptors
+
+
+def test_a_write_that_fails_leaves_the_old_file_and_no_draft(tmp_path: Path) -> None:
+    write_durably(path := tmp_path / "file", b"old")
+    for call in "os.fsync", "pathlib.Path.open":
+        failing = mock.patch(call, side_effect=OSError(errno.EIO, "I/O"))
+        with failing, pytest.raises(OSError, match="I/O"):
+            write_durably(path, b"new")
+        assert (list(tmp_path.iterdir()), path.read_bytes()) == ([path], b"old")
+
+
+def test_a_write_that_is_cancelled_as_its_node_ends_leaves_no_replica() -> None:
+    async def end_while_writing() -> None:
+        asyncio.get_running_loop().set_exception_handler(complain)
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(blobs.write(BLOB, DATA), 0.01)
+
+    complain = mock.Mock()
+    blobs = BlobStore(mock.Mock(found=list, write=lambda *_: asyncio.sleep(1000)))
+    asyncio.run(end_while_writing())
+    assert not blobs.held() and not complain.called

@@ -70,3 +70,10 @@ def test_a_new_hospital_asks_from_the_start() -> None:
     new = HospitalState(Batches(4), [b"0"], DIGEST)
     assert (new.follow, new.cursor(A)) == (Follow(0, 0, DIGEST), step(0, incarnation=0).id)
     assert not new.paused and not new.scored
+
+
+def test_it_keeps_the_weights_that_a_step_in_flight_may_have_read() -> None:
+    state = standing()
+    for batch, weights in (2, b"3"), (3, b"4"):
+        state.add_step(batch, weights, in_flight=3)
+    assert list(map(state.state_after, (2, 3, 4))) == state.states == [b"2", b"3", b"4"]

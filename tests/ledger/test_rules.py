@@ -15,6 +15,7 @@ from splitledger.ledger.member.rules import (
     Wait,
     decide,
     has_gap,
+    moves_in,
 )
 from splitledger.protocol.entries import Move, Retire, encode
 from splitledger.protocol.messages import HighWaterMark as Seen
@@ -243,3 +244,33 @@ def test_nothing_is_given_up_while_a_server_that_is_being_retired_may_yet_answer
 def test_a_fetch_that_is_out_of_date_is_made_again() -> None:
     disks, marks = {"ledger-0": [], "ledger-1": []}, dict.fromkeys(SERVERS, seen("ab"))
     assert isinstance(decide(disks, marks, SERVERS, [copy("abcd", trimmed=3)]), Fetch)
+
+
+def test_unless_it_is_said_the_log_is_not_known_to_have_reached_anywhere() -> None:
+    disks = {"ledger-0": [], "ledger-1": []}
+    assert decide(disks, dict.fromkeys(SERVERS, seen("")), SERVERS) == BootstrapFrom(BLANK)
+
+
+def test_a_copy_has_passed_a_move_that_it_holds_in_its_place_or_has_trimmed() -> None:
+    move = Move("ledger-1", 1, "a:1", "a:2")
+    disk = Copy(("x",), 2, trimmed=2, entries=[b"c", encode(move), b"e", encode(move)])
+    assert [at for at in range(1, 9) if disk.has_passed(move, at)] == [1, 2, 4, 6]
+
+
+def test_the_moves_are_those_of_the_server_in_the_run_that_knows_of_the_last() -> None:
+    first, second, third = (Move(f"ledger-{it}", it + 1, "a:1", "a:2") for it in range(3))
+    said = {
+        "trunk-0": seen("", retired=("trunk-3",)),
+        "trunk-1": replace(seen(""), moves={"ledger-0": first}),
+    }
+    assert (moves_in({}), moves_in(said)) == ({}, {"ledger-0": first})
+    both = {"ledger-0": first, "ledger-1": second}
+    said["trunk-2"] = replace(seen(""), moves=both)
+    said["trunk-3"] = replace(seen(""), moves=both | {"ledger-2": third})
+    assert moves_in(said) == both
+    assert "ledger-1 replaces" in verdict([copy("a"), None], *said.values()).on
+
+
+def test_a_successor_that_is_not_here_is_not_in_doubt() -> None:
+    moved = replace(seen("a"), moves={"ledger-2": Move("ledger-2", 1, "a:1", "a:2")}, moved_at=1)
+    assert verdict([copy("a")] * 2, *[moved] * 4) == BootstrapFrom(copy("a"))

@@ -85,6 +85,12 @@ def test_an_entry_that_lands_twice_counts_once(state: State, entry: Entry) -> No
     assert (len(land(state, entry)), land(state, entry)) == (1, [])
 
 
+def test_the_state_says_where_a_member_was_moved_and_a_server_retired(state: State) -> None:
+    assert state.moved_at == 0
+    land(state, Move("ledger-0", 1, "a:1", "a:2"), Retire("trunk-1"))
+    assert (state.moved_at, state.roster.places["trunk-1"].since) == (4, 5)
+
+
 def test_an_election_names_the_coordinator(state: State) -> None:
     land(state, Elect("trunk-1", 1), Elect("trunk-2", 1))
     assert (state.coordinator, state.term) == ("trunk-1", 1)
@@ -181,6 +187,7 @@ def test_a_drain_that_was_called_off_is_not_finished_by_its_late_entries(state: 
     land(state, Retire("trunk-1"), Add("trunk-3", "there:1"), Enlist("trunk-3"))
     assert kinds(state, drain) == []
     land(state, Drain("trunk-0", roster.places["trunk-0"].since))
+    assert roster.places["trunk-0"].since == state.position
     assert kinds(state, leave) == []
     land(state, Add("trunk-4", "there:2"), Retire("trunk-4"))  # two stay, so the drain goes on
     assert land(state, Leave("trunk-0", roster.places["trunk-0"].since))[-1] == Retired("trunk-0")

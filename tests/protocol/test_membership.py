@@ -56,7 +56,7 @@ def test_a_server_counts_from_when_it_enlists_until_it_leaves(state: State) -> N
 
 
 def test_drains_never_leave_fewer_than_two_servers(state: State) -> None:
-    land(state, Drain("trunk-0", 0), Drain("trunk-1", 0))
+    assert kinds(state, Drain("trunk-0", 0), Drain("trunk-1", 0)) == ["Rearranged"]
     assert state.roster.at("draining") == ["trunk-0"]
     leave = Leave("trunk-0", state.roster.places["trunk-0"].since)
     land(state, Retire("trunk-2"), leave)

@@ -87,7 +87,8 @@ class Other:
 
     async def receive(self, expected: type) -> Log | None:
         if expected is Log:
-            return Log(self.log[self.asked[-1].after :], chain_hash_of(self.log))
+            page = self.log[self.asked[-1].after :]
+            return Log(page, chain_hash_of(self.log) if page else b"")
         return None
 
     async def receive_payload(self) -> bytes:

@@ -1,6 +1,7 @@
 """What a server reads, keeps and tells of the log, and when it will not."""
 
 import asyncio
+import contextlib
 from unittest import mock
 
 import pytest
@@ -8,9 +9,29 @@ from msgspec.structs import replace
 
 from splitledger.concurrency import now_s
 from splitledger.config.job import Job
-from splitledger.config.timing import FLUSH_S, TRIM_EVERY_S, timing
+from splitledger.config.timing import (
+    FLUSH_S,
+    KEEPALIVE_S,
+    NO_NEWS_S,
+    QUIET_LOG_S,
+    RETRY_S,
+    TRIM_EVERY_S,
+    timing,
+)
 from splitledger.errors import DrainedError, FatalError
-from splitledger.protocol.entries import NO_OP, Add, Drain, Leave, Mark, Move, Retire, encode
+from splitledger.protocol import points
+from splitledger.protocol.entries import (
+    NO_OP,
+    Add,
+    Admit,
+    Drain,
+    Leave,
+    Mark,
+    Move,
+    Retire,
+    Seal,
+    encode,
+)
 from splitledger.protocol.messages import (
     AskHighWaterMark,
     FetchLog,
@@ -20,7 +41,13 @@ from splitledger.protocol.messages import (
     Log,
     Report,
 )
-from splitledger.protocol.ports import DamagedError, DeclinedError, LedgerUnavailableError
+from splitledger.protocol.ports import (
+    DamagedError,
+    DeclinedError,
+    LedgerUnavailableError,
+    LinkError,
+    TrimmedError,
+)
 from splitledger.trunk.coordination.coordinator import Coordinator
 from splitledger.trunk.log.archive import CHECKPOINT_RECORDS, Logged
 from splitledger.trunk.log.feeds import Feeds
@@ -66,6 +93,7 @@ async def test_a_restart_reads_on_from_the_checkpoint_and_finds_a_broken_chain(
     again = server.reopened()
     assert (again.state, again.feed(A, 0, 9)) == (server.state, server.archive.feed(A, 0, 9))
     assert again.durable == again.replicated == 0
+    assert server.archive.news_at == {A: 5, B: 5}
     await server.records.write([("log", 5, encode(Logged(DIGEST, NO_OP)))])
     with pytest.raises(DamagedError, match="breaks at 5"):
         server.reopened()
@@ -190,7 +218,8 @@ async def test_a_disk_with_another_log_replicates_nothing(server: Lone) -> None:
 async def test_a_server_hands_in_no_other_servers_save(server: Lone) -> None:
     coordinator, own = coordinator_of(server, []), replace(prepare(step(1)), server=T1)
     replicated_after(coordinator, T1, [], prepare(step(0)), own)
-    assert list(coordinator._entries) == [own]
+    replicated_after(coordinator, T2, [], seal := Seal(step(0).id, 1))
+    assert list(coordinator._entries) == [own, seal]
 
 
 # The reader.
@@ -228,15 +257,29 @@ async def test_a_ledger_that_has_gone_back_stops_the_server(server: Lone) -> Non
 
 @alone
 async def test_a_proposal_is_unknown_until_it_is_read_back(server: Lone) -> None:
-    assert not await server.reader.propose(Mark(0))
-    await server.follows_the_ledger()
-    assert await server.reader.propose(Mark(1)) and len(server.state.snapshots) == 2
+    with mock.patch.object(points, "observers", [reached := mock.Mock()]):
+        assert not await server.reader.propose(Mark(0), reached="trunk.proposed")
+        await server.follows_the_ledger()
+        assert await server.reader.propose(Mark(1)) and len(server.state.snapshots) == 2
+    reached.assert_called_once_with("trunk.proposed")
+
+
+@alone
+async def test_a_ledger_or_a_server_that_fails_at_once_is_not_asked_without_pause(
+    server: Lone,
+) -> None:
+    server.ledger.is_down, server.ledger.trimmed = True, 3
+    server.ledger.append = mock.AsyncMock(side_effect=server.ledger.append)
+    await started(server.reader.run(), 10 * RETRY_S)
+    assert server.ledger.append.await_count <= 10 and len(server.others[T1].asked) <= 10
+    server.ledger.follow = mock.Mock(side_effect=[LedgerUnavailableError] * 100)
+    assert not (await started(server.reader.run(), 10 * RETRY_S)).done()
 
 
 @alone
 async def test_a_server_stops_at_other_terms_and_at_its_own_retirement(server: Lone) -> None:
     for entries, error, words in [
-        ([replace(TERMS, job="another")], FatalError, "another job"),
+        ([Mark(0), replace(TERMS, job="another")], FatalError, "another job"),
         ([TERMS, Retire(T0)], FatalError, r"retired from the run\.$"),
         ([TERMS, Drain(T0, 0), Leave(T0, 2)], DrainedError, "drained"),
     ]:
@@ -425,3 +468,73 @@ async def test_a_hospital_that_has_heard_another_log_is_told_nothing(server: Lon
     assert (await answer(1000, DIGEST), charge.await_count) == ("forked", 2)
     in_touch[0] = False
     assert await answer(3, true) == "not-ready"
+
+
+@alone
+async def test_a_hospital_that_is_level_costs_no_entry(server: Lone) -> None:
+    server.reader.read_to_the_end = mock.AsyncMock()
+    assert not await server.reader.contradicts(0, chain_hash_of([]))
+    server.reader.read_to_the_end.assert_not_awaited()
+
+
+@alone
+async def test_an_answer_without_news_is_held_back_unless_the_hospital_may_need_to_move(
+    server: Lone,
+) -> None:
+    for is_newcomer, is_in_touch, held_s in [
+        (False, True, NO_NEWS_S),
+        (True, True, KEEPALIVE_S),
+        (False, False, KEEPALIVE_S),
+    ]:
+        began_s = now_s()
+        with contextlib.suppress(DeclinedError):
+            await feeds_of(server, [is_in_touch]).news(A, FROM_THE_START, is_newcomer)
+        assert now_s() - began_s == pytest.approx(held_s, abs=0.01)
+
+
+@alone
+async def test_a_log_that_was_only_copied_makes_no_server_ready(server: Lone) -> None:
+    server.ledger.trimmed, server.others[T1].log = 4, server.ledger.entries
+    server.ledger.follow = mock.Mock(side_effect=[TrimmedError(4), *[LedgerUnavailableError] * 99])
+    await server.follows_the_ledger()
+    assert server.state.position == 4 and not server.reader.ready
+
+
+@alone
+async def test_a_quiet_log_is_written_to_only_now_and_then(server: Lone) -> None:
+    await server.follows_the_ledger()
+    await asyncio.sleep(10 * QUIET_LOG_S)
+    assert 5 < server.state.position < 15
+
+
+@alone
+async def test_a_disk_is_stalled_from_when_its_write_began(server: Lone) -> None:
+    server.disk.failing = 1
+    server.reads(*OPENING, Admit("hospital-2", 1))
+    await started(server.archive.keep_writing(lambda: None), 1)
+    assert server.archive.disk_stall_s == pytest.approx(1, abs=0.01)
+    assert server.archive.feed_lengths["hospital-2"] == 1
+
+
+@alone
+async def test_a_move_is_told_to_members_only_once_it_is_replicated(server: Lone) -> None:
+    server.ledger.entries += encoded(move := Move("ledger-0", 1, "a:1", "a:2"))
+    await server.follows_the_ledger()
+    with pytest.raises(DeclinedError, match="not-ready"):
+        await marks_of(server).locate()
+    server.archive.note_replicated(T1, 4, server.archive.chain_hash_at(4))
+    assert (await marks_of(server).locate()).moves == {"ledger-0": move}
+
+
+@alone
+async def test_a_retired_servers_report_is_not_heard(server: Lone) -> None:
+    with pytest.raises(LinkError, match="left the run"):
+        replicated_after(coordinator_of(server, encoded(*OPENING, Retire(T1))), T1, [NO_OP])
+
+
+@alone
+async def test_a_server_that_is_refused_the_log_stops(server: Lone) -> None:
+    server.ledger.trimmed = 3
+    server.others[T1].send = mock.AsyncMock(side_effect=DeclinedError("forbidden"))
+    with pytest.raises(FatalError, match="retired"):
+        (await server.follows_the_ledger()).result()

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from splitledger.concurrency import Waits, now_s
 from splitledger.config.job import Job
-from splitledger.config.timing import ABSENT_S, SCRUB_S, SLOW_S
+from splitledger.config.timing import ABSENT_S, RETRY_S, SCRUB_S, SLOW_S
 from splitledger.protocol.entries import (
     TRUNK,
     Drain,
@@ -101,7 +101,7 @@ async def test_a_server_that_fails_is_passed_over_and_two_disks_are_the_least(se
     with pytest.raises(DeclinedError, match="not-durable"):
         await server.replicas.keep_gradient(gradient(2), DATA)
     keeping = await started(server.replicas.keep_for_good(SUM, DATA), 5)
-    assert not keeping.done()
+    assert not keeping.done() and len(server.others[T4].asked) < 5 / RETRY_S
     server.disk.failing = 0
     await keeping
     assert server.holders(SUM) == [T0, T4]
@@ -120,9 +120,7 @@ async def test_a_slow_disk_is_waited_for_only_if_it_is_needed(server: Lone) -> N
     assert await kept_in_s(1, T0, T1) == 0.1
     server.disk.failing = 1
     assert await kept_in_s(2, T2, T1) == 5
-    server.others[T2].blobs.clear()
-    await asyncio.sleep(10 * SLOW_S)
-    assert not server.others[T2].blobs and not server.others[T3].asked
+    assert list(server.others[T2].blobs) == [gradient(2)] and not server.others[T3].asked
 
 
 @alone
@@ -139,6 +137,19 @@ async def test_only_a_whole_replica_is_fetched(server: Lone) -> None:
     fetching = await started(server.replicas.until_fetched(SUM), 3)
     server.others[T4].blobs[SUM] = DATA
     assert await fetching == DATA
+    await server.blobs.write(gradient(0), DATA)
+    assert await server.replicas.fetch(gradient(0)) == DATA
+
+
+@alone
+async def test_a_sum_is_handed_over_to_and_first_sought_at_its_own_place_in_the_ring(
+    server: Lone,
+) -> None:
+    await server.blobs.write(later := blob("sum", 7), DATA)
+    await server.replicas.hand_over(later)
+    assert server.holders(later) == [T0, T2, T3, T4]
+    await server.blobs.drop([later])
+    assert await server.replicas.fetch(later) == DATA and not server.others[T1].asked
 
 
 @alone
@@ -176,7 +187,7 @@ async def test_a_drain_waits_for_three_servers_that_stay_unless_so_many_are_abse
     handing = await started(server.replicas.hand_over(SUM), 3)
     server.others[T4].blobs[SUM] = DATA
     await asyncio.sleep(3)
-    assert not handing.done()
+    assert not handing.done() and len(server.others[T1].asked) < 2 * 6 / RETRY_S
     server.others[T2].is_down = False
     await handing
     assert server.holders(SUM) == [T2, T3, T4]
@@ -229,6 +240,12 @@ async def test_a_scrub_finds_damage_and_a_replica_is_made_good_though_it_is_no_d
 
 
 @alone
+async def test_damage_to_what_the_log_does_not_name_keeps_no_server_unsettled(server: Lone) -> None:
+    await garble(server, SUM)
+    assert (await repairing(server)).settled and server.blobs.doubts(SUM)
+
+
+@alone
 async def test_a_server_is_not_settled_before_its_first_scrub(server: Lone) -> None:
     server.archive.scrub = lambda: asyncio.sleep(10)
     assert not (await repairing(server)).settled
@@ -250,10 +267,21 @@ async def test_a_gradient_that_lingers_is_brought_to_three_servers_that_stay(ser
 
 
 @alone
+async def test_a_gradient_is_written_only_if_it_is_lacking_and_was_found(server: Lone) -> None:
+    server.reads(*OPENING, prepared(0), prepared(1))
+    await server.blobs.write(gradient(0), DATA)
+    server.blobs.write, server.replicas.fetch = mock.AsyncMock(), mock.AsyncMock(return_value=None)
+    await repairing(server)
+    server.replicas.fetch.assert_awaited_once_with(gradient(1), (T0,))
+    server.blobs.write.assert_not_awaited()
+
+
+@alone
 async def test_a_snapshots_trunk_is_made_again_from_a_whole_part(server: Lone) -> None:
     server = Lone(server.process, job=replace(JOB, trunk_servers=1))
-    server.reads(*OPENING, Mark(0), Mark(1), Part(1, TRUNK, 0, digest(DATA)))
-    await server.parts.write(1, b"spoilt")
+    server.reads(*OPENING, Mark(0), Mark(1))
+    server.reads(Part(0, TRUNK, 0, digest(DATA)), Part(1, TRUNK, 0, digest(DATA)))
+    await server.parts.write(0, b"spoilt")
     repair = await repairing(server)
     assert not repair.settled
     await server.parts.write(1, DATA)

@@ -1,0 +1,51 @@
+"""Which code is mutated, and which tests are to notice, the quickest first."""
+
+from typing import NamedTuple
+
+RULES = ["tests/protocol"]
+SERVER = [
+    "tests/trunk",
+    "tests/contracts/test_passing_errors.py",
+    "tests/simulation/test_callers.py",
+]
+BLOBS = [f"tests/contracts/test_{name}.py" for name in ("slots", "stores", "passing_errors")]
+HOSPITAL = [
+    "tests/hospital",
+    *(f"tests/contracts/test_{it}.py" for it in ("hospital_store", "diary")),
+]
+
+
+class Scope(NamedTuple):
+    tests: list[str]
+    only: tuple[str, ...] = ()  # the functions that bear on safety, if the others do not
+
+
+SCOPES = {
+    "protocol/accounts.py": Scope(RULES),
+    "protocol/lease.py": Scope(RULES),
+    "protocol/rights.py": Scope(RULES),
+    "protocol/roster.py": Scope(RULES),
+    "protocol/signatures.py": Scope(RULES),
+    "protocol/snapshots.py": Scope(RULES),
+    "protocol/state.py": Scope(RULES),
+    "ledger/client.py": Scope(["tests/ledger/test_fence.py"], only=("follow", "fence")),
+    "ledger/member/rules.py": Scope(["tests/ledger/test_rules.py"]),
+    "trunk/log/archive.py": Scope(SERVER),
+    "trunk/log/high_water_mark.py": Scope(SERVER),
+    "trunk/log/feeds.py": Scope(SERVER),
+    "trunk/log/reader.py": Scope(SERVER),
+    "trunk/coordination/coordinator.py": Scope(SERVER, only=("_take", "_note_durable")),
+    "trunk/membership/lifecycle.py": Scope(SERVER),
+    "trunk/membership/peers.py": Scope(
+        SERVER, only=("keepers", "archived_on", "kept_by_others", "kept_in_reach", "_durable_on")
+    ),
+    "trunk/passes/proposals.py": Scope(SERVER),
+    "trunk/replicas/placement.py": Scope(SERVER),
+    "trunk/replicas/repair.py": Scope(SERVER),
+    "storage/blobs.py": Scope(BLOBS),
+    "storage/files.py": Scope(BLOBS, only=("write_durably", "sync_folder", "make_folder")),
+    "storage/slots.py": Scope(BLOBS),
+    "hospital/history.py": Scope(HOSPITAL),
+    "hospital/state.py": Scope(HOSPITAL),
+    "hospital/store.py": Scope(HOSPITAL),
+}
