@@ -34,7 +34,8 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Public TLS](public-tls.md) | one C module on the system's OpenSSL, lent Intel's AES where it is old | private bindings; `ssl`; pyOpenSSL's public calls |
 | [Workers](workers.md) | a large server forks a process for each pass that it computes at once | threads alone |
 | [Long links](long-links.md) | keep to the connection that is up to speed | overlapping uploads; larger buffers |
-| [Memory](memory.md) | keep freed memory, within an allowance | keeping all of it, or none |
+| [Memory](memory.md) | a heap of their own for large blocks | keeping all freed memory, none, or an allowance |
+| [Resuming](resuming.md) | the ledger comes back while servers import PyTorch | one after the other |
 | [Holding](holding.md) | hold the autograd graph | computing it again |
 | [Slots](slots.md) | a gradient is written over an old one, for one sync | a file each; one file with `O_DIRECT` and a sync for many |
 | [etcd as a log](etcd-as-a-log.md) | its JSON gateway | gRPC |

@@ -4,9 +4,9 @@
 *process* holds, its RSS. The drill with 40 hospitals, 16 servers and a budget of 128 MiB failed: held
 bytes peaked at 126 MiB, and RSS rose 167 to 279 MiB above idle, where 160 is allowed.
 
-**The decision.** A node keeps freed memory for its next step, but hands it back whenever it has outgrown
-an allowance (b4d0357). We first handed back every large buffer at once, which kept the bound and proved
-to be the largest cost of a step.
+**The decision.** A node's large blocks have [a heap of their own](#a-heap-for-large-blocks), which keeps its
+pages. We first handed back every large buffer at once, which kept the bound and proved to be the largest
+cost of a step. Then we kept them within an allowance (b4d0357), which cost 200 MiB and could hide a leak.
 
 ## The cause
 
@@ -60,3 +60,32 @@ So nodes keep freed memory again, and each pass first hands it back if the proce
 allowance: three quarters of the budget at a server, six tensors for each step in flight at a hospital.
 A small budget is thus trimmed all the time, as before, and a large one seldom. An allocator with size
 classes, such as jemalloc, would need less for the same effect, but has to be loaded before Python.
+
+## A heap for large blocks
+
+Credits bound the passes that a node runs, yet each still grew until it met its allowance. So the extra was
+holes, and not passes. `heap.c` is preloaded, and takes every block of 4 MiB and more, PyTorch's too, from one
+range of huge pages in which nothing small lies. Nothing is trimmed any more, so a leak would show.
+PyTorch's own hook for an allocator is C++, and would need PyTorch at build time.
+
+Single runs of `python -m benchmarks`, at load averages of 30 to 75, which leave the speeds meaningless:
+
+| hospitals, servers | | peak RSS in MiB: the worst server | the worst hospital | CPU ms a step |
+|---|---|---|---|---|
+| 10, 4 | `first-working` | 509 | 493 | 219 |
+| | the allowance | 742 | 712 | 169 |
+| | **a heap for large blocks** | 672 | 465 | 174 |
+| 40, 16 | `first-working` | 482 | 468 | 264 |
+| | **a heap for large blocks** | 604, 555 | 469, 462 | 175, 165 |
+
+A hospital is now level with `first-working`. So is the median server, at 490 MiB, but **the worst is not**. A
+server holds about 360 MiB beside its large blocks. Those are 82 to 114 MiB at most servers, and about 200 at one
+or two. They reach that in the job's first seconds and then stay flat, so a dozen blocks were really in use at
+once, as the budget allows. Two changes were tried against that, and left out:
+
+| | the worst server |
+|---|---|
+| a hospital goes where it is redirected, even before the news has that server ready | 562, 525 |
+| no server is given more than its credits for being quick | 558, 605 |
+
+What is left to suspect is that an [overdue step](scheduler.md) keeps its memory but holds no credit.

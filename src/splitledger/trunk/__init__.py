@@ -7,7 +7,8 @@
     coordination/  the one server that schedules steps and commits them, and the others' link to it
     membership/    which servers there are, and how this one comes and goes
 
-`status.py` answers an operator, and `probes.py` answers `preflight`.
+`status.py` answers an operator, and `probes.py` answers `preflight`. `starting.py` answers the
+ledger's members while PyTorch is being imported.
 
 To see when a step may start, read `protocol/scheduler.py`. To see why it is safe, read
 `passes/serving.py`, `passes/proposals.py` and `protocol/state.py`.
