@@ -81,11 +81,12 @@ Single runs of `python -m benchmarks`, at load averages of 30 to 75, which leave
 A hospital is now level with `first-working`. So is the median server, at 490 MiB, but **the worst is not**. A
 server holds about 360 MiB beside its large blocks. Those are 82 to 114 MiB at most servers, and about 200 at one
 or two. They reach that in the job's first seconds and then stay flat, so a dozen blocks were really in use at
-once, as the budget allows. Two changes were tried against that, and left out:
+once, as the budget allows. Three changes were tried against that, and left out:
 
 | | the worst server |
 |---|---|
 | a hospital goes where it is redirected, even before the news has that server ready | 562, 525 |
 | no server is given more than its credits for being quick | 558, 605 |
+| no [step is overdue](scheduler.md), and so without a credit, before 10 s | 518, 543 |
 
-What is left to suspect is that an [overdue step](scheduler.md) keeps its memory but holds no credit.
+None shows the cause. A smaller `trunk_memory_mib` bounds the peak, whatever that is.
