@@ -1,6 +1,6 @@
 """Makes the mutants of a file, with mutmut's operators and a few that it lacks.
 
-`mutmut run` itself passes over decorated classes and properties, and deletes no statement.
+`mutmut run` itself passes over properties and other decorated functions, and deletes no statement.
 A mutant is named by its function and its line, as `git diff --word-diff` would show that, so that
 the name outlasts changes elsewhere in the file.
 """
