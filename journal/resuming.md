@@ -32,9 +32,10 @@ work was using too. The load average includes our own.
 |---|---|---|
 | 9 nodes, before | 41 | 6.8, 6.6, 6.5 |
 | 9 nodes | 16 | 4.0, 4.3, 4.2 |
+| 9 nodes, with the [heap for large blocks](memory.md) | 36 | 4.6, 4.9, 4.1 |
 | 9 nodes, while another alliance of 59 started | 62 | 8.5, 5.9, 4.5 |
 | the main job's 59 nodes | 40 | 7.3, 7.4, 8.0 |
-| the same, with the [heap for large blocks](memory.md) | 60 | 11.0, 9.0, 13.1 |
+| 59 nodes, with that heap | 60 | 11.0, 9.0, 13.1 |
 
 **With 59 nodes on one machine the 5 s are missed.** Fifty-six imports of 2 s share the cores, so at a load of 40
 the servers were up only after 4.8 to 8.3 s. A launcher that imported once and forked its nodes would hide that, but
