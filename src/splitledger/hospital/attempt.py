@@ -6,6 +6,7 @@ a request to refuse the step. Either way the hospital acts only on what the feed
 
 import asyncio
 import contextlib
+import math
 import traceback
 from dataclasses import dataclass, field
 
@@ -56,6 +57,9 @@ class Attempts:
     _home: HomeServer
     _changed: Signal
     _waits: Waits
+
+    def __post_init__(self) -> None:
+        self._upload_s = math.inf  # how long the last upload took
 
     async def make(self, attempt: Attempt, its_turn: asyncio.Event) -> None:
         """`its_turn` is the `uplink_free` of the attempt before."""
@@ -132,12 +136,7 @@ class Attempts:
     async def _compute_and_vote(
         self, attempt: Attempt, own: HospitalPass, activations: Parcel, exchange: Exchange
     ) -> None:
-        began_s = now_s()
-        await exchange.upload(activations)
-        # Sent is not arrived. On a thin link, what the kernel still holds would be slowed by the
-        # next upload for seconds of this step's lease.
-        if now_s() - began_s < self._job.lease_s / 10:
-            attempt.uplink_free.set()
+        await self._upload(attempt, activations, exchange)
         features = await exchange.features()
         attempt.uplink_free.set()
         with declined_if_non_finite():
@@ -152,3 +151,18 @@ class Attempts:
         read = exchange.version, attempt.private_version
         vote = Vote(attempt.step, *read, exchange.trunk_digest, digest)
         await exchange.vote(self._store.signer.signed(vote))
+
+    async def _upload(self, attempt: Attempt, activations: Parcel, exchange: Exchange) -> None:
+        """The next step asks as this one nears its end, so that the link does not wait for a grant.
+
+        Not so on a thin link. There, what the kernel still holds of this upload would be slowed by
+        the next for seconds of the lease.
+        """
+        quick_s, began_s = self._job.lease_s / 10, now_s()
+        if self._upload_s < quick_s:
+            ahead_s = min(self._upload_s, timing().reclaim_s) / 4
+            asyncio.get_running_loop().call_later(self._upload_s - ahead_s, attempt.uplink_free.set)
+        await exchange.upload(activations)
+        self._upload_s = now_s() - began_s
+        if self._upload_s < quick_s:
+            attempt.uplink_free.set()
