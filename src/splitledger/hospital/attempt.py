@@ -59,6 +59,7 @@ class Attempts:
     _waits: Waits
 
     def __post_init__(self) -> None:
+        self._uplink = asyncio.Lock()  # two uploads at once would only lengthen the link's queue
         self._upload_s = math.inf  # how long the last upload took
 
     async def make(self, attempt: Attempt, its_turn: asyncio.Event) -> None:
@@ -158,11 +159,13 @@ class Attempts:
         Not so on a thin link. There, what the kernel still holds of this upload would be slowed by
         the next for seconds of the lease.
         """
-        quick_s, began_s = self._job.lease_s / 10, now_s()
-        if self._upload_s < quick_s:
-            ahead_s = min(self._upload_s, timing().reclaim_s) / 4
-            asyncio.get_running_loop().call_later(self._upload_s - ahead_s, attempt.uplink_free.set)
-        await exchange.upload(activations)
-        self._upload_s = now_s() - began_s
+        quick_s, loop = self._job.lease_s / 10, asyncio.get_running_loop()
+        async with self._uplink:
+            began_s = now_s()
+            if self._upload_s < quick_s:
+                ahead_s = min(self._upload_s, timing().reclaim_s) / 4
+                loop.call_later(self._upload_s - ahead_s, attempt.uplink_free.set)
+            await exchange.upload(activations)
+            self._upload_s = now_s() - began_s
         if self._upload_s < quick_s:
             attempt.uplink_free.set()
