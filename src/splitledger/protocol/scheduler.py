@@ -92,7 +92,7 @@ def _overdue_after_s(usual_s: float) -> float:
 def _due(now: Situation, slow: set[str], now_s: float) -> list[Waiting]:
     """One step of each site that has waited out its spacing, the longest overdue first."""
     first = {step.request.step.hospital: step for step in reversed(now.waiting)}
-    active = {*first, *(name for name, site in now.batches.items() if site.left)}
+    active = {*first, *(step.hospital for step in now.running)}
     largest_left = _left_at_the_largest([now.batches[name] for name in active - slow or active])
     spacings: dict[Waiting, float] = {}
     for hospital, step in first.items():
@@ -150,11 +150,6 @@ class Scheduler:
                 self._uploading.remove(hospital)
                 self._uploads_s.append(now_s - self._started_s[hospital])
 
-    def note_saved(self, hospital: str, now_s: float) -> None:
-        """The log is all that shows when a site last started a step at another server."""
-        started_s = now_s - statistics.median(self._steps_s)
-        self._started_s[hospital] = max(started_s, self._started_s.get(hospital, -math.inf))
-
     def forget(self, server: str) -> None:
         self._reports.pop(server, None)
         self._answered.pop(server, None)
@@ -202,7 +197,7 @@ class Scheduler:
             waiting,
             running=[step for step in answered if step and step.hospital in batches],
             credits={server: report.credits for server, report in self._reports.items()},
-            most_running=max(1, round((self._staleness_steps - unsummed) / len(state.roster.places))),
+            most_running=max(FEWEST_RUNNING, self._staleness_steps - unsummed),
             batches=batches,
             started_s=self._started_s,
             step_s=step_s,

@@ -147,7 +147,6 @@ class TrunkServer:
                 self._repair.run(),
                 self._lifecycle.run(),
                 self._election.run(),
-                self._link.schedule_for_itself(),
                 self._coordinate_when_elected(),
             )
 

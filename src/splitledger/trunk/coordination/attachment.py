@@ -13,15 +13,12 @@ import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
-from msgspec.structs import replace
-
 from splitledger.concurrency import Signal, now_s, race
 from splitledger.config.timing import GRACE_S, HEARTBEAT_S, timing
 from splitledger.protocol.duties import syncs_at_once
 from splitledger.protocol.entries import Save, Seal
 from splitledger.protocol.messages import Attach, Credits, Health, Heartbeat, Report, Request
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError
-from splitledger.protocol.scheduler import Scheduler
 from splitledger.protocol.steps import StepId
 from splitledger.trunk.coordination.attendance import Attendance
 from splitledger.trunk.log.archive import Archive
@@ -49,7 +46,7 @@ class Attachment:
         self._entries: dict[Save | Seal, None] = {}
         self._to_read = 0, 0.0  # a position that a heartbeat called replicated, and when
         self._offered = 0
-        self._has_news = self._has_moved = False
+        self._has_news = False
         self._news = Signal()
 
     @property
@@ -97,23 +94,8 @@ class Attachment:
             self.report_soon()
 
     def report_soon(self) -> None:
-        self._has_news = self._has_moved = True
+        self._has_news = True
         self._news.notify()
-
-    async def schedule_for_itself(self) -> None:
-        """Every server runs the scheduler on its own requests and credits, and on the log."""
-        state, name = self._archive.state, self._peers.name
-        scheduler, saved = Scheduler(state.in_flight, state.staleness_steps), dict[str, int]()
-        while True:
-            for hospital, site in state.batches_by_hospital().items():
-                if saved.setdefault(hospital, site.saved) != site.saved:
-                    saved[hospital] = site.saved
-                    scheduler.note_saved(hospital, now_s())
-            scheduler.note(name, self._report(entries=[]), now_s())
-            for (_, request), server in scheduler.decide(state, now_s()).items():
-                self.take(name, Credits({request.ticket: server}))
-            self._has_moved = False
-            await self._news.until(lambda: self._has_moved, 0.02)
 
     async def answer(self, channel: Channel, attach: Attach) -> None:
         async def listen() -> None:
@@ -134,8 +116,7 @@ class Attachment:
         try:
             while self._link is link:
                 self._require_in_the_run(coordinator)
-                entries, self._entries, self._has_news = list(self._entries), {}, False
-                post(replace(self._report(entries), waiting=[], running=[]))
+                post(self._report())
                 await self._news.until(lambda: self._has_news, HEARTBEAT_S)
             raise DeclinedError("fenced")
         finally:
@@ -171,8 +152,9 @@ class Attachment:
         self._in_touch_until_s = min(self._in_touch_until_s, now_s() + GRACE_S)
         self._led_s = -math.inf
 
-    def _report(self, entries: list[Save | Seal]) -> Report:
+    def _report(self) -> Report:
         archive, ready = self._archive, self._reader.ready
+        entries, self._entries, self._has_news = list(self._entries), {}, False
         waiting, running, self._offered = [], [], self._credits() if ready else 0
         for ticket, request in self._requests.items():
             if not (answer := self._answers[ticket]).done():

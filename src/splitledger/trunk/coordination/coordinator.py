@@ -66,6 +66,7 @@ class Coordinator:
     async def run(self) -> None:
         await race(
             self._keep_links(),
+            self._schedule(),
             self._commit(),
             self._notice_silence(),
             self._beat(),
