@@ -40,9 +40,10 @@ class Attempt:
     state: bytes  # the hospital's weights when it was submitted
     private_version: int  # how many saved steps those hold
     loss: float = 0.0
+    ask_s: float = 0.0  # how long it waited for its grant
     is_decided: bool = False
-    # Steps go up one at a time and in order. Then none holds a lease while an earlier one waits
-    # for room, and a thin link carries one step up while it carries another down.
+    # Steps ask and go up one at a time, in order. Then none holds a lease while an earlier one
+    # waits for room, and a thin link carries one step up while it carries another down.
     uplink_free: asyncio.Event = field(default_factory=asyncio.Event)
 
 
@@ -114,8 +115,10 @@ class Attempts:
         ask = self._store.signer.signed(Ask(step, self._store.state.position, may_move))
         try:
             async with self._boundary.exchange(server, studies) as exchange:
+                asked_s = now_s()
                 if redirect := await exchange.ask(ask):
                     return redirect
+                attempt.ask_s = now_s() - asked_s
                 wait.close()
                 try:
                     async with asyncio.timeout(self._job.lease_s + timing().silence_s):
@@ -156,15 +159,15 @@ class Attempts:
     async def _upload(self, attempt: Attempt, activations: Parcel, exchange: Exchange) -> None:
         """The next step asks as this one nears its end, so that the link does not wait for a grant.
 
-        Not so on a thin link. There, what the kernel still holds of this upload would be slowed by
-        the next for seconds of the lease.
+        Not if grants are slow to come, for then the link is not what holds this site back. Nor on a
+        thin link, where the next upload would slow the end of this one for seconds of its lease.
         """
         quick_s, loop = self._job.lease_s / 10, asyncio.get_running_loop()
         async with self._uplink:
-            began_s = now_s()
-            if self._upload_s < quick_s:
-                ahead_s = min(self._upload_s, timing().reclaim_s) / 4
-                loop.call_later(self._upload_s - ahead_s, attempt.uplink_free.set)
+            began_s, usual_s = now_s(), self._upload_s
+            if 2 * attempt.ask_s < usual_s < quick_s:
+                ahead_s = min(usual_s, timing().reclaim_s) / 3
+                loop.call_later(usual_s - ahead_s, attempt.uplink_free.set)
             await exchange.upload(activations)
             self._upload_s = now_s() - began_s
         if self._upload_s < quick_s:
