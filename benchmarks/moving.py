@@ -4,7 +4,7 @@
     python benchmarks/moving.py HOST HOST HOST HOST   # on a hospital's
 
 Each host gets one connection, which stands for one step in flight: 16 MiB go up, and then as many
-come down. Uploads take turns, which is quicker than letting them overlap. It needs nothing but Python.
+come down. Uploads take turns, which is quicker than letting them overlap.
 """
 
 import argparse
