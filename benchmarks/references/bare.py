@@ -29,7 +29,7 @@ from splitledger.protocol.scheduler import FULL
 from splitledger.protocol.steps import Blob
 from splitledger.trunk import process as trunk_process
 from splitledger.trunk.aggregation.versions import FAN_OUT
-from splitledger.trunk.passes.admission import Admission, Admitted
+from splitledger.trunk.passes.admission import Admission, Granted
 from splitledger.trunk.server import ServerPorts
 
 T = TypeVar("T")
@@ -105,9 +105,9 @@ class Server:
             case messages.Recompute():
                 async with (
                     self._credits,
-                    self._admission.admit(channel, self._pass_bytes) as admitted,
+                    self._admission.admit(channel, self._pass_bytes) as granted,
                 ):
-                    await self._pass(admitted)
+                    await self._pass(granted)
             case messages.Store():
                 self._sums.append((int(opening.blob.label), bytes(await channel.receive_payload())))
                 self._changed.notify()
@@ -116,14 +116,14 @@ class Server:
                 await self._changed.until(lambda: self._version > opening.version)
                 await channel.send(messages.Version(self._version), self._served)
 
-    async def _pass(self, admitted: Admitted) -> None:
-        run, channel = self._ports.passes.run, admitted.channel
-        await admitted.grant()
-        activations = await admitted.receive(messages.Activations, parties.CUT_BYTES)
+    async def _pass(self, granted: Granted) -> None:
+        run, channel = self._ports.passes.run, granted.channel
+        await granted.send_grant()
+        activations = await granted.receive(messages.Activations, parties.CUT_BYTES)
         trunk_pass = await run(self._model.forward, self._served, activations)
         del activations  # so that going backward frees them
         await channel.send(messages.Features(), trunk_pass.features)
-        pulled = await admitted.receive(messages.FeatureGradient, len(trunk_pass.features))
+        pulled = await granted.receive(messages.FeatureGradient, len(trunk_pass.features))
         answer, gradient = await run(trunk_pass.backward, pulled)
         self._sums.append((1, gradient))
         self._changed.notify()

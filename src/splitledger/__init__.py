@@ -1,6 +1,17 @@
 """U-shaped split learning in which every step is a transaction.
 
-These names are all that a network of your own needs: see docs/networks.md.
+A hospital (or *site*) keeps the network's first layers and its last, and trunk servers run the
+middle. A *step* trains one batch through all three. It is computed first, then decided in a log,
+and only then applied.
+
+    protocol/  the rules, with no I/O. Start there: it says when a step starts, and why it is safe
+    hospital/  the node that submits steps, and keeps the bottom and the head
+    trunk/     the node that runs the middle, and reads the log
+    ledger/    the nodes that put the log's entries in order, with etcd
+    learning/  the arithmetic, in PyTorch
+
+docs/architecture.md has the other packages. The names below are all that a network of your own
+needs: see docs/networks.md.
 """
 
 from splitledger.learning.network.definition import Setting, SplitNetwork, loss_of_known_labels

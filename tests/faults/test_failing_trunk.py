@@ -113,7 +113,7 @@ def serve(folder: Path, story: Callable[[Bench], Awaitable[None]]) -> None:
     """Raises whatever ends the server."""
 
     async def once_ready(bench: Bench) -> None:
-        while not bench.server._link.is_in_touch:
+        while not bench.server._attachment.is_in_touch:
             await asyncio.sleep(0.01)
         await story(bench)
 

@@ -99,7 +99,7 @@ async def test_a_reader_that_never_writes_leaves_a_silent_member(tmp_path: Path)
 async def test_a_hospital_cannot_reach_the_ledger(tmp_path: Path) -> None:
     async with running_rig(tmp_path) as rig, rig.session("hospital-0") as session:
         with pytest.raises(MemberError):
-            await Gateway(session, rig.members[A].client).append(layout.seal(b"forged"))
+            await Gateway(session, rig.members[A].client).append(layout.add_checksum(b"forged"))
         with pytest.raises(OSError):
             await session.get(f"https://{rig.members[A].peer}/members")
 

@@ -67,7 +67,7 @@ def test_a_compaction_of_entries_that_no_server_has_read_is_healed(kits: Kits) -
         member = load_kit(kits.kit("trunk-2")).members["ledger-0"]
         async with open_session(kits.credentials("trunk-2").client_context()) as session:
             gateway = Gateway(session, member.client)
-            written = [await gateway.append(layout.seal(NO_OP)) for _ in range(3)]
+            written = [await gateway.append(layout.add_checksum(NO_OP)) for _ in range(3)]
             await gateway.compact(written[-1].revision)
 
     wait_until(lambda: all("voting" in kits.said_by(name) for name in kits.job.members))

@@ -12,7 +12,9 @@ from splitledger.ledger.layout import BOOTSTRAP_KEY, LOG_KEY, Bootstrap
 from tests.ledger.rig import MEMBERS, A, Rig, running_rig, until, waited
 
 _EARLIER = layout.bootstrap_values(Bootstrap(("forged",), -100, -100), [])[BOOTSTRAP_KEY]
-_TWO_AT_ONCE = [{"request_put": {"key": key, "value": layout.seal(b"")}} for key in (LOG_KEY, b"x")]
+_TWO_AT_ONCE = [
+    {"request_put": {"key": key, "value": layout.add_checksum(b"")}} for key in (LOG_KEY, b"x")
+]
 STRAYS = {
     "another key": [("kv/put", {"key": b"x", "value": b"y"})],
     "a bad checksum": [("kv/put", {"key": LOG_KEY, "value": b"unsealed"})],

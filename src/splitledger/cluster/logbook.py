@@ -44,7 +44,7 @@ class Usage(msgspec.Struct):
 
     cpu_s: float = 0
     peak_rss_bytes: int = 0
-    idle_rss_bytes: int = 0  # of a trunk server that is ready and has yet to grant any room
+    idle_rss_bytes: int = 0  # of a trunk server that is ready and has yet to grant any memory
     peak_held_bytes: int = 0
     starts: int = 0
 

@@ -37,13 +37,13 @@ _SERVERS_FAULT: tuple[Reason, ...] = (
 @dataclass
 class Attempt:
     step: Step
-    state: bytes  # the hospital's weights when it was submitted
+    weights: bytes  # the hospital's, when it was submitted
     private_version: int  # how many saved steps those hold
     loss: float = 0.0
     ask_s: float = 0.0  # how long it waited for its grant
     is_decided: bool = False
     # Steps ask and go up one at a time, in order. Then none holds a lease while an earlier one
-    # waits for room, and a thin link carries one step up while it carries another down.
+    # waits for a credit, and a thin link carries one step up while it carries another down.
     uplink_free: asyncio.Event = field(default_factory=asyncio.Event)
 
 
@@ -68,7 +68,7 @@ class Attempts:
         try:
             with declined_if_non_finite():
                 begun = await self._workers.run(
-                    begin_pass, self._model, attempt.state, attempt.step.batch
+                    begin_pass, self._model, attempt.weights, attempt.step.batch
                 )
             await its_turn.wait()
             await self._through_trunk(attempt, *begun)

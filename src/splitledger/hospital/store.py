@@ -72,7 +72,7 @@ class Store:
             self._is_rewound = False
 
     def _stand_at(self, other: HospitalState) -> None:
-        """In place, as the hospital's other parts hold on to `hospital_state`."""
+        """In place, as the hospital's other parts hold on to `state`."""
         for field, value in msgspec.structs.asdict(other).items():
             setattr(self.state, field, value)
         self._checkpointed = other.heard

@@ -5,5 +5,6 @@
     layout.py   how the log lies in etcd, for both
     gateway.py  the calls to one etcd, for both
 
-docs/ledger.md says why it is safe.
+Raft keeps the order while a quorum runs, and `member/rules.py` says why no entry that anyone has
+acted on is lost when it does not. docs/ledger.md has the whole argument.
 """

@@ -51,7 +51,7 @@ class EtcdLedger:
 
     async def append(self, proposal: bytes) -> int:
         """Returns the proposal's position. `LedgerUnavailableError` means unknown: ask again."""
-        value = layout.seal(proposal)
+        value = layout.add_checksum(proposal)
         return (await self._write(lambda member: member.append(value))).position
 
     async def follow(self, after: int) -> AsyncIterator[list[bytes]]:
@@ -226,7 +226,7 @@ class _WatchTimer:
 
 
 async def _read_briefly(watch: Watch) -> tuple[list[Changes], float]:
-    """What the watch delivers within one tick, and how long we waited for it."""
+    """What the watch delivers within `RETRY_S`, and how long we waited for it."""
     started = asyncio.get_running_loop().time()
     changes: list[Changes] = []
     with contextlib.suppress(TimeoutError):
@@ -248,5 +248,5 @@ def _consecutive(changes: list[Changes], source: _Written, after: int) -> list[b
         for event in change.events:
             if source.bootstrap.position_at(event.kv.mod_revision) != after + len(entries) + 1:
                 raise MemberError(f"{source.member.address}: the watch skipped an entry")
-            entries.append(layout.unseal(event.kv.value))
+            entries.append(layout.strip_checksum(event.kv.value))
     return entries

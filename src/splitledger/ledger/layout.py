@@ -37,29 +37,29 @@ class Bootstrap(msgspec.Struct, frozen=True):
         return position - self.position + BOOTSTRAP_REVISION
 
 
-def seal(content: bytes) -> bytes:
-    """Adds a checksum, because etcd's database has none over its values."""
+def add_checksum(content: bytes) -> bytes:
+    """etcd's database has none over its values."""
     return content + blake3(content).digest(_CHECKSUM_BYTES)
 
 
-def unseal(value: bytes) -> bytes:
+def strip_checksum(value: bytes) -> bytes:
     content = value[:-_CHECKSUM_BYTES]
-    if seal(content) != value:
+    if add_checksum(content) != value:
         raise DamagedError("a value does not match its checksum")
     return content
 
 
 def bootstrap_values(bootstrap: Bootstrap, carried: list[bytes]) -> dict[bytes, bytes]:
     return {
-        BOOTSTRAP_KEY: seal(msgspec.msgpack.encode(bootstrap)),
-        CARRIED_KEY: seal(msgspec.msgpack.encode(carried)),
+        BOOTSTRAP_KEY: add_checksum(msgspec.msgpack.encode(bootstrap)),
+        CARRIED_KEY: add_checksum(msgspec.msgpack.encode(carried)),
         LOG_KEY: b"",
     }
 
 
 def read_bootstrap(value: bytes) -> Bootstrap:
-    return msgspec.msgpack.decode(unseal(value), type=Bootstrap)
+    return msgspec.msgpack.decode(strip_checksum(value), type=Bootstrap)
 
 
 def read_carried(value: bytes) -> list[bytes]:
-    return msgspec.msgpack.decode(unseal(value), type=list[bytes])
+    return msgspec.msgpack.decode(strip_checksum(value), type=list[bytes])

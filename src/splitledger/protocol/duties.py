@@ -1,4 +1,4 @@
-"""Which trunk server does what, beside running passes. No duty bears on safety.
+"""Which trunk server does what, beside running passes. It is safe for two to do the same.
 
 The log names one server as *coordinator* (`Elect`). It schedules steps, commits entries in groups
 and aggregates rounds. All other duties follow from the *line*: the servers that are ready, in the
@@ -34,7 +34,7 @@ def partial_aggregator_of(server: str, line: list[str]) -> str:
 
 
 def credits_of(server: str, usual: int, line: list[str]) -> int:
-    """Every step waits for the coordinator, so it runs the fewer itself, the more depend on it."""
+    """Every step waits for the coordinator, so that offers fewer credits as the line grows."""
     if line[:1] != [server]:
         return usual
     return max(0, math.ceil(usual * (1 - len(line) / _UNBURDENED_SERVERS)))

@@ -2,7 +2,7 @@
 
 An *entry* is only a proposal. The ledger puts entries in order and never looks inside them; any
 may be stale, or there twice. `state.py` reads them in that order and turns the ones that count into
-*facts*, which are final.
+*facts*. A fact is final once its entry is replicated (`trunk/log/archive.py`).
 """
 
 from typing import Annotated

@@ -19,7 +19,10 @@ class Lease:
     expires_s: float
 
     def verdict(self, save: Save, state: State, now_s: float) -> Seal | Refuse | None:
-        """None while the `Save` may yet land in time. Read the clock after the log."""
+        """None while the `Save` may yet land in time. Read the clock after the log.
+
+        A `Seal` with no time left refuses the step: see `State._seal`.
+        """
         if state.prepared(self.step.id) == save:
             return Seal(self.step.id, math.floor(1000 * (self.expires_s - now_s)))
         if now_s >= self.expires_s or state.is_over(self.step.id):

@@ -1,7 +1,8 @@
 """When a step may start, and where. It bears on speed and staleness, and never on safety.
 
-A step needs a *credit*, from before it reads any weights until its `Save` is proposed. `schedule`
-hands them out by four rules:
+A step needs a *credit*, from before it reads any weights until its `Save` is proposed. Credits
+limit *staleness*: the saved steps that the weights which a step read did not yet contain. The
+coordinator runs `schedule`, which hands them out by four rules:
 
 1. **Few steps run at once.** Each server offers as many credits as it can use without a queue, and
    the job caps their total, because each step that is saved makes all those that run staler.
@@ -16,7 +17,12 @@ hands them out by four rules:
 A step that takes far longer than most is *overdue*, and so are the later steps of its site. They
 hold no credit. With that and rule 3, nobody waits for a site that is stalled or slow.
 
-`Scheduler` keeps the books for it, from what the servers report.
+`Scheduler` keeps the books for it, from what the servers report. Outside this file, a step can wait
+for three more things:
+
+- before it asks, for its hospital to have fewer than `in_flight` open (`hospital/node.py`);
+- for the ledger: the coordinator hands out no credit while its group commits are backed up;
+- once it has a credit, for memory at its server (`budget.py`). Its lease begins with that.
 """
 
 import collections
@@ -39,7 +45,7 @@ _SAMPLES = 63
 
 
 class Waiting(NamedTuple):
-    server: str
+    server: str  # at which it has asked
     request: Request
 
 
@@ -58,17 +64,17 @@ class Situation(NamedTuple):
 
     waiting: list[Waiting]
     running: list[Running]
-    credits: Mapping[str, int]  # that each server offers
-    most_running: int
+    credits: Mapping[str, int]  # that each server offers: see `TrunkServer._credits_to_offer`
+    most_running: int  # the job's cap, of rule 1
     batches: Mapping[str, Batches]
-    started_s: Mapping[str, float]  # when each site last had its turn
+    started_s: Mapping[str, float]  # when each site last started a step, as its spacing counts it
     step_s: float  # how long a credit is usually held
     step_s_at: Mapping[str, float]  # the same, at each server
     cycle_s: float  # how often a usual site could start a step, if it never had to wait
 
 
 def schedule(now: Situation, now_s: float) -> dict[Waiting, str]:
-    """The steps that are to start, each with its server. If that is another, it must ask there."""
+    """The steps that are to start, each with its server. One that is sent away must ask again."""
     overdue_before_s = now_s - _overdue_after_s(now.step_s)
     slow = {step.hospital for step in now.running if step.since_s < overdue_before_s}
     overdue = [step for step in now.running if step.hospital in slow]
@@ -77,7 +83,7 @@ def schedule(now: Situation, now_s: float) -> dict[Waiting, str]:
         return {}
     # Here an overdue step counts twice, since its server may be what is slow.
     loads = collections.Counter(step.server for step in now.running + overdue)
-    # One that is idle gets another chance, however slow it was.
+    # A server that is idle gets another chance, however slow it was.
     shares, starts = {**now.credits, **{server: _share_of(server, now) for server in loads}}, {}
     for step in _due(now, slow, now_s)[:free]:
         starts[step] = server = _place(step, loads, shares)
@@ -90,7 +96,7 @@ def _overdue_after_s(usual_s: float) -> float:
 
 
 def _due(now: Situation, slow: set[str], now_s: float) -> list[Waiting]:
-    """One step of each site that has waited out its spacing, the longest overdue first."""
+    """One step of each site that has waited out its spacing, those that waited most first."""
     first = {step.request.step.hospital: step for step in reversed(now.waiting)}
     active = {*first, *(step.hospital for step in now.running)}
     largest_left = _left_at_the_largest([now.batches[name] for name in active - slow or active])
@@ -140,7 +146,7 @@ class Scheduler:
         self._reports[server], answered = report, self._answered[server]
         for ticket in answered.keys() - {each.ticket for each in report.waiting + report.running}:
             if ended := answered.pop(ticket):
-                self._time(ended, now_s)
+                self._note_duration(ended, now_s)
         for request in report.running:  # on an earlier coordinator's credit, if it is not known
             answered.setdefault(request.ticket, Running(server, request.step, now_s))
         for request in report.waiting:
@@ -156,7 +162,7 @@ class Scheduler:
         self._step_s_at.pop(server, None)
 
     def decide(self, state: State, now_s: float) -> dict[Waiting, str]:
-        self._lengthen_turns(now_s)
+        self._put_back_the_overdue(now_s)
         starts = schedule(self._situation(state), now_s)
         for (asked_at, request), server in starts.items():
             hospital, running = request.step.hospital, None
@@ -166,16 +172,16 @@ class Scheduler:
             self._answered[asked_at][request.ticket] = running
         return starts
 
-    def _lengthen_turns(self, now_s: float) -> None:
-        """A turn lasts until its step is overdue, or a hung site would be first in line again."""
+    def _put_back_the_overdue(self, now_s: float) -> None:
+        """A hung site's spacing counts from when its step fell overdue, or it would go first."""
         overdue_after_s = _overdue_after_s(statistics.median(self._steps_s))
         for answered in self._answered.values():
             for step in filter(None, answered.values()):
                 if (overdue_s := step.since_s + overdue_after_s) < now_s:
-                    turn_s = self._started_s.get(step.hospital, overdue_s)
-                    self._started_s[step.hospital] = max(turn_s, overdue_s)
+                    started_s = self._started_s.get(step.hospital, overdue_s)
+                    self._started_s[step.hospital] = max(started_s, overdue_s)
 
-    def _time(self, ended: Running, now_s: float) -> None:
+    def _note_duration(self, ended: Running, now_s: float) -> None:
         """One step says little of its server, since its site may be what is slow."""
         self._steps_s.append(took_s := max(0.001, now_s - ended.since_s))
         usual_s = self._step_s_at.get(ended.server, statistics.median_high(self._steps_s))

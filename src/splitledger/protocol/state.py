@@ -218,6 +218,7 @@ class State(msgspec.Struct):
         return b""
 
     def is_from(self, hospital: str, signed: Signed) -> bool:
+        """It bears that hospital's signature."""
         return hospital in self.accounts and is_signed_by(self.accounts[hospital].key, signed)
 
     def _can_apply(self, save: Save) -> bool:

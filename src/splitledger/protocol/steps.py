@@ -1,4 +1,4 @@
-"""Names: of steps, and of the bytes that belong to them."""
+"""Step IDs, the reasons for refusing a step, the names of blobs, and digests."""
 
 import re
 from typing import Annotated, Literal
@@ -16,11 +16,11 @@ UNSIGNED = bytes(64)
 # A closed list, because a hospital's reasons cross its boundary and free text could carry anything.
 Reason = Literal[
     "lease-expired",
-    "no-room",  # it waited a whole lease for a grant
+    "no-room",  # the server had no memory for it in time
     "not-ready",  # the server was catching up, or out of touch with the ledger
     "server-lost",
     "hospital-lost",
-    "hospital-silent",  # its room was reclaimed for others
+    "hospital-silent",  # its memory was reclaimed for others
     "fenced",  # the hospital restarted or was retired
     "non-finite",
     "model-failed",  # the trunk's code raised an exception, which is in the server's log

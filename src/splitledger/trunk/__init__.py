@@ -10,8 +10,9 @@
 `status.py` answers an operator, and `probes.py` answers `preflight`. `starting.py` answers the
 ledger's members while PyTorch is being imported.
 
-To see when a step may start, read `protocol/scheduler.py`. To see why it is safe, read
-`passes/serving.py`, `passes/proposals.py` and `protocol/state.py`.
+The rules that they carry out are in `protocol/`, which says when a step may start and why it is
+safe. To follow one step, read `passes/serving.py`.
 
-All these touch the world only through `protocol/ports.py`. `process.py` supplies the real ports.
+All these touch the world only through `protocol/ports.py`. `process.py` supplies the real ports,
+`starting.py` answers until PyTorch is loaded, and `forks.py` computes a large server's passes.
 """

@@ -1,6 +1,6 @@
 """Answers `splitledger preflight`: with the run's terms, and with zeros to time a link by.
 
-It needs neither the ledger nor room, so a hospital can try its link before it is admitted.
+It needs neither the ledger nor a grant, so a hospital can try its link before it is admitted.
 """
 
 import asyncio

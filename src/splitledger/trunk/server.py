@@ -87,8 +87,10 @@ class TrunkServer:
         self._reader = reader = LogReader(terms, archive, peers, ledger, network, waits)
         self._high_water_marks = HighWaterMarks(archive, peers, reader, ledger)
         self._attendance = Attendance(state)
-        self._link = link = Attachment(archive, reader, peers, self._attendance, self._offered)
-        self._election = Election(state, reader, peers, link, network)
+        self._attachment = attachment = Attachment(
+            archive, reader, peers, self._attendance, self._credits_to_offer
+        )
+        self._election = Election(state, reader, peers, attachment, network)
         self._replicas = replicas = Replicas(peers, blobs, network, waits)
         self._repair = Repair(archive, peers, replicas, blobs, parts, waits)
 
@@ -112,12 +114,12 @@ class TrunkServer:
         self._credits = min(credits, limit_bytes // pass_bytes + 1)  # one may be awaiting its vote
         self._admission = admission = Admission(budget, job.lease_s)
         self._shares = shares = Shares(job.in_flight)
-        proposals = Proposals(archive, reader, link.hand_in, self._tasks)
+        proposals = Proposals(archive, reader, attachment.hand_in, self._tasks)
         self._passes = Passes(
             name,
             model,
             archive,
-            link,
+            attachment,
             admission,
             versions,
             replicas,
@@ -125,7 +127,9 @@ class TrunkServer:
             shares,
             ports.passes,
         )
-        self._feeds = Feeds(archive, reader, peers, lambda: link.is_in_touch, shares.entries.take)
+        self._feeds = Feeds(
+            archive, reader, peers, lambda: attachment.is_in_touch, shares.entries.take
+        )
 
         self._lifecycle = Lifecycle(
             archive, peers, reader, replicas, lambda: proposals.has_open, blobs, waits, job.lease_s
@@ -139,8 +143,8 @@ class TrunkServer:
             await race(
                 self._network.serve(self._answer),
                 self._reader.run(),
-                self.archive.keep_writing(written=self._link.report_soon),
-                self._versions.run(renewed=self._link.report_credits),
+                self.archive.keep_writing(written=self._attachment.report_soon),
+                self._versions.run(renewed=self._attachment.report_credits),
                 self._admission.run(),
                 self._aggregator.watch(),
                 self._snapshots.keep_holding(),
@@ -168,7 +172,7 @@ class TrunkServer:
             self._name,
             self.archive,
             reader,
-            self._link,
+            self._attachment,
             attendance,
             self._network,
             lambda: aggregator.keeps_up,
@@ -206,7 +210,7 @@ class TrunkServer:
             case messages.Propose():
                 await self._propose_for(channel, opening)
             case messages.Attach():
-                await self._link.answer(channel, opening)
+                await self._attachment.answer(channel, opening)
             case messages.PreVote():
                 await channel.send(self._election.answer())
             case messages.Store() | messages.Fetch() | messages.Inventory():
@@ -272,19 +276,16 @@ class TrunkServer:
             raise DeclinedError("not-ready")
         await channel.send(Done())
 
-    def _offered(self) -> int:
-        """Its credits. None while a step would start on weights that are too stale already."""
+    def _credits_to_offer(self) -> int:
+        """Zero while a step would start on weights that are too stale already."""
         state, peers = self._state, self._peers
-        if state.saved - self._versions.newest.steps > state.staleness_steps:
+        is_stale = state.saved - self._versions.newest.steps > state.staleness_steps
+        if is_stale or peers.is_draining(self._name):
             return 0
-        return (
-            0
-            if peers.is_draining(self._name)
-            else credits_of(self._name, self._credits, peers.line)
-        )
+        return credits_of(self._name, self._credits, peers.line)
 
     def _load(self) -> float:
-        return len(self._link.steps) / self._credits
+        return len(self._attachment.steps) / self._credits
 
     def _holds_all(self) -> bool:
         return self._repair.settled and self._snapshots.held == len(self._state.snapshots)

@@ -12,11 +12,11 @@ const HEALTH = { // the tone, and the word for it
 };
 const REASONS = {
   "lease-expired": "not done within its lease",
-  "no-room": "waited a whole lease for room",
+  "no-room": "waited too long for memory",
   "not-ready": "its server was catching up",
   "server-lost": "its server stopped answering",
   "hospital-lost": "its hospital's connection broke",
-  "hospital-silent": "its room was reclaimed",
+  "hospital-silent": "its memory was reclaimed",
   "fenced": "its hospital started again",
   "non-finite": "the loss or a gradient was not finite",
   "model-failed": "the trunk's code raised an exception",

@@ -176,7 +176,7 @@ class _Store:
                 raise DamagedError("the database skips an entry")
             else:
                 self._revision = revision
-                self._entries.append(layout.unseal(value))
+                self._entries.append(layout.strip_checksum(value))
 
     def apply(self, entry: RaftEntry) -> None:
         self.applied = entry.number
@@ -199,7 +199,7 @@ class _Store:
             self.constants = values
         elif request.blobs(_PUT):
             self._revision += 1
-            self._entries.append(layout.unseal(put.blob(_PUT_VALUE)))
+            self._entries.append(layout.strip_checksum(put.blob(_PUT_VALUE)))
 
     def check_applied(self, wal: Path, snapshot: int) -> None:
         """`applied` has no checksum, and says where the write-ahead log takes over. So the

@@ -90,7 +90,7 @@ class Strays:
 
 def _is_entry(written: KeyValue) -> bool:
     try:
-        layout.unseal(written.value)
+        layout.strip_checksum(written.value)
     except DamagedError:
         return False
     return written.key == layout.LOG_KEY

@@ -45,7 +45,7 @@ class Coordinator:
     _name: str
     _archive: Archive
     _reader: LogReader
-    _own_link: Attachment
+    _attachment: Attachment
     _attendance: Attendance
     _network: Network
     _closes_rounds: Callable[[], bool]
@@ -92,10 +92,10 @@ class Coordinator:
 
     async def _link_to_itself(self) -> None:
         name = self._name
-        self._posts[name] = lambda message: self._own_link.take(name, message)
+        self._posts[name] = lambda message: self._attachment.take(name, message)
         while True:
             try:
-                await self._own_link.report_to(name, self._term, lambda it: self._take(name, it))
+                await self._attachment.report_to(name, self._term, lambda it: self._take(name, it))
             except LinkError:  # it has a successor, which the log will soon show
                 await asyncio.sleep(HEARTBEAT_S)
 
@@ -224,7 +224,7 @@ class Coordinator:
         )
 
     def _note_durable(self) -> None:
-        """One disk will do only if the run has no other server."""
+        """The log is replicated as far as two servers have it, or one if the run has no other."""
         heard = map(self._heard.get, self._state.roster.at("serving", "draining"))
         durable = (each.health.durable if each else 0 for each in heard)
         self._replicated = max(self._replicated, min([self._state.position, *sorted(durable)[-2:]]))

@@ -38,7 +38,7 @@ class Election:
                 term, stand_at_s = state.term, now_s() + timing().failover_s
             elif self._attachment.is_led or state.coordinator == self._peers.name:
                 stand_at_s = now_s() + RETRY_S
-            elif now_s() >= stand_at_s + CANDIDATES_APART_S * self._place():
+            elif now_s() >= stand_at_s + CANDIDATES_APART_S * self._candidates_ahead():
                 if await self._others_agree() and state.term == term:
                     log.warning("stands for election, as %s no longer leads", state.coordinator)
                     await self._reader.propose(Elect(self._peers.name, term + 1))
@@ -47,7 +47,7 @@ class Election:
     def answer(self) -> PreVoted:
         return PreVoted(agrees=self._attachment.doubts)
 
-    def _place(self) -> int:
+    def _candidates_ahead(self) -> int:
         peers, coordinator = self._peers, self._state.coordinator
         candidates = peers.best_first(
             name for name in peers.ring(coordinator) if name != coordinator

@@ -23,7 +23,10 @@ log = logging.getLogger(__name__)
 
 
 def stop_if_retired(error: LinkError) -> None:
-    """A bootstrap may have put its `Retire` where it has read an entry that is now dropped."""
+    """Only a retired server is "forbidden" by the others, and its own log may never show it.
+
+    A bootstrap may have put its `Retire` in the place of an entry that it had already read.
+    """
     if isinstance(error, DeclinedError) and error.reason == "forbidden":
         raise FatalError("This server has been retired from the run.")
 

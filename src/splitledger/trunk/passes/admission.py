@@ -23,14 +23,14 @@ log = logging.getLogger(__name__)
 
 
 @dataclass
-class Admitted:
+class Granted:
     """A pass that has its memory, for one lease at most."""
 
     channel: Channel
     expires_s: float
     _claim: Claim
 
-    async def grant(self) -> None:
+    async def send_grant(self) -> None:
         await self.channel.send(Grant())
         reach("trunk.granted")
 
@@ -61,7 +61,7 @@ class Admission:
                     deadline.reschedule(now_s())
 
     @contextlib.asynccontextmanager
-    async def admit(self, channel: Channel, size_bytes: int) -> AsyncIterator[Admitted]:
+    async def admit(self, channel: Channel, size_bytes: int) -> AsyncIterator[Granted]:
         budget, claim = self.budget, Claim(channel.peer, size_bytes, channel.silent_s)
         if budget.claims_of(channel.peer) >= 2 * budget.in_flight + 2:
             raise DeclinedError("no-room")
@@ -74,7 +74,7 @@ class Admission:
                 expires_s = now_s() + self._lease_s
                 if claim in self._deadlines and not deadline.expired():
                     deadline.reschedule(expires_s)
-                yield Admitted(channel, expires_s, claim)
+                yield Granted(channel, expires_s, claim)
         except BaseException as error:
             _free_buffers(error)
             if isinstance(error, TimeoutError):

@@ -1,8 +1,9 @@
 """The trunk server's side of a step.
 
 Computing changes nothing: the pass reads one version of the trunk, and leaves a gradient on three
-disks. Only then, and only with the hospital's vote, is `Save` proposed. Whatever else happens ends
-in `Refuse`, and the log decides between the two.
+disks (two, if no more are in reach). Only then, and only with the hospital's vote, which says that
+its own gradients are durable, is `Save` proposed. Whatever else happens after the grant ends in
+`Refuse`, and the log decides between the two.
 
 `train` follows the diagram in `protocol/messages.py` from top to bottom. `recompute` runs the same
 pass for a hospital that is scoring or rebuilding its weights, and keeps nothing.
@@ -45,7 +46,7 @@ from splitledger.protocol.steps import Blob, Step, StepId, digest
 from splitledger.trunk.aggregation.versions import Served, Versions
 from splitledger.trunk.coordination.attachment import Attachment
 from splitledger.trunk.log.archive import LogView
-from splitledger.trunk.passes.admission import Admission, Admitted
+from splitledger.trunk.passes.admission import Admission, Granted
 from splitledger.trunk.passes.proposals import Proposals
 from splitledger.trunk.passes.shares import Shares
 from splitledger.trunk.replicas.placement import Replicas
@@ -68,7 +69,7 @@ class Passes:
     _name: str
     _model: TrunkModel
     _log: LogView
-    _coordinator: Attachment
+    _attachment: Attachment
     _admission: Admission
     _versions: Versions
     _replicas: Replicas
@@ -80,7 +81,7 @@ class Passes:
         reach("trunk.asked")
         step, state = ask.step, self._log.state
         await self._check(channel.peer, ask)
-        with self._coordinator.credit(step.id, ask.may_move) as credit:
+        with self._attachment.credit(step.id, ask.may_move) as credit:
             if (server := await self._until_scheduled(step.id, credit)) != self._name:
                 return await channel.send(Redirect(server))
             await self._compute_and_propose(channel, ask)
@@ -98,7 +99,7 @@ class Passes:
         await self._shares.entries.until_some_is_left(hospital)  # for the `Refuse` it may cost
         await self._require_caught_up(lambda: state.position >= ask.position)
         self._proposals.require_untried(ask.step)
-        if ask.step.id in self._coordinator.steps:
+        if ask.step.id in self._attachment.steps:
             raise DeclinedError("fenced")
         if not state.is_from(hospital, ask):  # or it could never be refused
             raise DeclinedError("forbidden")
@@ -118,14 +119,14 @@ class Passes:
         studies = batch_size(self._log.state.accounts[hospital].studies, step.batch)
         async with contextlib.AsyncExitStack() as memory:
             admitting = self._admission.admit(channel, self._model.held_bytes(studies))
-            admitted = await memory.enter_async_context(admitting)
+            granted = await memory.enter_async_context(admitting)
             self._require_in_touch()
             self._proposals.open(ask)
             try:
                 async with memory.pop_all():
-                    kept = await self._pass(admitted, step, studies)
+                    kept = await self._pass(granted, step, studies)
                 reach("trunk.recorded")
-                lease = Lease(step, admitted.expires_s)
+                lease = Lease(step, granted.expires_s)
                 save = self._save_of(channel, studies, kept, await _receive_vote(channel, lease))
                 if not self._log.state.is_from(hospital, save):
                     raise DeclinedError("forbidden")
@@ -136,17 +137,17 @@ class Passes:
                 raise
         self._proposals.save(lease, save)
 
-    async def _pass(self, admitted: Admitted, step: Step, studies: int) -> _Kept:
+    async def _pass(self, granted: Granted, step: Step, studies: int) -> _Kept:
         """The large buffers are this function's locals, so they are gone before their grant is."""
-        activations = await self._receive_activations(admitted, studies)
+        activations = await self._receive_activations(granted, studies)
         served = self._versions.newest  # chosen as late as can be, to be the least stale
-        trunk_pass = await self._forward(admitted, served, activations)
+        trunk_pass = await self._forward(granted, served, activations)
         del activations  # so that going backward frees them
-        activation_gradient, gradient = await self._backward(admitted, studies, trunk_pass)
+        activation_gradient, gradient = await self._backward(granted, studies, trunk_pass)
         blob = Blob.gradient(step.id, digest(gradient))
         said = ActivationGradient(served.version, blob.digest)
         _, shard = await both(
-            admitted.channel.send(said, activation_gradient),
+            granted.channel.send(said, activation_gradient),
             self._replicas.keep_gradient(blob, gradient),
         )
         return _Kept(served.version, served.steps, blob, trunk_pass.gradient_norm, shard)
@@ -176,41 +177,41 @@ class Passes:
         async with self._shares.remaking[channel.peer]:
             served = await self._versions.served_at(request.version)
         held_bytes = self._model.held_bytes(request.studies)
-        async with self._admission.admit(channel, held_bytes) as admitted:
+        async with self._admission.admit(channel, held_bytes) as granted:
             run = self._pass_again if request.backward else self._infer
-            await run(admitted, served, request.studies)
+            await run(granted, served, request.studies)
 
-    async def _pass_again(self, admitted: Admitted, served: Served, studies: int) -> None:
-        activations = await self._receive_activations(admitted, studies)
-        trunk_pass = await self._forward(admitted, served, activations)
+    async def _pass_again(self, granted: Granted, served: Served, studies: int) -> None:
+        activations = await self._receive_activations(granted, studies)
+        trunk_pass = await self._forward(granted, served, activations)
         del activations
-        activation_gradient, gradient = await self._backward(admitted, studies, trunk_pass)
+        activation_gradient, gradient = await self._backward(granted, studies, trunk_pass)
         said = ActivationGradient(served.version, digest(gradient))
-        await admitted.channel.send(said, activation_gradient)
+        await granted.channel.send(said, activation_gradient)
 
-    async def _infer(self, admitted: Admitted, served: Served, studies: int) -> None:
-        activations = await self._receive_activations(admitted, studies)
+    async def _infer(self, granted: Granted, served: Served, studies: int) -> None:
+        activations = await self._receive_activations(granted, studies)
         features = await self._compute(self._model.infer, served.weights, activations)
-        await admitted.channel.send(Features(), features)
+        await granted.channel.send(Features(), features)
 
-    async def _receive_activations(self, admitted: Admitted, studies: int) -> Buffer:
-        await admitted.grant()
+    async def _receive_activations(self, granted: Granted, studies: int) -> Buffer:
+        await granted.send_grant()
         size_bytes = studies * self._model.cut.activation_bytes
-        activations = await admitted.receive(Activations, size_bytes)
+        activations = await granted.receive(Activations, size_bytes)
         reach("trunk.received")
         return activations
 
-    async def _forward(self, admitted: Admitted, served: Served, activations: Buffer) -> TrunkPass:
+    async def _forward(self, granted: Granted, served: Served, activations: Buffer) -> TrunkPass:
         trunk_pass = await self._compute(self._model.forward, served.weights, activations)
-        await admitted.channel.send(Features(), trunk_pass.features)
+        await granted.channel.send(Features(), trunk_pass.features)
         reach("trunk.forwarded")
         return trunk_pass
 
     async def _backward(
-        self, admitted: Admitted, studies: int, trunk_pass: TrunkPass
+        self, granted: Granted, studies: int, trunk_pass: TrunkPass
     ) -> tuple[memoryview, bytes]:
         size_bytes = studies * self._model.cut.feature_bytes
-        feature_gradient = await admitted.receive(FeatureGradient, size_bytes)
+        feature_gradient = await granted.receive(FeatureGradient, size_bytes)
         gradients = await self._compute(trunk_pass.backward, feature_gradient)
         reach("trunk.backwarded")
         return gradients
@@ -231,7 +232,7 @@ class Passes:
 
     def _require_in_touch(self) -> None:
         """Or the hospital had better turn to another server."""
-        if not self._coordinator.is_in_touch:
+        if not self._attachment.is_in_touch:
             raise DeclinedError("not-ready")
 
 
