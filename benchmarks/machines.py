@@ -16,9 +16,10 @@ from typing import Any
 import numpy
 from matplotlib.figure import Figure
 
-from splitledger.audit.disks import HistoryLine, read_lines
+from splitledger.audit.disks import read_lines
 from splitledger.console.report.scores import Note, final_auroc
 from splitledger.console.report.timing import latencies_s
+from splitledger.protocol.ports import HistoryLine
 
 BIN_S = 10
 

@@ -53,8 +53,43 @@ An upload used to count as done when the kernel had taken it. A compressed one f
 buffer whole, so four went up together and then came down together. `TCP_NOTSENT_LOWAT` (9d939b0)
 took `examples/thin-link.toml` with 8-bit activations from 0.31–0.37 steps/s to 0.54.
 
+## Asking ahead
+
+With the coordinator's credits (bfb1e7d) the largest site made 5.1 steps a second. Mean ms:
+
+| waiting for the uplink | ask | upload | until features | until the gradient is down | backward, fsync | until told |
+|---|---|---|---|---|---|---|
+| 166 | 37 | 157 | 49 | 261 | 9 | 106 |
+
+The ask and the upload were in series, and together they are the 194 ms of a step. **So a step now asks when the
+upload before it should be two thirds done, and waits for that to end before it sends** (671d8d0, 9adba57). It does so
+only if grants come quickly and uploads take under a tenth of the lease, so a thin link is used as before.
+
+The links' own speed drifted: `benchmarks/moving.py` made 6.6 steps a second at one time and 6.1 half an hour
+later. So variants took turns of 10 s within a run, at eight sites of the largest size. Compare within a column only.
+
+| steps a second at each site | one turn each | three each | four each | four each |
+|---|---|---|---|---|
+| ask after the upload | 5.6 | | | |
+| ask half-way, and upload at once (as in 21c85c9) | 4.9 | | | |
+| **ask ahead, and wait for the uplink** | 6.0 | 6.1 | 5.3 | 5.5 |
+| … with 300 kB unsent in the kernel, not 2.7 MB | | 6.2 | 5.3 | |
+| … and group commits every 4 to 8 ms, not 32 | | 6.1 | 5.35 | 5.5 |
+| … with larger send buffers at both ends | | 6.1 | 5.4 | 5.4 |
+| … at the hospital alone | | | | 5.1 |
+| … paced by the kernel at 1.15 Gbit/s | | 6.0 | | |
+| no asking ahead, but a buffer that takes half the payload | | 5.85 | | |
+
+Asking at three quarters, the two commits were level in runs of a minute (5.5). The wait stays because it makes
+a wrong estimate harmless. The plain program too must take turns: with overlapping uploads it made 5.4.
+
+**Two wrong guesses.** We expected the ledger to matter. Quicker commits take 25 ms off a step, which it then spends
+waiting for the uplink. And we first asked ahead at every site. The scheduler times uploads from one ask to the
+next, so it let the small sites run too fast: in the simulator the first finished at 79% of the job, against 84%.
+
 ## What is left
 
-A payload still takes 180 to 215 ms and not 134. The links of these machines are tunnels that lose up
-to 2% of a busy server's packets, and Linux lets a connection have 4 MiB unacknowledged, which is
-little more than such a link holds once its queues are counted.
+An upload takes 160 to 180 ms and not 134. The links of these machines are tunnels, whose round trip grows to 35 ms
+under load, and Linux lets a connection have about 3 MB unacknowledged. A larger buffer shortens the upload, but the
+link's queue then delays the downloads and every small message by as much. The plain program has four steps in
+flight too, but each of ours spends 250 ms off the wire, and so has little time to spare for a queue.
