@@ -84,6 +84,16 @@ def write_over_gradients_at_once(evidence: Evidence) -> None:
         life.lines.sort(key=lambda line: line["what"] not in ("slotted", "overwrote"))
 
 
+def write_over_what_was_found(evidence: Evidence) -> None:
+    life = evidence.lives_of("trunk")[-1]
+    slot = life.of("slotted")[-1]
+    life.lines[1:1] = [slot | {"what": "found"}, slot | {"what": "overwrote"}]
+
+
+def bind_every_address(evidence: Evidence) -> None:
+    evidence.lives_of("hospital")[0].lines.append({"what": "socket.bind", "address": ["::", 0]})
+
+
 def leave_out_a_vote(evidence: Evidence) -> None:
     record = evidence.egress["hospital-0.log"]
     evidence.egress["hospital-0.log"] = record.replace(b" Vote ", b" Ask ", 1)
@@ -169,6 +179,10 @@ FORGERIES = [
     ("boundary", lambda e: lines(e, "hospital", "sent", "Vote")[0]["message"].append(0.693)),
     ("boundary", lambda e: lines(e, "hospital", "sent", "Activations")[0].update(size=1 << 21)),
     ("payloads", lambda e: change(lines(e, "hospital", "sent"), "digest", lambda d: d[::-1])),
+    ("votes", lambda e: rewrite_saves(e, lambda save: save.__setitem__(12, b"\0" * 64))),
+    ("kept", write_over_what_was_found),
+    ("boundary", lambda e: e.lives_of("hospital")[0].lines.append({"what": "socket.listen"})),
+    ("boundary", bind_every_address),
     ("leases", commit_after_the_lease),
     ("leases", lambda e: rewrite_saves(e, lambda save: save.__setitem__(2, "trunk-0"))),
     ("durable_at_the_trunk", lambda e: change(lines(e, "trunk", "synced"), "path", str.upper)),

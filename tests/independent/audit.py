@@ -31,6 +31,7 @@ OF_TAPS = (
     conduct.boundary,
     conduct.payloads,
     conduct.leases,
+    conduct.votes,
     conduct.durable_at_the_trunk,
     conduct.durable_at_the_hospital,
     conduct.replicated,

@@ -26,6 +26,7 @@ _SAYINGS = re.compile(
     r"|Follow N N D|AskRevoked|AskSnapshots|Failure R"
     rf"|Propose \[(Refuse {_STEP} R|Part N H N D|Join H N D {_STEPS} (None|\[K DER DER\])) S\])\]"
 )
+_IPV6_TRIAL = ["::1", 0]  # which urllib3 binds and closes when it is imported, as by pydicom
 _SCORE = "[Propose [Score H N N S]]"  # only if its policy allows
 _BYTES = {"D": "[0-9a-f]{32}", "K": "[0-9a-f]{64}", "S": "[0-9a-f]{128}", "DER": "30[0-9a-f]{130,}"}
 _REASONS = {
@@ -90,8 +91,11 @@ def _steps(evidence: Evidence, role: str) -> dict[str, list[tuple[Life, Conversa
 
 def boundary(evidence: Evidence, reading: Reading, _):
     for life in evidence.lives_of("hospital"):
-        for line in life.of("stray", "socket.bind", "socket.sendto", "socket.sendmsg"):
+        for line in life.of("stray", "socket.listen", "socket.sendto", "socket.sendmsg"):
             yield f"{life.node} went round its connections: {line}"
+        for line in life.of("socket.bind"):
+            if line["address"] != _IPV6_TRIAL:
+                yield f"{life.node} bound {line['address']}"
         for line in life.of("socket.connect") if evidence.addresses else ():
             if (
                 "{}:{}".format(*line["address"])
@@ -164,6 +168,22 @@ def leases(evidence: Evidence, reading: Reading, _):
         took_s = read_s.get((id(life), step.step_id), math.inf) - grant["at_s"]
         if took_s > evidence.job.lease_s:
             yield f"{step.step_id} is saved, but was seen committed {took_s:.2f} s after Grant"
+    for step in (step for step in reading.decided if not step.save):
+        for life, talk in asked[step.step_id]:
+            grant, seen_s = talk.frame("Grant"), read_s.get((id(life), step.step_id), -math.inf)
+            if grant and seen_s - grant["at_s"] > evidence.job.lease_s:
+                yield Note("a Save was seen committed after its lease, and its step was refused")
+
+
+def votes(evidence: Evidence, reading: Reading, _):
+    """The log saves a step just as its hospital voted for it, and with that vote's signature."""
+    asked = _steps(evidence, "trunk")
+    for step, save in ((step, step.save) for step in reading.saved):
+        versions = save.version, save.private_version
+        due = ["Vote", save.step, *versions, save.trunk_digest, save.private_digest, save.signature]
+        heard = (talk.frame("Vote") for _, talk in asked[step.step_id])
+        if due not in (vote["message"] for vote in heard if vote):
+            yield f"{step.step_id} is saved otherwise than it was voted for"
 
 
 def _durable_s(life: Life) -> dict[str, float]:
@@ -322,12 +342,12 @@ def _needed_until(reading: Reading) -> dict[str, float]:
 def _given_up(life: Life, reading: Reading):
     """The blobs that a server let go of, each with how much of the log was then on two disks."""
     slots = {}
-    whats = "removed", "renamed", "slotted", "overwrote", "freed"
+    whats = "removed", "renamed", "found", "slotted", "overwrote", "freed"
     for line, _, on_two in _replicating(life, reading, *whats):
         path = PurePath(line.get("path", ""))
         if line["what"] == "freed":
             yield f"gradient.{line['content']}", on_two
-        elif line["what"] == "slotted":
+        elif line["what"] in ("found", "slotted"):
             slots[path.name] = line["content"]
         elif path.suffix == ".safetensors":
             yield path.stem, on_two
@@ -370,5 +390,7 @@ def memory(evidence: Evidence, *_):
         for line in life.of("wrote"):
             _, inside, name = line["path"].rpartition(f"/{life.node}")
             is_list = evidence.revoked and name in ("/core.draft", "/edge.draft")  # of the revoked
+            if line["path"] == "/proc/self/comm":  # a fork names itself
+                continue
             if not inside or not (is_list or TRUNK_FILE.fullmatch(name.removeprefix("/"))):
                 yield f"{life.node} wrote {line['path']}"

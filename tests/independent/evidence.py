@@ -29,7 +29,7 @@ _OPENINGS = {
         "AskHighWaterMark",
         "Locate",
     ),
-    *("AskSnapshots", "Examine", "LookAround"),
+    *("AskSnapshots", "Examine", "LookAround", "Introduce"),
     *("Attach", "PreVote", "Store", "Fetch", "Version", "FetchVersion", "FetchLog", "AddUp"),
 }
 
@@ -154,8 +154,14 @@ def gather(root: Path) -> Evidence:
         obeyed=_lines(root / "obeyed.jsonl"),
         revoked=_lines(root / "revoked.jsonl"),
         egress={path.name: path.read_bytes() for path in root.glob("egress/*.log")},
-        lives=[Life(p.name.split(".")[0], _lines(p)) for p in sorted(root.glob("taps/*.jsonl"))],
+        lives=_lives(root),
     )
+
+
+def _lives(root: Path) -> list[Life]:
+    """A node begins by running itself again, and until then it does nothing."""
+    lives = (Life(p.name.split(".")[0], _lines(p)) for p in sorted(root.glob("taps/*.jsonl")))
+    return [life for life in lives if len(life.of("started", "found")) < len(life.lines)]
 
 
 def _numeric(servers: dict[str, str]) -> set[str]:

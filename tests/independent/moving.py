@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import os
 import shutil
 import signal
@@ -138,3 +139,48 @@ def outgrow_the_files(home: Path, root: Path) -> str:
         kits.start(*left)
         kits.until_more_saved("hospital-0", 10)
         return kits.finish(root, "trunk-2", "trunk-3")
+
+
+def compute_in_forks(home: Path, root: Path) -> str:
+    """A fork is killed, then its server alone, and then a hospital in the middle of its passes."""
+    with TappedKits(home, "studies = [6400, 3210]") as kits:
+        kits.provision("--trial")
+        for server in kits.job.servers:
+            kits.edit(server, "threads = 4", "threads = 5")
+        kits.start(*kits.job.nodes)
+        for server, victim in (("trunk-0", 1), ("trunk-1", 0)):
+            kits.until_more_saved("hospital-0", 20)
+            pid = kits.processes[server].pid
+            family = [pid, *map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split())]
+            os.kill(family[victim], signal.SIGKILL)
+            kits.processes[server].wait(60)
+            kits.start(server)
+        kits.until_more_saved("hospital-0", 20)
+        kits.wipe("hospital-1")
+        kits.start("hospital-1")
+        return kits.finish(root, *kits.job.servers)
+
+
+def lose_every_disk(home: Path, root: Path) -> str:
+    """No launcher is there to notice. The members must, and nothing may be trained again."""
+    with TappedKits(home, "studies = [32000, 16000]") as kits:
+        kits.provision("--trial")
+        kits.start(*kits.job.nodes)
+        kits.until_more_saved("hospital-0", 10)
+        time.sleep(15)  # by which the members' notes of the log's progress may lag
+        kits.kill(*kits.job.nodes)
+        for name in kits.job.nodes:
+            kits.wipe(name)
+        saved = kits.saved_by("hospital-0")
+        (kits.root / "launcher").mkdir()
+        fired = {"event": {"action": "wipe", "target": "*", "at": 0}, "time": time.time()}
+        (kits.root / "launcher/memory.json").write_text(json.dumps({"fired": [fired]}))
+        kits.start(*kits.job.nodes)
+        members = [kits.processes[name] for name in kits.job.members]
+        wait_until(lambda: any(member.poll() for member in members), within_s=90)
+        time.sleep(10)
+        assert kits.saved_by("hospital-0") <= saved + kits.job.in_flight
+        folder = RunFolder(kits.root)
+        said = "".join(folder.log(name).read_text() for name in kits.job.members)
+        kits.gather().root.rename(root)
+        return "stopped: as disks were lost" if "More disks were lost" in said else "hangs"

@@ -15,6 +15,8 @@ RANDOM_FAULTS = 30
 ON_KITS = {
     "replacing": moving.replace_members,
     "stale-files": moving.outgrow_the_files,
+    "forks": moving.compute_in_forks,
+    "no-disks-by-hand": moving.lose_every_disk,
     "revoking": sites.revoke_and_renew,
     "own-scans": sites.train_on_files,
 }
@@ -98,6 +100,11 @@ SCHEDULES = {
     "absent-ledger": Schedule(
         _USUAL + "lease_s = 2.0",
         "0.15 isolate ledger-* 3, 0.35 pause ledger-* 3, 0.55 kill ledger-*, 0.8 pause ledger-* 3",
+    ),
+    # The ledger sleeps for just over a lease, again and again, with `Save`s on their way to it.
+    "late-saves": Schedule(
+        _CHANGING + "lease_s = 1.5",
+        orders=", ".join(f"{at / 10} stop ledger-* {1.2 + at / 10}" for at in range(1, 9)),
     ),
     "gone-in-a-blackout": Schedule(
         _USUAL + "trunk_servers = 4", "0.4 vanish trunk-0, 0.4 vanish ledger-0, 0.4 kill * 0"
@@ -215,12 +222,13 @@ SCHEDULES = {
     **dict.fromkeys(ON_KITS, Schedule("")),  # which write their own jobs
     "twins": Schedule("studies = [3200, 1000]"),
     "killed-launcher": Schedule(_USUAL, "0.25 snapshot, 0.28 wipe trunk-0 20, 0.6 pause trunk-1 9"),
-    "no-ledger-disks": Schedule(_USUAL, "0.4 wipe ledger-* 0", is_within_model=False),
-    "old-ledger-disks": Schedule(_USUAL, "0.4 rollback ledger-* 0", is_within_model=False),
+    "no-ledger-disks": Schedule(_USUAL, "0.4 wipe ledger-* 0"),
+    "old-ledger-disks": Schedule(_USUAL, "0.4 rollback ledger-* 0"),
     "no-trunk-disks": Schedule(_USUAL, "0.4 wipe trunk-* 0", is_within_model=False),
     "old-trunk-disks": Schedule(_USUAL, "0.4 rollback trunk-* 0", is_within_model=False),
     "no-core-disks": Schedule(_USUAL, "0.4 wipe trunk-*, 0.4 wipe ledger-*", is_within_model=False),
     "no-disks": Schedule(_USUAL, "0.4 wipe * 0", is_within_model=False),
+    "no-disks-by-hand": Schedule("", is_within_model=False),
     "no-disks-late": Schedule(
         "studies = [330, 200]", "0.3 kill hospital-* 20, 0.9 wipe *", is_within_model=False
     ),

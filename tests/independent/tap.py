@@ -17,6 +17,7 @@ import ssl
 import struct
 import sys
 import time
+import tomllib
 from pathlib import Path
 
 import msgspec
@@ -159,7 +160,12 @@ def tap_interpreter(notebook: Notebook) -> None:
         elif event == "os.remove":
             notebook.note("removed", path=os.fspath(arguments[0]))
 
+    def tapped_listen(self, *arguments, listen=socket.socket.listen) -> None:
+        notebook.note("socket.listen", address=self.getsockname())
+        listen(self, *arguments)
+
     sys.addaudithook(hear)
+    socket.socket.listen = tapped_listen
 
 
 def gradient_in(slot: Path) -> tuple[str, bytes] | None:
@@ -176,6 +182,12 @@ def gradient_in(slot: Path) -> tuple[str, bytes] | None:
 def tap_slots(notebook: Notebook) -> None:
     """A gradient is *slotted* if it lay whole in a slot before a sync of that, which succeeded."""
     from splitledger.storage.blobs import BlobFiles
+
+    node_file = Path(sys.argv[2])
+    state = node_file.parent / tomllib.loads(node_file.read_text())["state"]
+    for slot in state.glob("blobs/*.slot"):  # what an earlier process left must be kept too
+        if held := gradient_in(slot):
+            notebook.note("found", path=str(slot), content=held[0])
 
     pwrite, fdatasync, remove = os.pwrite, os.fdatasync, BlobFiles.remove
 
