@@ -142,6 +142,7 @@ def each_role_keeps_to_its_own(kits: Kits) -> None:
             m.FetchVersion(),
             m.Attach(0),
             m.PreVote(),
+            m.Introduce({}),
             m.Version(0),
         ],
         "ledger-0": [m.AskHighWaterMark(())],

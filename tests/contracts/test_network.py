@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import socket
 import struct
 from pathlib import Path
 
@@ -24,6 +25,7 @@ from splitledger.protocol.ports import Channel, DeclinedError, LinkError, Networ
 from splitledger.transport.channel import MAX_MESSAGE_BYTES
 from splitledger.transport.limits import MOST_TOLD, ConnectionLimits
 from splitledger.transport.network import TlsNetwork
+from splitledger.transport.routes import accept
 from tests.contracts.benches import CLIENT, SERVER, Bench, RealBench, on_both, on_real
 
 BULK = bytes(range(256)) * 20_000
@@ -306,3 +308,19 @@ async def test_one_server_out_of_reach_is_no_obstacle_while_another_answers(benc
         assert await obstacle_after_calling_it() is None
         await asyncio.sleep(timing().silence_s)
         assert "a connection to trunk-9" in (await obstacle_after_calling_it() or "")
+
+
+def test_a_listener_that_is_cancelled_as_a_caller_comes_prints_nothing() -> None:
+    async def cancel_as_it_is_called() -> list[dict]:
+        loop, complaints = asyncio.get_running_loop(), list[dict]()
+        loop.set_exception_handler(lambda _, context: complaints.append(context))
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            listener.setblocking(False)
+            accepting = asyncio.create_task(accept(listener))
+            await asyncio.sleep(0)
+            with socket.create_connection(listener.getsockname()):
+                loop.call_soon(accepting.cancel)
+                await asyncio.wait([accepting])
+        return complaints
+
+    assert asyncio.run(cancel_as_it_is_called()) == []

@@ -80,6 +80,7 @@ class Member:
         self.process: Process | None = None
         self.network: FakeNetwork | None = None
         self.endpoint: RecoveryEndpoint | None = None
+        self.cluster: object = None  # of its latest etcd
         self.waits_for = ""
         self.is_gone = False
         self._world, self._spawn = log.world, spawn
@@ -142,6 +143,7 @@ class Member:
         supervisor = _Supervisor(self, whereabouts)
         while True:
             if etcd:
+                self.cluster = etcd.cluster
                 await self._until_useless(etcd)
                 self._world.note(self.host, "gives its etcd up")
                 etcd.is_stopped = True
@@ -187,7 +189,10 @@ class Member:
                 continue
             others = [each for each in self.members if each is not self and self.hears(each)]
             has_moved_on = self.log.committing() and self.log.cluster is not etcd.cluster
-            turns = 1 if has_moved_on or any(each.endpoint for each in others) else _TURNS_APART
+            may_agree = etcd.votes and any(each.cluster is etcd.cluster for each in others)
+            is_stranded = not may_agree and not self.log.committing()
+            is_awaited = any(each.endpoint for each in others)
+            turns = 1 if has_moved_on or is_stranded or is_awaited else _TURNS_APART
             if others and now_s() - committed_s > turns * MEMBER_PATIENCE_S:
                 return
 

@@ -437,7 +437,8 @@ class Nemesis:
         self._swap_disk(machine, [{} for _ in machine.disk.shelves])
 
     def roll_back(self, machine: Machine) -> None:
-        self._swap_disk(machine, self._chance.choice(self._images.get(machine, [[{}] * 4])))
+        empty: list[Contents] = [{} for _ in machine.disk.shelves]
+        self._swap_disk(machine, self._chance.choice(self._images.get(machine, [empty])))
 
     def damage(self, machine: Machine) -> None:
         self._swap_disk(machine, machine.disk.damaged_image())

@@ -176,3 +176,31 @@ def test_a_step_whose_decision_the_ledger_drops_is_refused_and_trained_again(mon
         world.run(lambda: world.now_s > 10)
         assert dropped and not world.failure
         assert len(alliance.oracle.histories["hospital-1"].submitted) > 10
+
+
+def test_two_servers_that_are_added_at_once_to_a_lone_one_both_enlist() -> None:
+    with training_at_length(servers=1) as alliance:
+        world, replay = alliance.world, alliance.oracle.replay
+        world.run(lambda: world.now_s > 2)
+        for name in ("trunk-1", "trunk-2"):
+            alliance.log.land(encode(Add(name, f"{name}:1")))
+            alliance.welcome(name)
+        world.run(lambda: world.now_s > 12)
+        assert len(replay.servers_at("serving")) == 3
+
+
+def test_a_hospital_that_falls_silent_in_a_recomputed_pass_is_absent_from_then_on() -> None:
+    async def begin(network: FakeNetwork) -> None:
+        await asyncio.sleep(2)
+        async with network.dial("trunk-2") as channel:
+            await channel.send(Recompute(0, 32, backward=True))
+            await channel.receive(Grant)
+            hospital.pause()
+            alliance.wires.refresh()
+            await asyncio.Future()
+
+    with training_without_hospital_1() as alliance:
+        world, hospital = alliance.world, alliance.spawn("hospital-1")
+        hospital.create_task(begin(FakeNetwork(alliance.wires, hospital, JOB.servers)))
+        world.run(lambda: world.now_s > 2 + JOB.retire_after_s + JOB.lease_s / 2)
+        assert list(alliance.oracle.replay.retired) == ["hospital-1"]

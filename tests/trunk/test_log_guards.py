@@ -348,7 +348,9 @@ async def test_the_ledger_is_looked_for_where_the_log_or_a_heartbeat_has_moved_i
 
 
 def marks_of(server: Lone) -> HighWaterMarks:
-    return HighWaterMarks(server.archive, server.peers, server.reader, server.ledger)
+    return HighWaterMarks(
+        server.archive, server.peers, server.reader, server.ledger, server.network
+    )
 
 
 @alone

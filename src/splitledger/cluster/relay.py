@@ -27,6 +27,7 @@ from splitledger.concurrency import Signal, both, now_s, race
 from splitledger.config.job import Pace
 from splitledger.config.node import split_address
 from splitledger.heap import keep_freed_memory
+from splitledger.transport.routes import accept
 
 _TURN_S = 0.004
 _SLACK_S = 0.01  # a timer that fires this late costs no bandwidth
@@ -96,7 +97,7 @@ class Relay:
             listener.setblocking(False)
             while True:
                 try:
-                    near, _ = await self._loop.sock_accept(listener)
+                    near, _ = await accept(listener)
                 except OSError:
                     await asyncio.sleep(0.01)
                 else:

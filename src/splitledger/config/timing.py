@@ -65,6 +65,7 @@ GIVE_UP_S = 5.0  # on a call to etcd
 WATCH_STUCK_S = 0.5  # how long a watch may keep us waiting for a position that exists
 WATCH_QUIET_S = 1.5  # how long a watch may be silent before we find out whether the log is
 TRIM_EVERY_S = 5.0
+INTRODUCE_EVERY_S = 2.0  # an added server that has lost the ledger tells the others where it is
 
 # The ledger's members.
 MEMBER_RETRY_S = 0.2

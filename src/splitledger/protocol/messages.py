@@ -217,6 +217,12 @@ class PreVoted(Tagged, frozen=True):
     agrees: bool
 
 
+class Introduce(Tagged, frozen=True):
+    """From an added server that has lost the ledger, to the others. Answered with `Done`."""
+
+    addresses: dict[str, Address]  # of the servers that were added to the run
+
+
 class Store(Tagged, frozen=True):
     """+ Answered with `Done` once the blob is durable."""
 
@@ -409,6 +415,7 @@ Message = (
     | Heartbeat
     | PreVote
     | PreVoted
+    | Introduce
     | Store
     | Fetch
     | AddUp

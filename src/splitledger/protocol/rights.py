@@ -14,6 +14,7 @@ from splitledger.protocol.messages import (
     FetchVersion,
     Follow,
     Inspect,
+    Introduce,
     Inventory,
     Locate,
     LookAround,
@@ -28,7 +29,7 @@ from splitledger.protocol.messages import (
 
 _OPENINGS: dict[str, tuple[type[Message], ...]] = {
     "hospital": (Ask, Recompute, Follow, Propose, AskSnapshots),
-    "trunk": (Attach, PreVote, Store, Fetch, AddUp, Version, FetchVersion, FetchLog),
+    "trunk": (Attach, PreVote, Introduce, Store, Fetch, AddUp, Version, FetchVersion, FetchLog),
     "ledger": (AskHighWaterMark, Locate, FetchLog),
     "operator": (Inspect, Inventory, Examine, LookAround, Propose, FetchLog, Fetch),
 }

@@ -22,7 +22,7 @@ from splitledger.protocol.ports import DamagedError, DeclinedError, Handler, Lin
 from splitledger.protocol.release import RELEASE
 from splitledger.transport.channel import TlsChannel
 from splitledger.transport.limits import ConnectionLimits
-from splitledger.transport.routes import Routes, unpaced_if_local, without_delay
+from splitledger.transport.routes import Routes, accept, unpaced_if_local, without_delay
 from splitledger.transport.tls import Tls
 from splitledger.transport.trust import Trust, handshake_failure
 
@@ -132,7 +132,7 @@ class TlsNetwork:
             async with asyncio.TaskGroup() as connections:
                 while True:
                     try:
-                        plain, caller = await asyncio.get_running_loop().sock_accept(listener)
+                        plain, caller = await accept(listener)
                         secure = tls.secure(unpaced_if_local(without_delay(plain)))
                     except OSError as error:
                         log.warning("could not accept a connection: %s", error)

@@ -109,6 +109,22 @@ def _check_tunnel(answer: bytes, address: str) -> None:
         )
 
 
+async def accept(listener: socket.socket) -> tuple[socket.socket, tuple[str, int]]:
+    """asyncio's `sock_accept` prints a traceback if it is cancelled just as a caller comes."""
+    loop, is_called = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(listener, is_called.set)
+    try:
+        while True:
+            with contextlib.suppress(BlockingIOError):
+                connection, caller = listener.accept()
+                connection.setblocking(False)
+                return connection, caller
+            is_called.clear()
+            await is_called.wait()
+    finally:
+        loop.remove_reader(listener)
+
+
 def without_delay(connection: socket.socket) -> socket.socket:
     """No call on it blocks, and small writes are sent at once."""
     connection.setblocking(False)

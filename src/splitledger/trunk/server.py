@@ -85,7 +85,7 @@ class TrunkServer:
         self._state = state = archive.state
         self._peers = peers = Peers(name, state.roster, network)
         self._reader = reader = LogReader(terms, archive, peers, ledger, network, waits)
-        self._high_water_marks = HighWaterMarks(archive, peers, reader, ledger)
+        self._high_water_marks = HighWaterMarks(archive, peers, reader, ledger, network)
         self._attendance = Attendance(state)
         self._attachment = attachment = Attachment(
             archive, reader, peers, self._attendance, self._credits_to_offer
@@ -150,6 +150,7 @@ class TrunkServer:
                 self._snapshots.keep_holding(),
                 self._repair.run(),
                 self._lifecycle.run(),
+                self._high_water_marks.keep_introducing(),
                 self._election.run(),
                 self._coordinate_when_elected(),
             )
@@ -213,6 +214,9 @@ class TrunkServer:
                 await self._attachment.answer(channel, opening)
             case messages.PreVote():
                 await channel.send(self._election.answer())
+            case messages.Introduce():
+                self._peers.learn(opening.addresses)
+                await channel.send(Done())
             case messages.Store() | messages.Fetch() | messages.Inventory():
                 await self._replicas.answer(channel, opening)
             case messages.AddUp():
@@ -244,7 +248,7 @@ class TrunkServer:
 
     async def _recompute(self, channel: Channel, request: messages.Recompute) -> None:
         try:
-            with self._attendance.recomputing(channel.peer):
+            with self._attendance.recomputing(channel):
                 await self._passes.recompute(channel, request)
         except DeclinedError as declined:
             if declined.reason in ("fenced", "pruned"):  # at which a hospital stops

@@ -145,7 +145,7 @@ class _Member:
 
             settling = asyncio.create_task(self._settle(way_in, folder))
             try:
-                troubles = self._until_useless(settling), self._strays.until_spoilt()
+                troubles = self._until_useless(way_in, settling), self._strays.until_spoilt()
                 return await race(exited(), *troubles, self._until_revoking())
             finally:
                 await stop(settling)
@@ -181,7 +181,9 @@ class _Member:
 
         await self._insist(promote)
 
-    async def _until_useless(self, settling: asyncio.Task[None]) -> str:
+    async def _until_useless(
+        self, way_in: Invitation | Admission, settling: asyncio.Task[None]
+    ) -> str:
         """Probes our etcd until one of the reasons to give it up holds, and returns that."""
         turns_behind = 0  # in a row, in which another member committed and ours did not
         turns_apart = 0  # in a row, in which nobody committed although another member was running
@@ -212,9 +214,12 @@ class _Member:
                 return "it cannot keep up with the others"
             if nonces and not theirs:
                 return f"it cannot commit, and {min(nonces)} is waiting"
-            # It may be a learner, or in another cluster. Two that are there could found a new one.
-            turns_apart = turns_apart + 1 if not theirs and await self._another_runs() else 0
-            if turns_apart >= _CATCH_UP_TURNS:
+            # Two that are there could found a new cluster. Only two voters of one may yet agree.
+            running = set() if theirs else await self._clusters_running()
+            turns_apart = turns_apart + 1 if running else 0
+            is_learner = isinstance(way_in, Admission) and not settling.done()
+            may_agree = not is_learner and (not own or own.header.cluster_id in running)
+            if turns_apart >= (_CATCH_UP_TURNS if may_agree else 1):
                 return "it cannot commit, although another member is running"
 
     async def _until_revoking(self) -> str:
@@ -241,10 +246,12 @@ class _Member:
             bool(self._supervisor.strangers(peers)) or sum(not peer.learner for peer in peers) < 2
         )
 
-    async def _another_runs(self) -> bool:
-        return any(
-            await asyncio.gather(*(self._briefly(each.status) for each in self._supervisor.others))
+    async def _clusters_running(self) -> set[int]:
+        """Those in which another member runs an etcd, whether or not that commits."""
+        statuses = await asyncio.gather(
+            *(self._briefly(other.status) for other in self._supervisor.others)
         )
+        return {status.header.cluster_id for status in statuses if status}
 
     async def _others_cluster(self) -> int | None:
         """The cluster in which another member commits, if any does."""

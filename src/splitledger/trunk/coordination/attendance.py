@@ -12,6 +12,7 @@ from collections.abc import Awaitable, Callable, Iterator
 
 from splitledger.concurrency import now_s
 from splitledger.config.timing import HERE_S, LOOK_S
+from splitledger.protocol.ports import Channel
 from splitledger.protocol.state import State
 
 log = logging.getLogger(__name__)
@@ -22,20 +23,20 @@ class Attendance:
         self._state = state
         self._seen_s: dict[str, float] = {}  # when each hospital was last seen by any server
         self._here_s: dict[str, float] = {}  # by this one
-        self._recomputing: list[str] = []  # a hospital for each such pass
+        self._recomputing: list[Channel] = []
 
     def came(self, hospital: str) -> None:
         self._here_s[hospital] = now_s()
 
     @contextlib.contextmanager
-    def recomputing(self, hospital: str) -> Iterator[None]:
+    def recomputing(self, channel: Channel) -> Iterator[None]:
         """A hospital that is rebuilding its weights may ask for no news for a long time."""
-        self.came(hospital)
-        self._recomputing.append(hospital)
+        self.came(channel.peer)
+        self._recomputing.append(channel)
         try:
             yield
         finally:
-            self._recomputing.remove(hospital)
+            self._recomputing.remove(channel)
 
     def is_here(self, hospital: str) -> bool:
         return now_s() - self._here_s.get(hospital, -math.inf) < HERE_S
@@ -43,7 +44,8 @@ class Attendance:
     def lately_here(self) -> list[str]:
         since_s = now_s() - HERE_S
         self._here_s = {name: at_s for name, at_s in self._here_s.items() if at_s > since_s}
-        return list(dict.fromkeys([*self._here_s, *self._recomputing]))
+        recomputing = (channel.peer for channel in self._recomputing if channel.silent_s() < HERE_S)
+        return list(dict.fromkeys([*self._here_s, *recomputing]))
 
     def seen(self, hospitals: list[str]) -> None:
         self._seen_s |= dict.fromkeys(hospitals, now_s())

@@ -5,15 +5,16 @@ other nodes are now. `docs/ledger.md` says what it does with the answers.
 """
 
 import asyncio
+import contextlib
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from splitledger.concurrency import race
+from splitledger.concurrency import every, race
 from splitledger.config.node import role_of
-from splitledger.config.timing import KEEPALIVE_S, timing
-from splitledger.protocol.messages import AskHighWaterMark, Done, HighWaterMark, Located
-from splitledger.protocol.ports import Channel, DeclinedError, Ledger
+from splitledger.config.timing import INTRODUCE_EVERY_S, KEEPALIVE_S, timing
+from splitledger.protocol.messages import AskHighWaterMark, Done, HighWaterMark, Introduce, Located
+from splitledger.protocol.ports import Channel, DeclinedError, Ledger, LinkError, Network
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.membership.peers import Peers
@@ -39,9 +40,30 @@ class HighWaterMarks:
     _peers: Peers
     _reader: LogReader
     _ledger: Ledger
+    _network: Network
 
     def __post_init__(self) -> None:
         self._orders: dict[Channel, str] = {}  # whom each operator on the line wants retired
+
+    async def keep_introducing(self) -> None:
+        """On an added server, whenever it has lost the ledger, and so has no heartbeats either.
+
+        The members may know only the servers of their files. If those have lost their logs, nobody
+        else can tell them of this one, without which they may not bootstrap.
+        """
+        archive, roster = self._archive, self._archive.state.roster
+
+        async def introduce_to(server: str) -> None:
+            with contextlib.suppress(LinkError):
+                async with self._network.dial(server) as channel:
+                    await channel.send(Introduce(roster.addresses))
+                    await channel.receive(Done)
+
+        await archive.until(lambda: self._peers.name in roster.addresses)
+        while True:
+            await asyncio.sleep(INTRODUCE_EVERY_S)
+            if not self._reader.ready and roster.counts(self._peers.name):
+                await every(map(introduce_to, self._peers.others()))
 
     async def pass_on_retirement(self, operator: Channel, server: str) -> None:
         """Tells of the order until the operator hangs up or the ledger is back.

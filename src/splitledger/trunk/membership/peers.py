@@ -35,7 +35,7 @@ class Peers:
     def __init__(self, name: str, roster: Roster, network: Network) -> None:
         self.name = name
         self.line: list[str] = []  # see `protocol/duties.py`
-        # What heartbeats have told, for a server that has lost its log and has an old node file.
+        # What others have told, for a server that has lost its log and has an old node file.
         self.added_servers: dict[str, str] = {}
         self.moved_members: tuple[str, ...] = ()
         self._roster = roster
@@ -46,12 +46,15 @@ class Peers:
 
     def note(self, coordinator: str, heartbeat: Heartbeat) -> None:
         self._healths, self.moved_members = heartbeat.servers, heartbeat.members
-        self.added_servers |= heartbeat.addresses
-        self._network.learn(heartbeat.addresses)
+        self.learn(heartbeat.addresses)
         ready = [server for server, health in self._healths.items() if health.ready]
         self.line = line_of(coordinator, [name for name in ready if not self.is_draining(name)])
         missed = self._roster.places.keys() - self._healths.keys()
         self._missed_since_s = {name: self._missed_since_s.get(name, now_s()) for name in missed}
+
+    def learn(self, addresses: dict[str, str]) -> None:
+        self.added_servers |= addresses
+        self._network.learn(addresses)
 
     def ring(self, start: int | str) -> list[str]:
         """This server and the others that count, in order from a name or from a blob's number."""
@@ -106,9 +109,12 @@ class Peers:
         return min(sorted(map(self._durable_on, others))[-2:], default=0)
 
     def kept_in_reach(self) -> int:
-        """Likewise of those that answer, for a server whose roster may be long out of date."""
-        live = filter(self.is_live, self.others())
-        return min(sorted(map(self._durable_on, live))[-2:], default=0)
+        """Likewise of those that are ready, for a server whose roster may be long out of date.
+
+        One that is not ready may be a newcomer too, which is waiting for this one.
+        """
+        healths = filter(None, map(self._healths.get, self.others()))
+        return min(sorted(each.durable for each in healths if each.ready)[-2:], default=0)
 
     def _durable_on(self, server: str) -> int:
         return self._healths[server].durable if server in self._healths else 0

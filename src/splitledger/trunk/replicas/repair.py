@@ -11,6 +11,7 @@ import asyncio
 import contextlib
 import logging
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from splitledger.concurrency import Waits, race
 from splitledger.config.timing import REPAIR_S, SCRUB_S
@@ -25,6 +26,14 @@ from splitledger.trunk.replicas.placement import REPLICAS, Replicas
 log = logging.getLogger(__name__)
 
 
+class _Outlook(NamedTuple):
+    """When any of this changes, the duties are shared out anew."""
+
+    present: list[str]
+    places: int  # in the ring. Each new one moves some replicas, even if its server never serves.
+    first_kept: int  # the checkpoint before which all is pruned
+
+
 @dataclass
 class Repair:
     _archive: Archive
@@ -36,9 +45,8 @@ class Repair:
 
     def __post_init__(self) -> None:
         self._state = self._archive.state
-        self._present: list[str] = []  # the servers among which the duties were shared out
+        self._shared_by = _Outlook([], 0, 0)
         self._looked_through = 0  # the last round whose blobs have been shared out
-        self._first_kept = 0  # the checkpoint before which all is pruned
         self._duties: dict[Blob, None] = {}  # sums and checkpoints that belong on this disk
         self._logged: set[Blob] = set()  # every sum and checkpoint, wherever it belongs
         self._scrubbed = False
@@ -53,13 +61,13 @@ class Repair:
         """Whether this disk has been checked for damage, and holds all that it should."""
         return (
             self._scrubbed
-            and (self._looked_through, self._present) == (self._state.version, self._present_now())
-            and self._first_kept == checkpoint_of(self._state.pruned)
+            and (self._looked_through, self._shared_by) == (self._state.version, self._outlook())
             and not self._lacking()
         )
 
-    def _present_now(self) -> list[str]:
-        return [server for server in self._peers.keepers(0) if not self._peers.is_absent(server)]
+    def _outlook(self) -> _Outlook:
+        present = [server for server in self._peers.keepers(0) if not self._peers.is_absent(server)]
+        return _Outlook(present, len(self._state.roster.places), checkpoint_of(self._state.pruned))
 
     async def _refill_rounds(self) -> None:
         while True:
@@ -86,15 +94,14 @@ class Repair:
         return [blob for blob in wanted if not self._blobs.holds(blob)]
 
     async def _find_duties(self) -> None:
-        outlook = self._present_now(), checkpoint_of(self._state.pruned)
-        if (self._present, self._first_kept) != outlook:
-            self._present, self._first_kept = outlook
+        if (outlook := self._outlook()) != self._shared_by:
+            self._shared_by = outlook
             self._looked_through, self._duties, self._logged = 0, {}, set()
         for version in range(self._looked_through + 1, self._state.version + 1):
             entry = self._archive.closed(version).round
-            if version > self._first_kept:
+            if version > outlook.first_kept:
                 self._share_out(entry.sum_blob)
-            if version >= self._first_kept and entry.state_blob:
+            if version >= outlook.first_kept and entry.state_blob:
                 self._share_out(entry.state_blob)
             self._looked_through = version
             if version % 100 == 0:
@@ -105,8 +112,8 @@ class Repair:
 
     def _share_out(self, blob: Blob) -> None:
         self._logged.add(blob)
-        ring = self._peers.ring(int(blob.label))
-        if self._peers.name in [server for server in ring if server in self._present][:REPLICAS]:
+        ring, present = self._peers.ring(int(blob.label)), self._shared_by.present
+        if self._peers.name in [server for server in ring if server in present][:REPLICAS]:
             self._duties[blob] = None
 
     async def _refill_steps(self) -> None:
