@@ -94,3 +94,21 @@ and 132 against 127, in separate runs. Timed alternately on a quiet machine it w
 `GLIBC_TUNABLES=glibc.malloc.hugetlb=1 PYTHONMALLOC=malloc`, four runs of
 `python -m benchmarks splitledger --steps 4000` at 9029a45 made 120.5 to 126.2 steps a second, and four
 without made 119.7 to 125.8. The large tensors were in huge pages already.
+
+## Again, with the scheduler
+
+With [credits](scheduler.md) about 27 of the 32 cores were still all that worked, so we tried placing threads
+once more. Each setting was a line or two, and ran twice, in turn with the others, for 3,600 steps on AMD
+processors without AVX-512.
+
+| | steady steps/s |
+|---|---|
+| as it was: each node on six cores, and a credit for each core | 117, 125 |
+| passes free to use any core | 120, 120 |
+| the same, and the rest of a node on three cores | 117, 119 |
+| passes and pumps both free | 110, 125 |
+| both ends of a connection on one core, so that its bytes stay in that core's cache | 117, 118 |
+| half as many credits again | 127, 126 |
+
+The fifth had saved a quarter of plain TCP's time between two processes, and saved nothing here. Only the last
+stands out, by about 4%, and it buys that with staleness. Nothing was changed.

@@ -5,6 +5,8 @@
  * process holds little more than the most that it has needed at once.
  */
 
+#define _GNU_SOURCE
+#include <dlfcn.h>
 #include <errno.h>
 #include <pthread.h>
 #include <stdint.h>
@@ -29,6 +31,7 @@ static struct block {
 } blocks[MOST_BLOCKS]; /* in order */
 static size_t count, usable_bytes;
 static char *heap;
+static size_t (*usable_in_glibc)(void *);
 static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
 
 static size_t rounded_up(size_t size, size_t unit) { return (size + unit - 1) / unit * unit; }
@@ -98,14 +101,22 @@ void free(void *block) {
     unlock();
 }
 
+/* Some builds of SQLite ask. glibc would read a header that our blocks do not have. */
+size_t malloc_usable_size(void *block) {
+    if (!usable_in_glibc) usable_in_glibc = dlsym(RTLD_NEXT, "malloc_usable_size");
+    if (!is_ours(block)) return usable_in_glibc(block);
+    lock();
+    struct block found = blocks[place_of(block)];
+    unlock();
+    return found.end - found.start;
+}
+
 void *realloc(void *block, size_t size) {
     if (!is_ours(block)) return __libc_realloc(block, size);
-    lock();
-    struct block old = blocks[place_of(block)];
-    unlock();
+    size_t had = malloc_usable_size(block);
     void *moved = malloc(size);
     if (!moved) return NULL;
-    memcpy(moved, block, size < old.end - old.start ? size : old.end - old.start);
+    memcpy(moved, block, size < had ? size : had);
     free(block);
     return moved;
 }

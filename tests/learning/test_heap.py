@@ -55,3 +55,12 @@ def test_blocks_never_overlap_and_keep_their_content_when_resized() -> None:
 
         list(ThreadPoolExecutor(4).map(churn, range(1, 5)))
     """)
+
+
+def test_a_library_may_ask_how_large_a_block_is() -> None:
+    run("""
+        libc = ctypes.CDLL(None)
+        libc.malloc.restype = ctypes.c_void_p
+        for size in (100, 5 * MIB, 6 * MIB):
+            assert size <= libc.malloc_usable_size(ctypes.c_void_p(libc.malloc(size))) < 2 * size
+    """)

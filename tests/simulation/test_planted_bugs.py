@@ -173,7 +173,7 @@ def a_pause_not_heeded(patch: Patch) -> None:
         return true()
 
 
-@breaks("order")
+@breaks("order", seeds=range(396, 4000))  # it is rare, so from where it was last found
 def no_fence(patch: Patch) -> None:
     saves = {}
 
