@@ -146,10 +146,32 @@ async def test_a_slot_outlasts_a_read_that_fails(bench: RealBench) -> None:
     await blobs.write(OLD, OLD_DATA)
     with mock.patch("os.pread", side_effect=OSError(errno.EIO, "I/O")):
         assert (await blobs.read(OLD), blobs.doubts(OLD)) == (None, True)
-        # The node starts again, and does not take it for absent.
-        with pytest.raises(OSError, match=r"gradient\.0\.slot"):
-            bench.blobs()
     assert (await blobs.read(OLD), await bench.blobs().read(OLD)) == (OLD_DATA, OLD_DATA)
+
+
+@on_real
+async def test_a_slot_that_cannot_be_read_holds_up_no_start_and_is_not_given_up(
+    bench: RealBench,
+) -> None:
+    await bench.blobs().write(OLD, OLD_DATA)
+    [path], pread = slots_of(bench), os.pread
+
+    def with_a_bad_sector(descriptor: int, *where: int) -> bytes:
+        if Path(f"/proc/self/fd/{descriptor}").readlink() == path:
+            raise OSError(errno.EIO, "I/O")
+        return pread(descriptor, *where)
+
+    with mock.patch("os.pread", with_a_bad_sector):
+        blobs = bench.blobs()
+        for _ in range(3):
+            await blobs.write(NEW, NEW_DATA)
+            assert (await blobs.read(NEW), await blobs.read(OLD)) == (NEW_DATA, None)
+            assert not blobs.holds(OLD)
+    for _ in range(3000):
+        if await blobs.read(OLD):
+            break
+        await asyncio.sleep(0.01)
+    assert (await blobs.read(OLD), blobs.holds(OLD)) == (OLD_DATA, True)
 
 
 @on_real

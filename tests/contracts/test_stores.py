@@ -185,7 +185,7 @@ async def test_a_start_syncs_what_it_finds_and_takes_only_blobs_for_blobs(bench:
 @on_real
 async def test_a_blob_that_is_dropped_while_it_is_read_stays_dropped(_: RealBench) -> None:
     for data in DATA, b"garbled":
-        medium = mock.Mock(found=lambda: [BLOB], remove=mock.AsyncMock())
+        medium = mock.Mock(found=lambda: [BLOB], found_late=list, remove=mock.AsyncMock())
         medium.read = lambda _, data=data: asyncio.sleep(0.01, (data, digest(data)))
         blobs = BlobStore(medium)
         await asyncio.gather(blobs.read(BLOB), blobs.drop([BLOB]))

@@ -175,11 +175,17 @@ def test_a_bootstrap_that_relies_on_an_order_writes_it_into_the_log() -> None:
     asked = replace(seen("a"), retiring=("trunk-3",))
     entries = [b"a", b"b", encode(Retire("trunk-3"))]
     bootstrapped = verdict([copy("ab"), None], asked, seen("a"), seen(""))
-    assert bootstrapped == BootstrapFrom(replace(copy("ab"), entries=entries))
+    assert bootstrapped == BootstrapFrom(replace(copy("ab"), entries=entries, retired=("trunk-3",)))
     assert isinstance(verdict([copy("ab"), None], asked, seen("a")), Wait)
     assert verdict([copy("ab"), None, None], asked, seen("a"), seen("")) == BootstrapFrom(
         copy("ab")
     )
+
+
+def test_a_bootstrap_names_the_retired_by_either_proof_and_forgets_none() -> None:
+    disk, told = replace(copy("ab"), retired=("trunk-9",)), seen("a", retired=("trunk-3",))
+    named = BootstrapFrom(replace(disk, retired=("trunk-3", "trunk-9")))
+    assert verdict([disk, None], *[told] * 3) == verdict([disk] * 3, told, told) == named
 
 
 def test_a_server_that_answers_is_heard_although_it_is_being_retired() -> None:

@@ -1,10 +1,12 @@
 """The supervisor with real trunk servers and a real operator, and no launcher to watch."""
 
 import asyncio
+import contextlib
 import os
 import shutil
 import signal
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -12,8 +14,10 @@ import pytest
 
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.ledger import layout
+from splitledger.ledger.client import EtcdLedger
 from splitledger.ledger.gateway import Gateway, open_session
 from splitledger.protocol.entries import NO_OP
+from splitledger.protocol.ports import LedgerUnavailableError
 from tests.alliance.kits import Kits
 from tests.clusters import SPLITLEDGER, splitledger, wait_until
 
@@ -45,6 +49,20 @@ def bootstraps(kits: Kits) -> int:
     return sum(kits.said_by(name).count("bootstrapping the ledger") for name in kits.job.members)
 
 
+async def append(kits: Kits, entries: int, trim: int = 0) -> int:
+    """As trunk-0 would. Returns the position of the last."""
+    members = [member.client for member in load_kit(kits.kit("trunk-0")).members.values()]
+    ledger = EtcdLedger(members, kits.credentials("trunk-0").client_context())
+    positions: list[int] = []
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback(ledger.close)
+        while len(positions) < entries:
+            with contextlib.suppress(LedgerUnavailableError):
+                positions.append(await ledger.append(NO_OP))
+        await ledger.trim(trim)
+    return positions[-1]
+
+
 def test_an_order_to_retire_lasts_only_as_long_as_its_command(kits: Kits) -> None:
     wait_until(lambda: all(each and each["ready"] for each in kits.status().values()))
     kill(kits, *kits.job.members)
@@ -60,6 +78,37 @@ def test_an_order_to_retire_lasts_only_as_long_as_its_command(kits: Kits) -> Non
     splitledger("retire", kits.root, "trunk-2")  # a member and a server are gone for good
     kits.until_more_saved(HOSPITAL)
     assert kits.status()["trunk-0"]["retired"] == ["trunk-2"]
+
+
+def test_a_server_that_was_given_up_passes_on_no_dropped_entry(kits: Kits) -> None:
+    def durable(name: str) -> int:
+        return (kits.status()[name] or {"durable": -1})["durable"]
+
+    wait_until(lambda: all("voting" in kits.said_by(name) for name in kits.job.members))
+    kill(kits, HOSPITAL, "trunk-0", "trunk-1", "ledger-2")
+    dropped = asyncio.run(append(kits, 20))
+    wait_until(lambda: durable("trunk-2") >= dropped)
+    kill(kits, "trunk-2", "ledger-0", "ledger-1")
+    shutil.rmtree(state(kits, "ledger-0"))
+    kits.start("trunk-0", "trunk-1", "ledger-0", "ledger-2")
+    wait_until(lambda: "trunk-2 to say" in kits.waiting("ledger-0"))
+    wait_until(lambda: splitledger("retire", kits.root, "trunk-2", status=None).returncode == 0)
+    trimmed = asyncio.run(append(kits, 200))
+    wait_until(lambda: min(durable("trunk-0"), durable("trunk-1")) >= trimmed)
+    asyncio.run(append(kits, 1, trim=trimmed))
+    time.sleep(1)  # in which etcd writes that down
+    kill(kits, "ledger-0", "ledger-2")  # the next cluster no longer carries the `Retire`
+    kits.start(*kits.job.members)
+    asyncio.run(append(kits, 1))
+
+    # All is repaired. Then a server loses its disk, and finds only the one that was given up.
+    kill(kits, "trunk-0", "trunk-1")
+    shutil.rmtree(state(kits, "trunk-1"))
+    kits.start("trunk-2", "trunk-1")
+    wait_until(lambda: all("copy the log" in kits.waiting(name) for name in ("trunk-1", "trunk-2")))
+    assert durable("trunk-1") < dropped
+    kits.start("trunk-0", HOSPITAL)
+    kits.until_more_saved(HOSPITAL)
 
 
 def test_a_compaction_of_entries_that_no_server_has_read_is_healed(kits: Kits) -> None:

@@ -20,6 +20,7 @@ class FakeLedger:
     def __init__(self, log: Log, process: Process) -> None:
         self._log, self._world = log, log.world
         self._process = process
+        self.retired: frozenset[str] | None = None
         self._fences = 0
         self._members = list(MEMBERS)  # in the order in which they are tried
 
@@ -78,6 +79,7 @@ class FakeLedger:
     async def _get_in_touch(self) -> Etcd:
         for _ in range(round(GIVE_UP_S / HEDGE_S)):
             if etcd := self._in_touch():
+                self.retired = frozenset((*(self.retired or ()), *etcd.cluster.retired))
                 return etcd
             await asyncio.sleep(HEDGE_S)
         raise LedgerUnavailableError("no member answered")

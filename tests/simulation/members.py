@@ -176,6 +176,7 @@ class Member:
         self._world.note(self.host, "bootstraps at", bootstrap.position, "with", *way_in.nonces)
         self._world.seen[f"ledger bootstrapped by {len(way_in.nonces)}"] += 1
         cluster = log.cluster_bootstrapped(bootstrap.lineage, bootstrap.trimmed, way_in.carried)
+        cluster.retired = bootstrap.retired
         return log.start(process, self.disk, cluster, votes=True)
 
     async def _until_useless(self, etcd: Etcd) -> None:

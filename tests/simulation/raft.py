@@ -36,6 +36,7 @@ class Cluster:
     trimmed: int = 0
     term: int = 0
     leader: "Etcd | None" = None
+    retired: tuple[str, ...] = ()
 
 
 @dataclass
@@ -53,7 +54,8 @@ class Folder:
         if not self.is_readable:
             return UNREADABLE
         entries = [*self.cluster.entries[self.trimmed : self.held], *self.tail]
-        return Copy(self.cluster.lineage, self.term, self.trimmed, entries)
+        cluster = self.cluster
+        return Copy(cluster.lineage, self.term, self.trimmed, entries, retired=cluster.retired)
 
 
 @dataclass

@@ -46,6 +46,7 @@ class ScriptedLedger:
     def __init__(self) -> None:
         self.entries = encoded(*OPENING)
         self.trimmed = 0
+        self.retired: frozenset[str] | None = frozenset()
         self.is_down = False
         self.changed = Signal()
         self.fence, self.learn, self.trim = mock.Mock(), mock.Mock(), mock.AsyncMock()

@@ -309,6 +309,19 @@ async def test_only_what_was_trimmed_is_copied_and_only_from_the_same_log(server
 
 
 @alone
+async def test_nothing_is_copied_from_a_server_that_a_bootstrap_went_without(server: Lone) -> None:
+    ledger = server.ledger
+    ledger.trimmed, ledger.retired = 3, None
+    server.others[T1].log = [ledger.entries[0], b"which the bootstrap has dropped"]
+    server.others[T2].log = list(ledger.entries)
+    await server.follows_the_ledger()
+    assert server.state.position == 0
+    ledger.retired = frozenset([T1])
+    await asyncio.sleep(1)
+    assert server.archive.chain_hash_at(3) == chain_hash_of(ledger.entries[:3])
+
+
+@alone
 async def test_the_ledger_is_trimmed_well_behind_three_disks_and_only_by_a_ready_server(
     server: Lone,
 ) -> None:

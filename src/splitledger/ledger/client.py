@@ -43,6 +43,7 @@ class EtcdLedger:
     """`protocol.ports.Ledger`. `addresses` are those of the members."""
 
     def __init__(self, addresses: list[str], tls: ssl.SSLContext) -> None:
+        self.retired: frozenset[str] | None = None
         self._addresses = list(addresses)  # in the order in which we try them
         self._tls = tls
         self._bootstraps: dict[int, Bootstrap] = {}  # by cluster ID
@@ -178,6 +179,7 @@ class EtcdLedger:
         """The member that has answered is tried first next time."""
         self._addresses.sort(key=lambda address: address != written.member.address)
         self._highest = max(self._highest, written.position)
+        self.retired = frozenset((*(self.retired or ()), *written.bootstrap.retired))
 
     async def _entries(self, source: _Written, position: int) -> AsyncGenerator[list[bytes], None]:
         """Like `follow`. While it waits it yields empty lists, so that a fence is noticed."""

@@ -112,6 +112,10 @@ class Network(Protocol):
 class Ledger(Protocol):
     """An ordered log of opaque entries, numbered from 1 without gaps."""
 
+    @property
+    def retired(self) -> frozenset[str] | None:
+        """The servers that a bootstrap went without. None until the ledger has answered."""
+
     async def append(self, proposal: bytes) -> int:
         """Returns its position, or raises `LedgerUnavailableError`."""
 

@@ -50,6 +50,9 @@ class Medium(Protocol):
     def found(self) -> Iterable[Blob]:
         """Those that were there at the start."""
 
+    def found_late(self) -> Iterable[Blob]:
+        """Those that were too, but have only now been made out. It looks again for any others."""
+
     async def read(self, blob: Blob) -> tuple[bytes, bytes]:
         """What is there, and its digest, which takes too long to make on the event loop."""
 
@@ -78,6 +81,8 @@ class BlobStore:
         return not self._is_whole.get(blob, True)
 
     async def read(self, blob: Blob) -> bytes | None:
+        if not self.holds(blob):
+            self._is_whole |= dict.fromkeys(self._medium.found_late(), True)
         if blob not in self._is_whole:
             return None
         try:
@@ -125,6 +130,9 @@ class BlobFiles:
 
     def found(self) -> Iterable[Blob]:
         return [*filter(None, map(blob_at, self._folder.iterdir())), *self._slots.found()]
+
+    def found_late(self) -> Iterable[Blob]:
+        return self._slots.found_late()
 
     async def read(self, blob: Blob) -> tuple[bytes, bytes]:
         if blob.kind == "gradient":

@@ -7,17 +7,21 @@ to drop one is to remember that its slot is free. A header in the slot names its
 Only a free slot is written to, so a torn write harms nothing that is needed. What it leaves does
 not match the digest in its header. A gradient that was dropped is found again after a restart, if
 its slot has not been used since. It is as true as it ever was, and is dropped once more.
+
+A slot whose header cannot be read at the start counts as no replica, and is not written to. It is
+tried again whenever a gradient is sought in vain.
 """
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import logging
 import os
 import re
 import struct
-from collections.abc import Iterable, Iterator
-from concurrent.futures import Executor
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Executor, Future
 from pathlib import Path
 from typing import NamedTuple
 
@@ -75,14 +79,26 @@ class Slots:
         self._threads = threads
         self._filled: dict[Blob, list[_Filled]] = {}  # after a restart, one may be in several
         self._free: list[Path] = []
+        self._unread: dict[Path, Future[Header | None]] = {}  # with the latest attempt
         paths = slot_paths(folder)
         numbers = (int(path.name.split(".")[1]) for path in paths)
         self._numbers = itertools.count(max(numbers, default=-1) + 1)
         for path in paths:
-            self._take_stock(path)
+            try:
+                self._take_stock(path, functools.partial(_synced_header, path))
+            except OSError as error:
+                log.warning("a slot cannot be read just now, and counts as no replica: %s", error)
 
     def found(self) -> Iterable[Blob]:
         return list(self._filled)
+
+    def found_late(self) -> Iterable[Blob]:
+        """It waits for nothing, since a bad sector may take long to fail."""
+        found: list[Blob] = []
+        for path in [path for path, attempt in self._unread.items() if attempt.done()]:
+            with contextlib.suppress(OSError, MemoryError):
+                found += self._take_stock(path, self._unread.pop(path).result)
+        return found
 
     async def read(self, blob: Blob) -> tuple[bytes, bytes]:
         if blob not in self._filled:
@@ -100,24 +116,33 @@ class Slots:
     async def remove(self, blobs: Iterable[Blob]) -> None:
         await self._release([slot for blob in blobs for slot in self._filled.pop(blob, [])])
 
-    def _take_stock(self, path: Path) -> None:
+    def _take_stock(self, path: Path, read: Callable[[], Header | None]) -> list[Blob]:
         try:
-            header = read_header(path)
+            header = read()
+        except (OSError, MemoryError):
+            self._unread[path] = self._threads.submit(_synced_header, path)
+            raise
         except DamagedError as error:
             log.warning("%s. It is left as it is, and you may delete it.", error)
-            return
+            return []
         if header is None:
             self._free.append(path)
-            return
-        with _opened(path, os.O_RDONLY) as slot:
-            os.fdatasync(slot)  # a process that was killed may have left it in the page cache alone
+            return []
         self._filled.setdefault(header.blob, []).append(_Filled(path, header.size_bytes))
+        return [header.blob]
 
     async def _release(self, slots: list[_Filled]) -> None:
         self._free += [slot.path for slot in slots]
         if surplus := self._free[MOST_FREE_SLOTS:]:
             del self._free[MOST_FREE_SLOTS:]
             await asyncio.wrap_future(self._threads.submit(_delete, surplus))
+
+
+def _synced_header(path: Path) -> Header | None:
+    if header := read_header(path):
+        with _opened(path, os.O_RDONLY) as slot:
+            os.fdatasync(slot)  # a process that was killed may have left it in the page cache alone
+    return header
 
 
 def _read(blob: Blob, slots: list[_Filled]) -> tuple[bytes, bytes]:

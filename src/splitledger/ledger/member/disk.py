@@ -228,7 +228,7 @@ class _Store:
         if trimmed == bootstrap.position:
             entries = layout.read_carried(self.constants.get(CARRIED_KEY, b"")) + entries
             trimmed = bootstrap.trimmed
-        return Copy(bootstrap.lineage, term, trimmed, entries)
+        return Copy(bootstrap.lineage, term, trimmed, entries, retired=bootstrap.retired)
 
 
 def _newest_store(folder: Path) -> _Store:

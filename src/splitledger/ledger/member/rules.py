@@ -13,7 +13,8 @@ hold every entry that anyone has acted on, and there are two ways to show that a
 
 A silent server that an operator is asking to retire is not waited for, if neither proof can be had
 with it. Its disk is then the one that is lost, and the new cluster begins with its `Retire`: so the
-order takes effect together with the bootstrap that relied on it, or not at all.
+order takes effect together with the bootstrap that relied on it, or not at all. The cluster names
+all the retired, so that a server which has yet to read of them does not copy its log from one.
 
 A member that replaces another may stand for it only once it has made, at its own address, a copy of
 the log that has its `Move`: it got that in a cluster that the other was no part of. Only the last
@@ -42,6 +43,7 @@ class Copy(msgspec.Struct, frozen=True):
     entries: list[bytes]
     is_readable: bool = True
     is_from_elsewhere: bool = False  # a member at another address made it
+    retired: tuple[str, ...] = ()  # see `Bootstrap`
 
     @property
     def position(self) -> int:
@@ -130,24 +132,28 @@ def decide(
     if (untried := _untried(disks, heard.values())) and len(disks) < LEDGER_MEMBERS:
         return Wait(f"the third ledger member: the one that {untried} replaces may be voting")
     copies = [BLANK, *(copy for disk in disks.values() for copy in disk if copy.is_readable)]
-    all_here = len(disks) == LEDGER_MEMBERS
+    all_here, retired = len(disks) == LEDGER_MEMBERS, _retired(high_water_marks)
 
     if silent and all_here and len(heard) >= len(silent) and not _has_lost_several(disks):
         newest = _most_recent(copies)
         is_undisputed = all(newest.descends_from(copy) for copy in copies)
         if is_undisputed and newest.holds([*heard.values()]) and newest.position >= reached:
-            return BootstrapFrom(newest)  # the second proof: every member is here
+            return _without(retired, newest)  # the second proof: every member is here
     if awaited or not heard:
         either = "" if all_here else "the third ledger member, or "
         return Wait(f"{either}{', '.join(awaited) or 'a server'} to say how far the log had come")
     match _by_every_server(copies, heard, fetched, reached):  # the first proof
         case BootstrapFrom(copy):
             orders = [encode(Retire(server)) for server in silent]
-            return BootstrapFrom(replace(copy, entries=copy.entries + orders))
+            return _without({*retired, *silent}, replace(copy, entries=copy.entries + orders))
         case Stop(why) if silent or not all_here:
             return Wait(f"{', '.join(silent) or 'the third ledger member'}. {why}")
         case verdict:
             return verdict
+
+
+def _without(retired: set[str], copy: Copy) -> BootstrapFrom:
+    return BootstrapFrom(replace(copy, retired=tuple(sorted({*copy.retired, *retired}))))
 
 
 def has_gap(

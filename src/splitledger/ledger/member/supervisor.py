@@ -267,5 +267,6 @@ class Supervisor:
 
 
 def _invitation(nonces: dict[str, str], copy: Copy, moves: dict[str, Move]) -> Invitation:
-    bootstrap = Bootstrap((*copy.lineage, secrets.token_hex(8)), copy.trimmed, copy.position)
+    lineage = (*copy.lineage, secrets.token_hex(8))
+    bootstrap = Bootstrap(lineage, copy.trimmed, copy.position, copy.retired)
     return Invitation(nonces, bootstrap, copy.entries, moves)

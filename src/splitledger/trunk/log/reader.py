@@ -174,7 +174,8 @@ class LogReader:
                 await asyncio.sleep(RETRY_S)
 
     async def _copy_page(self, peer: str) -> bool:
-        if self._state.position >= self._copy_through:
+        retired = self._ledger.retired  # one of them may hold entries that the ledger has dropped
+        if self._state.position >= self._copy_through or retired is None or peer in retired:
             return False
         async with self._network.dial(peer) as channel:
             await channel.send(FetchLog(self._state.position))
