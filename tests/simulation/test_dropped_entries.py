@@ -4,8 +4,9 @@ import asyncio
 
 import pytest
 
+from splitledger.hospital.servers import Servers
 from splitledger.hospital.store import Store
-from splitledger.protocol.entries import NO_OP, TRUNK, Mark, Move, Retire, encode
+from splitledger.protocol.entries import NO_OP, TRUNK, GroupCommit, Mark, Move, Retire, Seal, encode
 from splitledger.protocol.messages import Grant, Recompute
 from splitledger.protocol.ports import DeclinedError
 from splitledger.trunk.log.archive import Archive
@@ -54,6 +55,43 @@ def test_a_server_that_never_reads_its_retirement_stops_alone(
         run_for(alliance, 1)
         assert [each.name for each in alliance.servers if each.is_gone] == [name]
         assert len(alliance.oracle.replay.steps) > saved
+
+
+def test_a_server_that_was_given_up_tells_of_no_dropped_seal(monkeypatch: Patch) -> None:
+    """It reads no further, and still hears the coordinator, which no longer hears it."""
+    name = "trunk-1"
+    order, extend, archives = encode(Retire(name)), Archive.extend, dict[str, Archive]()
+    dropped, heard = list[bytes](), Servers.heard
+
+    def seals() -> tuple[Seal, ...]:
+        state = archives[name].state
+        saves = (of.prepared.get(of.sequence) for of in state.accounts.values())
+        return tuple(Seal(save.step.id, 1) for save in saves if save and save.server == name)
+
+    def with_the_dropped_entry(self: Archive, entries: list[bytes]) -> None:
+        archives[asyncio.get_running_loop().name] = self
+        for entry in entries:
+            if self is not archives.get(name) or not (dropped or entry == order):
+                extend(self, [entry])
+            elif not dropped:
+                dropped.append(encode(GroupCommit(seals())))
+                extend(self, dropped)
+
+    def at_home_there(self: Servers, ready: list[str]) -> None:
+        heard(self, ready)
+        self.home = name if name in ready and not dropped else self.home
+
+    monkeypatch.setattr(Servers, "heard", at_home_there)
+    monkeypatch.setattr(Archive, "extend", with_the_dropped_entry)
+    with training_at_length(servers=3) as alliance:
+        run_for(alliance, 2)
+        alliance.world.run(seals)
+        [server] = (each for each in alliance.servers if each.name == name)
+        monkeypatch.setattr(server, "_excuse", lambda _: "it has stopped")
+        alliance.wires.cuts.update([(name, "trunk-0")])
+        position = alliance.log.land(order)
+        run_for(alliance, 8)
+        assert archives[name].replicated < position == archives[name].state.position
 
 
 def test_a_hospital_is_turned_away_only_once_its_retirement_is_replicated(monkeypatch) -> None:

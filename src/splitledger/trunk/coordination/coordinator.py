@@ -136,8 +136,9 @@ class Coordinator:
         self._scheduler.forget(server)
 
     def _post(self, server: str, message: Heartbeat | Credits) -> None:
+        """A retired server may have read other entries, and would take those for replicated."""
         try:
-            if post := self._posts.get(server):
+            if server not in self._state.retired and (post := self._posts.get(server)):
                 post(message)
         except LinkError as error:  # which has ended that link, so that it is made anew
             self._lose(server, str(error))
