@@ -183,3 +183,17 @@ of the steps that it had open, which are fenced. Its memo is not synced. Both ch
 
 Not covered: torn writes within a block and failing fsyncs on separate machines, packet loss, delay
 between machines, and more than six hospitals apart.
+
+## A hostile reading of the newest code
+
+A reader who had written none of it looked for a way to lose a saved step in the slots, replicas, rounds,
+coordinator, forks, sealed leases and the C modules. There was one, which needs a server to be given up while it
+still runs. It and two lesser faults are [the bugs](bugs.md#a-server-that-had-been-given-up-reported-a-dropped-step-as-saved)
+from there on. The rest was only read, and nothing was found in it. `spec/replacing.pml` now has a second
+replacement (8.2 million states), and fails without the rule that the first successor must vote.
+
+Left as they were:
+
+- Before the run's end, nothing tells an operator that a repair is complete. `waiting` names missing sums, but not
+  the gradients of steps that are in no round yet, which are fetched within about 4 s.
+- A draining server does not hand over a slot that it could not read. The others make up that replica from theirs.

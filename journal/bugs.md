@@ -533,3 +533,28 @@ that hides a pause from its guest's clocks hides it from this one too.
 - **Cause.** A credit comes back at the vote, so nothing slowed new steps when the ledger was what limited the rate.
   Each `Save` waited out its lease behind others that had done the same.
 - **Fix.** The coordinator gives no credit while it has more entries than one group commit takes.
+
+## A server that had been given up reported a dropped step as saved
+
+- **Symptom.** Found by reading, and shown in the simulator with the dropped `Seal` put in by hand: a hospital
+  was told that a step was saved, which the log had not saved.
+- **Cause.** A server cannot check a heartbeat's hash for a position that it has not reached, and takes all that it
+  has read for replicated. The coordinator went on sending heartbeats to a retired server until its next report, or
+  for `failover_s` if none got through.
+- **Fix.** The coordinator sends nothing to a retired server. It has read the `Retire` before it can call anything
+  beyond that replicated.
+
+## A server copied dropped entries from one that had been given up
+
+- **Symptom.** On real processes, a server with an empty disk took the log of one that a bootstrap had gone without.
+  The only sound server then stopped with `different logs`, as if the run were lost.
+- **Cause.** It had yet to read the `Retire`, and a page of the log only has to follow on from its own. The cluster
+  that writes the `Retire` also carries it, which hides this. It takes a trim and then a second bootstrap.
+- **Fix.** Every cluster names the retired servers in its first write. A server copies from none of those, and from
+  nobody until the ledger has answered it.
+
+## One bad sector kept a server from starting
+
+- **Cause.** Every slot's header is read at the start, and an error there started the node again.
+- **Fix.** Such a slot counts as no replica, and is tried again whenever a gradient is sought in vain. To give it up
+  would let one passing error at every server, after a blackout, hide all replicas of a saved step.

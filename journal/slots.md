@@ -50,7 +50,7 @@ could go, for 0.6 ms, and each guards a copy that is about to count.
 | a failed write or sync | The slot is deleted, as its cached pages no longer say what is on the disk. |
 | a dropped gradient that is found after a restart | It is a true replica of a step that is over, and is dropped again. |
 | a damaged header | The slot is left alone and named in the node's log. Nothing deletes it but a person. |
-| a header that cannot be read at the start | The node waits and starts again, as for its records. A sector that never reads holds it up until that slot is deleted. |
+| a header that cannot be read at the start | The slot counts as no replica and is not written to. It is tried again, in the background, whenever a gradient is sought in vain. |
 | a node that starts again within its process | It first waits for its writes, or one could land in a slot that has been given out anew. |
 
 ## The log: nothing that was worth its price
