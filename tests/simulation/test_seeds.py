@@ -79,7 +79,7 @@ def test_some_seeds_are_as_large_as_the_main_job() -> None:
     assert "trunk-15     to hospital" in trace
 
 
-@pytest.mark.parametrize("seed", [41869, 43089, 50872, 58181, 68719, 93918, 244745])
+@pytest.mark.parametrize("seed", [41869, 43089, 50872, 58181, 68719, 93918, 244745, 268605])
 def test_a_seed_that_once_failed(seed: int) -> None:
     """journal/bugs.md tells of each."""
     assert not simulate(seed).failure

@@ -56,6 +56,7 @@ class Election:
 
     async def _others_agree(self) -> bool:
         """Most of those that answer, or that answer soon after the first."""
+        self._network.learn(self._state.roster.addresses)  # no heartbeat may have told them yet
         others, answers = self._peers.ring(self._peers.name)[1:], list[bool]()
         errors: list[LinkError] = []
 
