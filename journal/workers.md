@@ -51,5 +51,10 @@ a thread would. With four threads or fewer, as in the main job, nothing changes.
 `python -m benchmarks splitledger --steps 2000` with `--servers 8` and `--servers 1`, on 32 threads, three runs
 each in turn. Eight servers made 82.2 steps a second (73.5 to 83.1), and took 47 to 57 s in all. One server with
 32 forks never finished in the 60 s that we gave it, and kept about ten cores busy, against six or seven with
-threads. We have not found what it waits for. The event loop is the first suspect: it took 11 ms a step with 10
-hospitals, and there it coordinates 40. Until that is known, run several servers on a large machine.
+threads.
+
+It waits for its event loop. On a quicker machine, which had other work, one such server made 51 to 81 steps a
+second while `top` showed the loop's thread at 100% and no other above 11%. That is 12 ms a step or more, over half
+of it in the interpreter, and spread over about a hundred callbacks. No single thing was over a tenth: a sixth of the
+callbacks are keepalives of steps that wait for a credit, and three signatures are checked. So the prototype was
+right that workers must own their connections. Until they do, run several servers on a large machine.
