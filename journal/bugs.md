@@ -558,3 +558,7 @@ that hides a pause from its guest's clocks hides it from this one too.
 - **Cause.** Every slot's header is read at the start, and an error there started the node again.
 - **Fix.** Such a slot counts as no replica, and is tried again whenever a gradient is sought in vain. To give it up
   would let one passing error at every server, after a blackout, hide all replicas of a saved step.
+
+## The console said that a new coordinator "was drained"
+
+Found by reading. It worded every change among the servers by a table with a default, which `Elect` fell through to.

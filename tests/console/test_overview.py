@@ -7,7 +7,7 @@ from playwright.sync_api import Page, expect
 
 from splitledger.config.job import Job
 from splitledger.console.web.overview import Overview
-from splitledger.protocol.entries import Add, Join, Mark, Move, Pause, Resume, Score
+from splitledger.protocol.entries import Add, Elect, Join, Mark, Move, Pause, Resume, Score
 from tests.console.made_up import DIGEST, MadeUp
 
 JOB = Job(studies=(1 << 20,) * 4, lease_s=10)
@@ -15,6 +15,12 @@ JOB = Job(studies=(1 << 20,) * 4, lease_s=10)
 
 def healths(overview: Overview) -> list[str]:
     return [hospital.health for hospital in overview.hospitals]
+
+
+def test_an_election_is_not_told_as_a_drain(tmp_path: Path) -> None:
+    run = MadeUp(JOB, tmp_path)
+    run.write(Elect("trunk-1", 1))
+    assert [event.words for event in run.look().events] == ["trunk-1 was elected coordinator"]
 
 
 def test_only_a_hospital_that_saves_steps_is_healthy(tmp_path: Path) -> None:

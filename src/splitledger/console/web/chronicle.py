@@ -11,6 +11,7 @@ import msgspec
 from splitledger.protocol.entries import (
     Admitted,
     Closed,
+    Elect,
     Fact,
     Joined,
     Marked,
@@ -217,6 +218,8 @@ def _describe(fact: Fact) -> str | None:
             return f"{member} was replaced, by one at {address}"
         case Rearranged(entry=Prune(snapshot=number)):
             return f"history was pruned to snapshot {number}"
+        case Rearranged(entry=Elect(server=server)):
+            return f"{server} was elected coordinator"
         case Rearranged(entry=entry) if not isinstance(entry, Move | Prune):
             verbs = {"Add": "was added", "Enlist": "began to serve", "Drain": "began to drain"}
             return f"{entry.server} {verbs.get(type(entry).__name__, 'was drained')}"
