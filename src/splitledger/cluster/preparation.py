@@ -33,8 +33,6 @@ from splitledger.storage.files import exclusive
 
 log = logging.getLogger(__name__)
 
-_CREDITS_A_CORE = 1
-
 
 @contextlib.contextmanager
 def prepared(job_file: Path, folder: RunFolder) -> Iterator[tuple[Job, Logbook]]:
@@ -194,8 +192,8 @@ def write_node_files(job: Job, run: str, folder: RunFolder, links: Links) -> Non
 
 
 def _credits(job: Job) -> int:
-    """The servers share this machine's cores, and a step waits for no link."""
-    return math.ceil(_CREDITS_A_CORE * usable_cores() / len(job.servers))
+    """One a core: the servers share this machine's, and a step waits for no link."""
+    return math.ceil(usable_cores() / len(job.servers))
 
 
 def _threads(job: Job, role: str) -> int:

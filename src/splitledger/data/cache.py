@@ -15,10 +15,10 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
-from blake3 import blake3
 
 from splitledger.errors import BadInputError
 from splitledger.learning.studies import Floats
+from splitledger.protocol.steps import digest
 
 _DIGEST_BYTES = 16
 _HEADER_BYTES = 3 * _DIGEST_BYTES
@@ -28,10 +28,6 @@ _NOBODY = bytes(_DIGEST_BYTES)
 class Known(NamedTuple):
     digest: bytes  # of the decoded scan
     patient: bytes | None  # the digest of the ID in its file's header
-
-
-def digest_of(content: bytes) -> bytes:
-    return blake3(content).digest(_DIGEST_BYTES)
 
 
 class Cache:
@@ -45,18 +41,18 @@ class Cache:
     def known(self, name: str, stamp: bytes) -> Known | None:
         """Of the scan that was made from the source with this stamp."""
         header = self._content(name, _HEADER_BYTES)
-        digest, patient = header[_DIGEST_BYTES:-_DIGEST_BYTES], header[-_DIGEST_BYTES:]
-        known = Known(digest, None if patient == _NOBODY else patient)
+        content, patient = header[_DIGEST_BYTES:-_DIGEST_BYTES], header[-_DIGEST_BYTES:]
+        known = Known(content, None if patient == _NOBODY else patient)
         return known if header == _header(stamp, known) else None
 
-    def read(self, name: str, digest: bytes) -> Floats | None:
+    def read(self, name: str, expected: bytes) -> Floats | None:
         """As a flat array."""
         scan = self._content(name)[_HEADER_BYTES:]
-        return np.frombuffer(scan, np.float32) if digest_of(scan) == digest else None
+        return np.frombuffer(scan, np.float32) if digest(scan) == expected else None
 
     def write(self, name: str, stamp: bytes, scan: Floats, patient: bytes | None) -> Known:
         path, content = self._path(name), scan.tobytes()
-        known = Known(digest_of(content), patient)
+        known = Known(digest(content), patient)
         try:
             self._folder.mkdir(0o700, parents=True, exist_ok=True)  # it holds patient data
             path.parent.mkdir(exist_ok=True)
@@ -80,11 +76,11 @@ class Cache:
         return b""
 
     def _path(self, name: str) -> Path:
-        spelt = digest_of(name.encode()).hex()
+        spelt = digest(name.encode()).hex()
         return self._folder / spelt[:2] / spelt[2:]
 
 
 def _header(stamp: bytes, known: Known) -> bytes:
     """The stamp is digested with the rest, so that a damaged header matches no source."""
     rest = known.digest + (known.patient or _NOBODY)
-    return digest_of(stamp + rest) + rest
+    return digest(stamp + rest) + rest

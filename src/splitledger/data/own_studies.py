@@ -15,7 +15,7 @@ import numpy as np
 from splitledger.config.job import BATCH_STUDIES, Job
 from splitledger.config.scans import Scans
 from splitledger.data import sources, split
-from splitledger.data.cache import Cache, Known, digest_of
+from splitledger.data.cache import Cache, Known
 from splitledger.data.decoders import decoded, why
 from splitledger.data.images import Shape
 from splitledger.data.sources import Study
@@ -23,6 +23,7 @@ from splitledger.errors import BadInputError, FatalError, is_passing
 from splitledger.learning import draws
 from splitledger.learning.scores import counted
 from splitledger.learning.studies import Batch, Floats, Indices, Studies
+from splitledger.protocol.steps import digest
 
 log = logging.getLogger(__name__)
 
@@ -152,8 +153,8 @@ class OwnStudies:
         )
 
     def _scan(self, study: Study) -> Floats:
-        key, (digest, patient) = self._key(study), self.known[study.name]
-        if (scan := self._cache.read(key, digest)) is not None:
+        key, (expected, patient) = self._key(study), self.known[study.name]
+        if (scan := self._cache.read(key, expected)) is not None:
             return scan
         try:
             stamp, scan = study.stamp() if study.stamp else b"", study.decode()
@@ -162,7 +163,7 @@ class OwnStudies:
                 raise
             problem = f"can no longer be read ({why(error)})"
         else:
-            if digest_of(scan.tobytes()) == digest:
+            if digest(scan.tobytes()) == expected:
                 with contextlib.suppress(BadInputError):  # a full disk must cost only time
                     self._cache.write(key, stamp, scan, patient)
                 return scan

@@ -15,11 +15,11 @@ import numpy as np
 
 from splitledger.config.scans import Scans
 from splitledger.data import images
-from splitledger.data.cache import digest_of
 from splitledger.data.decoders import Decode, why
 from splitledger.data.images import Shape
 from splitledger.errors import BadInputError
 from splitledger.learning.studies import Floats
+from splitledger.protocol.steps import digest
 
 _LABELS = {"1": 1.0, "1.0": 1.0, "0": 0.0, "0.0": 0.0, "": math.nan, "na": math.nan}
 _IS_HELD_OUT = {"1": True, "true": True, "0": False, "false": False, "": False}
@@ -104,11 +104,11 @@ def _listed_patient(row: dict[str, str]) -> bytes | None:
     cells = [cell for column, cell in row.items() if _PATIENT_COLUMN.fullmatch(column)]
     given = [cell for cell in cells if cell.lower() not in ("", "na")]
     given += _PATIENT_FOLDER.findall(row["file"])
-    return digest_of(given[0].encode()) if given else None
+    return digest(given[0].encode()) if given else None
 
 
 def _patient_in(path: Path) -> bytes | None:
-    return digest_of(given.encode()) if (given := images.patient_id(path)) else None
+    return digest(given.encode()) if (given := images.patient_id(path)) else None
 
 
 def _stamp(path: Path, shape: Shape) -> bytes:

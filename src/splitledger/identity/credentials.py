@@ -203,7 +203,7 @@ class _RenewingContext(ssl.SSLContext):
                 self.present(self._credentials)
 
 
-def peer_certificate(connection: ssl.SSLSocket) -> Certificate:
+def peer_certificate(connection: ssl.SSLObject) -> Certificate:
     """The one that the peer has proved to be its own."""
     return Certificate.from_der(connection.getpeercert(binary_form=True) or b"")
 

@@ -21,7 +21,7 @@ from splitledger.config.node import role_of
 from splitledger.config.timing import REVOCATIONS_DELAY_S
 from splitledger.errors import BadInputError
 from splitledger.identity.certificates import Certificate
-from splitledger.identity.credentials import Credentials, write_private
+from splitledger.identity.credentials import Credentials, peer_certificate, write_private
 from splitledger.protocol.messages import AskRevoked, Revoked
 from splitledger.protocol.ports import Channel, DeclinedError
 
@@ -105,7 +105,7 @@ class Revocations:
             _peer: Certificate | None = None
 
             def read(self, *arguments: Any) -> Any:
-                self._peer = self._peer or Certificate.from_der(self.getpeercert(True) or b"")
+                self._peer = self._peer or peer_certificate(self)
                 if revocations.include(self._peer):
                     raise ssl.SSLError(f"the certificate of {self._peer.name} has been revoked")
                 return super().read(*arguments)

@@ -144,13 +144,8 @@ def _step(state: Tensors, name: str, gradient: Tensor, rule: Rule, number: int) 
     elif is_matrix:
         _muon(state, name, gradient, rule)
     else:
-        _adam(
-            state,
-            name,
-            gradient,
-            rule._replace(learning_rate=rule.learning_rate * _VECTOR_SHARE),
-            number,
-        )
+        gentler = rule._replace(learning_rate=rule.learning_rate * _VECTOR_SHARE)
+        _adam(state, name, gradient, gentler, number)
 
 
 def step_with(factory: OptimiserFactory, state: Tensors, gradients: Tensors, share: float) -> None:

@@ -12,13 +12,7 @@ from splitledger.concurrency import now_s
 from splitledger.config.node import NodeConfig, role_of
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.entries import Begin
-from splitledger.protocol.messages import (
-    MAX_PROBE_PIECES,
-    PROBE_PIECE_BYTES,
-    Content,
-    Probe,
-    Terms,
-)
+from splitledger.protocol.messages import MAX_PROBE_PIECES, PROBE_PIECE_BYTES, Content, Probe, Terms
 from splitledger.protocol.ports import LinkError
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.routes import Routes

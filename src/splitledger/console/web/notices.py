@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from splitledger.console.terminal.status import some_of
 from splitledger.console.web.overview import UNHEALTHY, Notice, Overview
 
 _FIXES = {
@@ -33,7 +34,7 @@ def notices(overview: Overview, obstacle: str | None) -> Iterator[Notice]:
         yield Notice(False, "The run is paused", "`splitledger resume` lets it go on.")
     for snapshot in overview.snapshots:
         if snapshot.final and snapshot.awaited:
-            words = f"The final snapshot awaits {_some(snapshot.awaited)}"
+            words = f"The final snapshot awaits {some_of(snapshot.awaited)}"
             yield Notice(False, words, "If a site is gone for good, `splitledger retire` it.")
 
 
@@ -65,9 +66,5 @@ def _ledger(overview: Overview) -> Iterator[Notice]:
         yield Notice(False, f"{_are(names)} not voting", fix)
 
 
-def _some(names: list[str]) -> str:
-    return ", ".join(names) if len(names) <= 4 else f"{names[0]} and {len(names) - 1} others"
-
-
 def _are(names: list[str]) -> str:
-    return f"{_some(names)} {'is' if len(names) == 1 else 'are'}"
+    return f"{some_of(names)} {'is' if len(names) == 1 else 'are'}"

@@ -105,7 +105,7 @@ class _Member:
             self._patience_s = min(self._patience_s * 1.5, LONGEST_MEMBER_PATIENCE_S)
 
     async def _wait_at_supervisor(self, tls: ssl.SSLContext) -> Invitation | Admission:
-        """A disk that cannot be read just now is not lost, so we found nothing without it."""
+        """A disk that cannot be read just now is not lost, so no bootstrap goes without it."""
         while True:
             try:
                 copies = await self._at_disk.run(self._disk.read_copies)

@@ -116,10 +116,8 @@ class Supervisor:
                 async with asyncio.timeout(patience_s):
                     if (await member.probe()).revision >= BOOTSTRAP_REVISION:
                         return member
-            except TimeoutError:
-                patience_s = min(
-                    patience_s + MEMBER_RETRY_S, 3 * MEMBER_WRITE_S
-                )  # it may only be slow
+            except TimeoutError:  # it may only be slow
+                patience_s = min(patience_s + MEMBER_RETRY_S, 3 * MEMBER_WRITE_S)
             except MemberError:
                 pass
             await asyncio.sleep(MEMBER_RETRY_S)

@@ -136,9 +136,7 @@ class Versions:
                     self.offer(Version(said.version), weights)
                     await self._log.until(lambda: self._state.version >= said.version)
                     self._offered.notify()
-                    await asyncio.sleep(
-                        self._patience_s / 10
-                    )  # in which it is taken, if it is good
+                    await asyncio.sleep(self._patience_s / 10)  # for it to be taken, if it is good
         return await self.served_at(self._state.version)
 
     # Any version, from a checkpoint and the sums since.
