@@ -88,6 +88,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Checking apart](checking-apart.md) | each party replays its own part | one joint replay |
 | [One verify, one replay](one-check.md) | one judge over three sources | one way to compute for all three |
 | [Documentation](documentation.md) | a test types the pages into shells | generated pages |
+| [Reading the trunk](reading-the-trunk.md) | the argument for safety in `protocol/__init__.py` | leaving it to the docs; moving files |
 | [Simplifying for 0.1](simplifying.md) | short modules, held to the same bits | fewer lines |
 
 [Earlier results](earlier-results.md) has the main figures of commits before the release. [Bugs](bugs.md) has each bug that was found: its symptom, its cause and its mend.
