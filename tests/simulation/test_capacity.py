@@ -62,3 +62,42 @@ def test_large_and_small_servers_are_all_kept_busy(is_told: bool) -> None:
     cores = [1, 4] * 6  # with equal shares of the steps, 0.4 of them would work
     used = use_of_cores(cores, [2 * count if is_told else 8 for count in cores], hospitals=40)
     assert sum(each * count for each, count in zip(used, cores, strict=True)) > 0.7 * sum(cores)
+
+
+class StarvedCores:
+    """Its threads share what little time the machine gives them."""
+
+    def __init__(self, threads: int, pass_s: float) -> None:
+        self._free, self._busy, self._half_s = asyncio.Semaphore(threads), 0, pass_s / 2
+
+    async def run(self, function, *args):
+        async with self._free:
+            self._busy += 1
+            try:
+                left_s = self._half_s
+                while left_s > 0:
+                    await asyncio.sleep(0.1)
+                    left_s -= 0.1 / self._busy
+            finally:
+                self._busy -= 1
+        return function(*args)
+
+
+def test_overloaded_servers_begin_no_more_steps_than_end_within_their_leases() -> None:
+    """A server's eight credits would be 16 s of work, and a lease is 10 s."""
+    job, pass_s, for_s = Job(studies=(80_000,) * 10, trunk_servers=4), 2.0, 60.0
+    alliance = Alliance(world := World(0), Shape(job, 8, 0.005, 0.002, 0.002, 0, 0, None, {}))
+    for machine in alliance.servers:
+        machine.passes = lambda _: StarvedCores(threads=4, pass_s=pass_s)
+    try:
+        for machine in alliance.servers + alliance.hospitals:
+            machine.start()
+        outcomes = alliance.oracle.replay.outcomes
+        world.run(lambda: world.now_s > 3 * job.lease_s)  # in which they find out
+        before = len(outcomes)
+        world.run(lambda: world.now_s > 3 * job.lease_s + for_s)
+    finally:
+        alliance.end()
+    words = collections.Counter(each.word for each in list(outcomes.values())[before:])
+    assert not world.failure and words["refused"] < 0.1 * words["saved"]
+    assert words["saved"] * pass_s > 0.5 * for_s * len(job.servers)

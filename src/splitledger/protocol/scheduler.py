@@ -40,6 +40,7 @@ from splitledger.protocol.steps import StepId
 OVERDUE_TIMES = 3  # as long as steps usually take
 FULL = 1.5  # a server runs up to this many steps for each of its credits, before any is sent away
 HEADROOM = 0.9  # of the usual cycle, so that an estimate that is a little high costs no speed
+EASY = 0.1  # of a lease: going forward or backward in no more than this is no threat to it
 FEWEST_RUNNING = 8  # that a job allows, however little staleness it bears
 _SAMPLES = 63
 
@@ -89,6 +90,12 @@ def schedule(now: Situation, now_s: float) -> dict[Waiting, str]:
         starts[step] = server = _place(step, loads, shares)
         loads[server] += 1
     return starts
+
+
+def bearable(credits: int, computing_s: float, lease_s: float) -> int:
+    """Fewer while a server's own computing is slow, or it would end no step within its lease."""
+    strain = max(1.0, computing_s / (EASY * lease_s))
+    return math.ceil(credits / strain**2)
 
 
 def _overdue_after_s(usual_s: float) -> float:

@@ -25,6 +25,7 @@ from splitledger.protocol.ports import (
     Workers,
 )
 from splitledger.protocol.rights import may_open, may_propose
+from splitledger.protocol.scheduler import bearable
 from splitledger.trunk.aggregation.aggregator import Aggregator
 from splitledger.trunk.aggregation.snapshots import Snapshots
 from splitledger.trunk.aggregation.sums import Sums
@@ -112,6 +113,7 @@ class TrunkServer:
         limit_bytes = bytes_for_passes(job.trunk_memory_mib << 20, pass_bytes, weights_bytes)
         budget = Budget(limit_bytes, 0.5 if len(job.hospitals) > 1 else 1.0, job.in_flight)
         self._credits = min(credits, limit_bytes // pass_bytes + 1)  # one may be awaiting its vote
+        self._lease_s = job.lease_s
         self._admission = admission = Admission(budget, job.lease_s)
         self._shares = shares = Shares(job.in_flight)
         proposals = Proposals(archive, reader, attachment.hand_in, self._tasks)
@@ -286,7 +288,8 @@ class TrunkServer:
         is_stale = state.saved - self._versions.newest.steps > state.staleness_steps
         if is_stale or peers.is_draining(self._name):
             return 0
-        return credits_of(self._name, self._credits, peers.line)
+        usual = bearable(self._credits, self._passes.computing_s, self._lease_s)
+        return credits_of(self._name, usual, peers.line)
 
     def _load(self) -> float:
         return len(self._attachment.steps) / self._credits

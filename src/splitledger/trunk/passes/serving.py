@@ -76,6 +76,7 @@ class Passes:
     _proposals: Proposals
     _shares: Shares
     _workers: Workers
+    computing_s: float = 0.0  # what going forward or backward has lately taken, queueing included
 
     async def train(self, channel: Channel, ask: Ask) -> None:
         reach("trunk.asked")
@@ -217,12 +218,15 @@ class Passes:
         return gradients
 
     async def _compute(self, function: Callable[[*Args], R], *args: *Args) -> R:
+        began_s = now_s()
         try:
             with declined_if_non_finite():
                 return await self._workers.run(function, *args)
         except ModelError as error:
             log.warning("the trunk fails in a pass (%s)", error)
             raise DeclinedError("model-failed") from None
+        finally:
+            self.computing_s += (now_s() - began_s - self.computing_s) / 4
 
     async def _require_caught_up(self, has_read_enough: Callable[[], bool]) -> None:
         """The hospital may have heard from a server that has read more of the log than this one."""
