@@ -162,6 +162,17 @@ def report_a_save_without_its_vote(evidence: Evidence) -> None:
             save[8] = "00" * 16
 
 
+def pad_a_voucher(evidence: Evidence, field: int) -> None:
+    entries = (line["message"][1] for line in lines(evidence, "hospital", "sent", "Propose"))
+    next(entry[5] for entry in entries if entry[0] == "Join" and entry[5])[field] += "00" * 100
+
+
+def report_a_save_that_it_did_not_grant(evidence: Evidence) -> None:
+    reports = (line["message"][6] for line in lines(evidence, "trunk", "sent", "Report"))
+    entries = next(each for each in reports if each and each[0][0] == "Save")
+    entries.append(["Save", [["hospital-0", 1, 9999], 0], *entries[0][2:]])
+
+
 FORGERIES = [
     ("one_log", lambda e: e.logs["trunk-1"].pop(3)),
     ("printed_log", lambda e: e.printed[-1].update(studies=31)),
@@ -183,6 +194,9 @@ FORGERIES = [
     ("kept", write_over_what_was_found),
     ("boundary", lambda e: e.lives_of("hospital")[0].lines.append({"what": "socket.listen"})),
     ("boundary", bind_every_address),
+    ("boundary", lambda e: pad_a_voucher(e, 1)),
+    ("boundary", lambda e: pad_a_voucher(e, 2)),
+    ("leases", report_a_save_that_it_did_not_grant),
     ("leases", commit_after_the_lease),
     ("leases", lambda e: rewrite_saves(e, lambda save: save.__setitem__(2, "trunk-0"))),
     ("durable_at_the_trunk", lambda e: change(lines(e, "trunk", "synced"), "path", str.upper)),

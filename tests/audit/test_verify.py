@@ -14,8 +14,8 @@ from splitledger.audit.log import read_facts
 from splitledger.audit.verify.blobs import check_blobs
 from splitledger.audit.verify.promises import broken_promises
 from splitledger.learning.trunk import Trunk
-from splitledger.protocol.entries import Closed, Join, Refused, Saved, encode
-from splitledger.protocol.steps import digest
+from splitledger.protocol.entries import Closed, Join, Refused, Retire, Saved, encode
+from splitledger.protocol.steps import Step, StepId, digest
 from splitledger.storage.blobs import BlobFiles, blob_folder, blob_path
 from splitledger.storage.records import records_path
 from splitledger.storage.slots import slot_paths
@@ -54,6 +54,22 @@ def test_an_outcome_is_not_told_again_even_after_a_restart(forger) -> None:
     assert "told twice" in problems(forger)
     restart(forger)
     assert "told twice" in problems(forger)
+
+
+def test_an_outcome_that_is_left_out_before_a_restart_is_missed_at_once(forger) -> None:
+    """And not only when the run has finished, as that of a retired hospital never does."""
+    *_, lost, last = (saved.save for saved in forger.saved(SITE))
+    later = Step(StepId(SITE, last.step.id.incarnation + 1, 0), last.step.batch)
+    join = Join(SITE, later.id.incarnation, bytes(16), ())
+    at = forger.entries.index(last)
+    forger.entries[at : at + 1] = [join, again := replace(last, step=later), Retire(SITE)]
+    forger.publish()
+    first_cut = forger.line(lost, "submitted")["step_id"]
+    numbered = [(int(line["step_id"].split("/")[3]), line) for line in forger.history(SITE)]
+    lines = [line for sequence, line in numbered if sequence < lost.step.id.sequence]
+    lines += [forger.line(again, event) for event in ("submitted", "saved")]
+    forger.write_history(SITE, lines)
+    assert f"is told before {first_cut}" in problems(forger)
 
 
 def test_a_step_that_the_log_does_not_name_is_refused_once_it_is_fenced(forger) -> None:

@@ -55,7 +55,7 @@ def outlet(witness: Witness) -> Outlet:
         (Vote(STEP, 0, 0, bytes(16), b"seventeen bytes.."), None),
         (Vote(STEP, 0, 0.693, bytes(16), bytes(16)), None),
         (Ask(STEP, 2**40), None),
-        (Ask(STEP, 0, b"a signature has 64 bytes"), None),
+        (Ask(STEP, 0, signature=b"a signature has 64 bytes"), None),
         (Propose(Join(NAME, 1, bytes(16), (), Voucher(bytes(32), b"Mrs Jones", b""))), None),
         (Ask(SMUGGLED, 0), None),
         (Propose(Join(NAME, 1, bytes(16), (SMUGGLED,))), None),

@@ -51,6 +51,13 @@ def test_what_another_left_is_moved_aside_once(state: Path, other: str, lost: li
     assert (files(state), files(aside), records_path(aside).read_bytes()) == (set(), LEFT, records)
 
 
+def test_anothers_unfinished_write_is_moved_aside_with_its_records(state: Path) -> None:
+    records_path(state).unlink()  # or SQLite would tidy up as it looks for the owner
+    (state / "records.sqlite-wal").write_bytes(b"theirs")
+    start(state, "hospital-1 of run first")
+    assert [path.read_bytes() for path in state.glob("foreign-*/*-wal")] == [b"theirs"]
+
+
 def test_a_damaged_or_missing_owner_costs_a_node_nothing(state: Path) -> None:
     path = state / "owner"
     whole = path.read_bytes()

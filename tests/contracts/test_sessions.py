@@ -40,13 +40,13 @@ class Slow(RealBench):
         return data
 
 
-@pytest.fixture(autouse=True, params=["neither end", "the client", "the server"])
+@pytest.fixture(autouse=True, params=["neither end", "the client", "the server", "both"])
 def _without_a_compiler(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
     assert session.compiled(), "run `make install`"
 
     def sessions_with(certificate, key, authorities, is_server, release):
         with monkeypatch.context() as patch:
-            if request.param == ("the server" if is_server else "the client"):
+            if request.param in ("both", "the server" if is_server else "the client"):
                 patch.setattr(session, "compiled", lambda: None)
             return session.sessions_with(certificate, key, authorities, is_server, release)
 

@@ -33,7 +33,8 @@ SHARES = {
     "progress records": 0.1,
     "egress records": 0.15,
 }
-FRAMES_SHARE = 0.1  # each costs a handshake or two; log entries make up the rest
+FRAMES_SHARE = 0.1  # each costs a handshake or two
+ENTRIES_SHARE = 0.5  # a new kind of case comes on top, and takes nothing from the others
 
 
 def run_batch(seed: int, cases: int) -> tuple[collections.Counter[str], int]:
@@ -57,7 +58,7 @@ async def _try_all(folder: Path, seed: int, cases: int) -> collections.Counter[s
         counts[kind] = round(SHARES[kind] * cases)
         (folder / kind).mkdir()
         await spoil(folder / kind, random.Random(seed), counts[kind])
-    counts["log entries"] = round((1 - FRAMES_SHARE - sum(SHARES.values())) * cases)
+    counts["log entries"] = round(ENTRIES_SHARE * cases)
     records.log_entries(storm.ledger.entries, random.Random(seed), counts["log entries"])
     return counts
 

@@ -1,11 +1,15 @@
 """Checks of what the taps saw. Times are compared only if they were read from the same clock."""
 
 import bisect
+import contextlib
 import math
 import re
 from collections import defaultdict
 from pathlib import PurePath
 from typing import NamedTuple
+
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.utils import decode_dss_signature
 
 from tests.independent.evidence import Conversation, Evidence, Life, Note
 from tests.independent.reading import Reading, Round, Save, step_id
@@ -17,18 +21,18 @@ _STORING_S = 1.0  # from choosing the servers for a blob until its first replica
 RSS_SLACK_MIB = 256  # versions, sums and kernels, none of which grow with the load
 
 # All that a hospital may say, with N for a number, D for a digest, R for a reason, H for itself,
-# S for a signature, K for its signing key, and DER for its certificate and that one's signature.
+# S for a signature, K for its signing key, C for its certificate and P for that one's signature.
 _STEP = r"\[\[H N N\] N\]"
 _STEPS = rf"\[({_STEP} ?){{0,64}}\]"
 _SAYINGS = re.compile(
     rf"\[(Ask {_STEP} N (True|False) S|Recompute N N (True|False)|Activations|FeatureGradient"
     rf"|Vote {_STEP} N N D D S"
     r"|Follow N N D|AskRevoked|AskSnapshots|Failure R"
-    rf"|Propose \[(Refuse {_STEP} R|Part N H N D|Join H N D {_STEPS} (None|\[K DER DER\])) S\])\]"
+    rf"|Propose \[(Refuse {_STEP} R|Part N H N D|Join H N D {_STEPS} (None|\[K C P\])) S\])\]"
 )
 _IPV6_TRIAL = ["::1", 0]  # which urllib3 binds and closes when it is imported, as by pydicom
 _SCORE = "[Propose [Score H N N S]]"  # only if its policy allows
-_BYTES = {"D": "[0-9a-f]{32}", "K": "[0-9a-f]{64}", "S": "[0-9a-f]{128}", "DER": "30[0-9a-f]{130,}"}
+_BYTES = {"D": "[0-9a-f]{32}", "K": "[0-9a-f]{64}", "S": "[0-9a-f]{128}"}
 _REASONS = {
     *("lease-expired", "no-room", "not-ready", "server-lost", "hospital-lost", "hospital-silent"),
     *("fenced", "non-finite", "not-durable", "not-found", "forbidden", "forked"),
@@ -58,6 +62,14 @@ class Heartbeat(NamedTuple):
     members: list
 
 
+def _kind_of(der: bytes, hospital: str) -> str:
+    """Both readers raise `ValueError` for a byte too many."""
+    with contextlib.suppress(ValueError):
+        return "P" if max(decode_dss_signature(der)).bit_length() <= 256 else "a long proof"
+    subject = x509.load_der_x509_certificate(der).subject
+    return "C" if hospital in (each.value for each in subject) else "another's certificate"
+
+
 def _shape(value, hospital: str) -> str:
     if isinstance(value, dict):
         value = [each for pair in value.items() for each in pair]
@@ -69,6 +81,8 @@ def _shape(value, hospital: str) -> str:
     for shape, form in _BYTES.items():
         if re.fullmatch(form, word):
             return shape
+    with contextlib.suppress(ValueError):
+        return _kind_of(bytes.fromhex(word), hospital)
     return "H" if word == hospital else "R" if word in _REASONS else word
 
 
@@ -154,11 +168,18 @@ def _handed(life: Life) -> set[str]:
 
 def leases(evidence: Evidence, reading: Reading, _):
     """The ledger had shown a saved step's Save to its granter before the lease ended."""
-    asked, read_s = _steps(evidence, "trunk"), {}
+    asked, read_s, proposed = _steps(evidence, "trunk"), {}, set()
     for life in evidence.lives_of("trunk"):
-        for line in _proposals(life):
-            if line["what"] == "read" and line["entry"][0] == "Save":
-                read_s.setdefault((id(life), step_id(evidence.run, line["entry"][1])), line["at_s"])
+        handed = _handed(life)
+        for line in (line for line in _proposals(life) if line["entry"][0] == "Save"):
+            step = step_id(evidence.run, line["entry"][1])
+            if line["what"] == "read":
+                read_s.setdefault((id(life), step), line["at_s"])
+            elif any(own is life and talk.frame("Grant") for own, talk in asked[step]):
+                proposed.add(step)
+            elif str(line["entry"]) not in handed:
+                yield f"{life.node} proposed to save {step}, which it had not granted"
+    yield from (f"nobody proposed {s.step_id}" for s in reading.saved if s.step_id not in proposed)
     for step in reading.saved:
         grants = [(life, it) for life, talk in asked[step.step_id] if (it := talk.frame("Grant"))]
         if len(grants) != 1 or grants[0][0].node != step.save.server:

@@ -24,7 +24,7 @@ class FakeLedger:
         self._fences = 0
         self._members = list(MEMBERS)  # in the order in which they are tried
 
-    async def append(self, proposal: bytes, until_s: float = 0) -> int:
+    async def append(self, proposal: bytes) -> int:
         log, chance = self._log, self._world.chance
         if not self._process.alive:
             raise asyncio.CancelledError

@@ -5,6 +5,7 @@ It never asks a node what it believes. Each complaint begins with the promise th
 
 import collections
 import itertools
+from collections.abc import Container
 from dataclasses import dataclass, field
 
 from splitledger.config.job import Job
@@ -114,7 +115,7 @@ class Oracle:
                 self._world.seen["log copied from a peer"] += 1
             case HighWaterMark():
                 self.proposed_retired.update(message.retiring)
-                is_true = end.process.name in self.replay.retired or all(
+                is_true = end.process.name in self._left_behind() or all(
                     self._chain_hashes[at : at + 1] == [chain_hash]
                     for at, chain_hash in message.chain_hashes.items()
                 )
@@ -122,6 +123,11 @@ class Oracle:
             case Status():
                 self._check_snapshots(message)
                 self._relied_on = max(self._relied_on, message.replicated[0])
+
+    def _left_behind(self) -> Container[str]:
+        """Servers that may have read what a bootstrap dropped, as it did not have to ask them."""
+        has_dropped = self._world.seen["committed entry lost at a bootstrap"]
+        return self.replay.retired if has_dropped else ()
 
     def _left_hospital(self, name: str, message: Message, payload: bytes) -> None:
         self._require(

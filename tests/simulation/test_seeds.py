@@ -11,7 +11,7 @@ from tests.repository import ROOT
 from tests.simulation.nemesis import POINTS
 from tests.simulation.run import LARGE_SEEDS, simulate
 
-SEEDS = range(400)
+SEEDS = range(560)  # raise it with each new kind of fault, or the others strike less often
 
 # A run that passes shows nothing about the branches that it never took.
 RECOVERIES = [
@@ -20,6 +20,7 @@ RECOVERIES = [
     "Save of a step that is fenced",
     "Save of a step that is refused",
     "Save of a step that is saved",
+    "Save that landed after its lease",
     "command cut short",
     "command given twice",
     "committed entry lost at a bootstrap",

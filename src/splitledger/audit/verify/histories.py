@@ -102,6 +102,7 @@ class _Reader:
         if step in self._submitted and step not in self.open:
             raise _FalseLineError(f"step {step} is told twice")
         is_fenced = self._is_retired or self._parse(step).incarnation < self._incarnation
+        due = next(iter(self._untold)) if step in self._untold else step
         decided = self._untold.pop(step, "refused" if is_fenced else None)
         if decided is None:
             raise _FalseLineError(f"step {step} is told {outcome}, but the log has not decided it")
@@ -109,8 +110,11 @@ class _Reader:
             raise _FalseLineError(f"step {step} is told {outcome}, but the log says {decided}")
         if step not in self._submitted:
             raise _FalseLineError(f"step {step} is told {outcome}, but has not been submitted")
-        if step != (first := self.open.popleft()):
-            raise _FalseLineError(f"step {step} is told before {first}, which was decided first")
+        for first in (self.open.popleft(), due):
+            if first != step:
+                raise _FalseLineError(
+                    f"step {step} is told before {first}, which was decided first"
+                )
 
     def _parse(self, text: str) -> StepId:
         numbers = text.rsplit("/", 2)[1:]
