@@ -197,3 +197,54 @@ Left as they were:
 - Before the run's end, nothing tells an operator that a repair is complete. `waiting` names missing sums, but not
   the gradients of steps that are in no round yet, which are fetched within about 4 s.
 - A draining server does not hand over a slot that it could not read. The others make up that replica from theirs.
+
+## An independent check of the changed fault tests
+
+Someone who wrote none of the changes since 0.1 (d777db3) read every change to a fault test, the simulator's
+checks, the models, `verify` and the independent audit, up to aed3ac0. No test had been skipped or marked to fail.
+
+These were **looser**:
+
+| test | change | now |
+|---|---|---|
+| `test_room.py`, an overloaded server | Deleted with its rule, and nothing took its place. | The system had regressed: see below. Fixed, and tested in `test_capacity.py`. |
+| `test_room.py`, a site that hangs | Deleted. The new rule could be taken out, and no test of the protocol failed. | Restored in `test_scheduler.py`. |
+| `test_seeds.py` | With 35 kinds of fault for 29, and a tenth of the seeds given to the ledger, each old kind struck 72% as often. | 560 seeds, not 400. A `Save` must also land after its lease in some. |
+| `verify`, histories | An outcome left out before a restart was missed until the run had finished, and for good at a retired hospital. | Restored, with a test. |
+| the audit's `leases` | It no longer asked that somebody had proposed each saved step, and that nobody proposed one that it had not granted. | Restored. |
+| the audit's `boundary` | A `Join` could carry any number of bytes that began with 0x30. | They must be the hospital's certificate and one signature, with no byte over. |
+| the simulator's high-water marks | A retired server could report any log. | Only once a bootstrap has dropped an entry, which the old fake ledger never did. |
+| `test_outlet.py`, `test_ownership.py`, `test_sessions.py`, the fuzzer | A bad signature was in the wrong field. No write-ahead log was left by another. No connection had two ends without a compiler. Log entries had 48% of the cases, not 50%. | Each restored. |
+| the seeds that once failed | They now draw other runs. | Unavoidable. Three of their four fixes, taken out, fail other tests. A deaf hospital is left to the seeds that stall one. |
+| the planted bug `no_fence` | It is now so rarely met that it is sought in seeds 396 to 3,999, not 0 to 999. | **Unchanged.** It needs a `Seal` that lands after a `Join`, and no fault aims at that. |
+| sites finish together | Its limit went from 0.9 to 0.8. | **Unchanged.** 0.9 never held: the figure was 0.86 when the test was written, and is 0.85. Release 0.1 gives 0.78. |
+| the simulator's parts of snapshots | In a pruned run, a hospital may lack one that a fault took. | **Unchanged.** [It trains on and says so](suspicion.md), where it used to stop. Seeds 0 to 999 do not need the excuse. |
+| the audit's `twins` | A twin that is killed for good need not report its open steps. | **Unchanged.** Its history is now its own, and they are `in_flight` at most. The earlier excuses for fenced and repeated outcomes are gone. |
+
+These are **as strict**, or stricter:
+
+| test | change | why |
+|---|---|---|
+| leases: the simulator, its planted bugs, `deciding.pml`, `test_state.py`, the audit, the client's `until_s` | A `Save` may be proposed late. | It must now have been *committed* in time to count, which `tests/faults/test_leases.py` tries on real processes. |
+| the ledger's supervisor, its rules and its models | Members that lack an entry fetch it, where they waited or stopped. | No entry may be lost, and they must still wait while its only holders are away, and stop if there is none. |
+| `test_verify.py`, `test_diary.py`, the simulator's histories | Repeats and steps without an outcome were allowed after a restart. | They no longer are. |
+| a garbled blob | It stays on disk. | It is no replica once read, and every start reads them all. |
+| the audit's `TRUNK_FILE`, `kept`, `durable_at_the_trunk`, `replicated` | Slots, reports and heartbeats. | Each has a forgery that it must fail. `kept` no longer excuses a damaged file. |
+| the audit's schedules | They strike other servers. | The same faults, for as long, at those that now have the duties. |
+| the simulator's operator and passing errors | It gives the real commands, and retires a vanished server that the ledger waits for. A node may restart after an injected error. | Those faults are new, and the limits of 2, 5, 15 and 90 s are the same. |
+| `test_pace.py`, `test_window.py`, the rest of `test_room.py`, the credit's end | Deleted or replaced with their rules. | What they guarded is in `test_scheduler.py`, `test_memory_budget.py` and `test_scheduling.py`. |
+| `test_identity.py` | A member may fetch the log. | It holds the log anyway. A hospital still may not. |
+| `test_squatting.py`, `test_attendance.py`, `test_openssl.py` | The first ends its run by another call. The code of the others is gone. | |
+
+One bug came of it:
+
+- **Overload had [stopped all progress](bugs.md#overload-stopped-all-progress) again.** Credits did not fall when
+  computing was slow, so every step began and none ended within its lease. A server now offers fewer once going
+  forward or backward takes a tenth of a lease. That does not win back all that 0.1 did. These are the steps saved
+  in 120 simulated seconds by 10 hospitals and 4 servers, as in `test_capacity.py`:
+
+  | a pass alone takes | 0.1 | before | now |
+  |---|---|---|---|
+  | 0.6 s | 640 | 674 | 645 |
+  | 2 s | 191 | 28 | 148 |
+  | 4 s | 99 | 1 | 56 |

@@ -229,6 +229,15 @@ def test_a_server_that_has_failed_is_given_no_steps() -> None:
     assert not server.scheduler.decide(server.state, now_s=10.0)
 
 
+def test_a_site_that_hangs_does_not_take_the_credit_twice_running() -> None:
+    server, hung, again = Server(), request(A), request(A)
+    server.state = State.initial(Job(studies=(32_000, 16_000)), "run")
+    assert server.report(0.0, [request("hospital-1")])
+    assert server.report(0.1, [hung, healthy := request("hospital-1")]) == [hung]
+    assert server.report(0.2, [healthy, again], running=[hung]) == []
+    assert server.report(0.2 + OVERDUE_S, [healthy, again], running=[hung]) == [healthy]
+
+
 def holds_its_credit(server: Server, since_s: float, for_s: float) -> bool:
     stalled = request("hospital-1")
     assert server.report(since_s, [stalled])
