@@ -13,7 +13,7 @@ from tests.independent.retraining import Retraining
 from tests.independent.tap import gradient_in
 
 TRUNK_FILE = re.compile(
-    r"|lock|waiting|owner(\.draft)?|records\.(sqlite(-shm|-wal)?|damaged)"
+    r"|lock|waiting|owner(\.draft)?|(damaged-\d+/)?records\.sqlite(-shm|-wal)?"
     r"|(blobs/(sum|state)\.[^/]+|snapshots/\d+)\.(safetensors|draft)|blobs/gradient\.\d+\.slot"
 )
 

@@ -474,6 +474,10 @@ class Nemesis:
         if self._last_loss is None:
             return True
         machine, blobs, position = self._last_loss
+        if machine.is_gone:  # one that is being retired takes replicas until it stops
+            if machine.process:
+                return False
+            blobs = [*blobs, *machine.disk.blobs.visible]
         disks = [server.disk for server in self._staying()]
         return (
             not any(isinstance(value, Harm) for value in machine.disk.records.durable.values())
