@@ -4,6 +4,8 @@ import collections
 import os
 import subprocess
 import sys
+from concurrent.futures import ProcessPoolExecutor
+from multiprocessing import get_context
 
 import pytest
 
@@ -68,7 +70,8 @@ RECOVERIES = [
 
 
 def test_every_seed_keeps_the_promises_and_every_recovery_runs() -> None:
-    results = [simulate(seed) for seed in SEEDS]
+    with ProcessPoolExecutor(min(4, len(os.sched_getaffinity(0))), get_context("spawn")) as pool:
+        results = list(pool.map(simulate, SEEDS))
     assert {result.seed: result.failure for result in results if result.failure} == {}
     seen = sum((result.seen for result in results), collections.Counter[str]())
     assert [recovery for recovery in RECOVERIES if not seen[recovery]] == []
