@@ -1,13 +1,17 @@
 """A server enlists, and leaves, only when enough is on the disks of those that stay."""
 
 import asyncio
+from unittest import mock
 
 from splitledger.concurrency import Waits
 from splitledger.config.timing import timing
+from splitledger.protocol.budget import Budget
 from splitledger.protocol.entries import Add, Drain, Retire
-from splitledger.protocol.messages import Health, Heartbeat
+from splitledger.protocol.messages import Health, Heartbeat, Inspect
+from splitledger.protocol.state import State
 from splitledger.protocol.steps import Blob, digest
 from splitledger.trunk.membership.lifecycle import Lifecycle
+from splitledger.trunk.status import Inspection
 from tests.trunk.lone import OPENING, T0, T1, T2, T3, T4, Lone, alone, encoded, started
 
 LEASE_S = 10.0
@@ -80,3 +84,15 @@ async def test_a_server_with_steps_leaves_only_when_their_leases_are_over(server
     await living(server, has_steps=True)
     assert await stage_after(server, timing().silence_s + LEASE_S - 1) == "draining"
     assert await stage_after(server, 2) == "drained"
+
+
+@alone
+async def test_a_server_is_not_settled_until_the_log_is_on_its_own_disk(server: Lone) -> None:
+    holdings = Budget(1, 1.0, 1), lambda: 0.0, lambda: True
+    inspection = Inspection(server.archive, server.reader, *holdings, Waits())
+    server.reads(*OPENING)
+    server.hears_all_is_replicated()
+    with mock.patch.object(State, "finished", True):
+        assert not (await inspection.status(Inspect())).settled
+        await started(server.archive.keep_writing(lambda: None))
+        assert (await inspection.status(Inspect())).settled

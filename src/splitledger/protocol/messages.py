@@ -351,7 +351,7 @@ class Status(Tagged, frozen=True):
     snapshots: list[Snapshot]
     retired: list[str]
     finished: bool  # the final snapshot is complete, and replicated
-    settled: bool  # finished, and this server holds every replica and snapshot that it should
+    settled: bool  # finished, and this server has the log, and its replicas and snapshots
     held_bytes: int
     peak_held_bytes: int
     studies_by_hospital: dict[str, int]

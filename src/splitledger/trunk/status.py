@@ -39,6 +39,7 @@ class Inspection:
         if request.seen and await self._reader.contradicts(*request.seen):
             raise DeclinedError("forked")
         finished = state.finished and await self._archive.until_replicated(state.position, ANSWER_S)
+        is_written = finished and await self._archive.until_durable(state.position, ANSWER_S)
         return Status(
             position=state.position,
             replicated=(self._archive.replicated, chain_hash_at(self._archive.replicated)),
@@ -51,7 +52,7 @@ class Inspection:
             snapshots=state.snapshots,
             retired=state.retired,
             finished=finished,
-            settled=finished and self._holds_all(),
+            settled=is_written and self._holds_all(),
             held_bytes=self._budget.held_bytes,
             peak_held_bytes=self._budget.peak_bytes,
             studies_by_hospital={name: each.studies for name, each in state.accounts.items()},

@@ -94,8 +94,8 @@ class Archive:
     async def until(self, holds: Callable[[], object], timeout_s: float | None = None) -> bool:
         return await self._read.until(holds, timeout_s)
 
-    async def until_durable(self, position: int) -> None:
-        await self._stored.until(lambda: self.durable >= position)
+    async def until_durable(self, position: int, timeout_s: float | None = None) -> bool:
+        return await self._stored.until(lambda: self.durable >= position, timeout_s)
 
     @property
     def replicated(self) -> int:
