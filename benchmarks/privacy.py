@@ -97,7 +97,8 @@ def plot(rows: list[dict[str, Any]], alone: float, path: Path) -> None:
     axes.axhline(alone, color="C1", linestyle="--", label="the smallest site alone")
     for row, leak, height in zip(rows, leaks, map(max, means, smallest), strict=True):
         text = f"ε = {row['label_epsilon']:g}" if row["label_epsilon"] else "none"
-        axes.annotate(text, (leak, height), (-4, 7), textcoords="offset points", ha="right")
+        side = "right" if row["label_epsilon"] else "left"
+        axes.annotate(text, (leak, height), (0, 7), textcoords="offset points", ha=side)
     axes.set(xlabel="AUROC of the strongest attack on the gradients", ylabel="AUROC of the model")
     axes.margins(0.12)
     axes.grid(alpha=0.3)

@@ -52,6 +52,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 |---|---|---|
 | [The update rule](update-rule.md) | Muon, with look-ahead | Adam |
 | [Staleness](staleness.md) | a loose bound, and a cap on steps in flight | a tight bound; larger rounds |
+| [Many small sites](many-sites.md) | damped Muon, a centred gradient, and a common start on request | a strong secret start; a start that is half secret |
 | [Pace](pace.md) | a site that is ahead waits a little | priority in each server's queue |
 | [Synthetic studies](synthetic-studies.md) | moderately faint findings | two fainter kinds |
 | [Numerics](numerics.md) | only those savings that keep PyTorch's bits | quicker sums in another order |
@@ -62,7 +63,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 |---|---|---|
 | [Reading](reading.md) | to treat activations as patient data | trusting the U shape to hide them |
 | [Egress](egress.md) | one way out, with a sealed record | syncing every line of it, or none |
-| [Label protection](label-protection.md) | randomised response | noise on the gradient; secret heads |
+| [Label protection](label-protection.md) | randomised response, fitted by likelihood | noise on the gradient; secret heads; a second head |
 | [Leakage](leakage.md) | attack what servers really received; noise on scans | noise on activations |
 | [Hostile peers](hostile-peers.md) | weigh a gradient by its size; a share for each site | clipping at a fixed size |
 | [Signatures](signatures.md) | a hospital signs, and the log's rule checks | a check at the hospital alone; trusting the first `Join` |

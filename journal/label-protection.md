@@ -65,3 +65,20 @@ it is just above. So the recommendation depends on the job's size.
 
 The simulated runs were trained by a draft of this code, started before the attacks were written, and
 attacked by 1fc43c4's. The benchmark at 2eee30b gave the same figures for ε = 1, to every printed digit.
+
+## Fitting by likelihood
+
+0.1 stretched each answer until its mean was the true label, and used the usual loss. That is unbiased, but for
+a rare finding nearly every yes is a flip, and it pulls as hard as a true one. The likelihood of the answer
+heeds a yes only as far as the scan makes it believable (973e4c8). The answers and ε are as they were. The
+fit is a change of the logits before the loss, which is right only if each is the log odds of one finding. So a
+network's own loss, which may be a softmax, still gets stretched targets.
+
+On a tenth of the main job at ε = 2, likelihood alone gained 0.017 (seed 7).
+[Damping and centring](many-sites.md), which were meant for staleness, gained about 0.05 more. On seed 123
+and at the same staleness, ε = 2 cost the old rule 0.088, and now costs 0.032. On the whole job, eleven changes
+to rates, momentum, decay and the head all gave 0.892 to 0.894 against 0.893, and a common start 0.896.
+
+**A second head**, trained on true labels and kept at home, was tried in
+[the quick simulation](many-sites.md) and not built. On the whole job it gained nothing at ε = 2 and 0.003 at
+ε = 1. On a tenth it gained 0.014 at ε = 1, where a site still does better alone.

@@ -183,8 +183,8 @@ def test_bottoms_start_alike_only_if_the_job_says_so(is_common) -> None:
 
 def test_only_a_job_that_is_short_for_its_servers_is_warned_of() -> None:
     assert length_warning(100_000, 16) is None and length_warning(10, 3) is None
-    assert "`trunk_servers = 33`" in length_warning(100_000, 64)
-    assert length_warning(100_000, 33) is None
+    assert "`trunk_servers = 16`" in length_warning(25_000, 64)
+    assert length_warning(25_000, 16) is None
 
 
 def test_auroc_counts_ties_as_half_and_needs_both_classes() -> None:

@@ -13,7 +13,7 @@ from splitledger.config.files import Section
 Optimiser = Literal["muon", "adam", "sgd"]
 Rate = Annotated[float, Meta(ge=0, le=1)]
 
-_STEPS_A_SERVER = 3000  # with fewer, staleness costs over 0.005 AUROC: journal/many-sites.md
+_STEPS_A_SERVER = 1500  # with fewer, staleness costs accuracy: see journal/many-sites.md
 _FEWEST_SERVERS = 3  # so that one can be lost
 
 
