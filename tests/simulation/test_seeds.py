@@ -83,7 +83,9 @@ def test_some_seeds_are_as_large_as_the_main_job() -> None:
     assert "trunk-15     to hospital" in trace
 
 
-@pytest.mark.parametrize("seed", [41869, 43089, 50872, 58181, 68719, 93918, 244745, 268605])
+@pytest.mark.parametrize(
+    "seed", [41869, 43089, 50872, 58181, 68719, 93918, 244745, 268605, 359684, 444193]
+)
 def test_a_seed_that_once_failed(seed: int) -> None:
     """journal/bugs.md tells of each."""
     assert not simulate(seed).failure

@@ -350,6 +350,7 @@ class Hospital:
                     await race(self._follow(), is_made)
         except PrunedError:
             log.warning("its part of snapshot %d is lost, as that history is pruned", snapshot)
+        self._parts.note_all_kept()  # it may have been stopped halfway through a later marker
         self._is_caught_up = False
 
     async def _report_ahead(self, patience_s: float = 0.0) -> None:

@@ -44,6 +44,10 @@ class OwnParts:
         self._unkept.remove(snapshot)
         self._changed.notify()
 
+    def note_all_kept(self) -> None:
+        """Its state is that of a checkpoint on the disk again, and so has no marker that is not."""
+        self._unkept.clear()
+
     async def keep_filing(self) -> None:
         state = self._store.state
         while True:
