@@ -170,6 +170,17 @@ def test_a_step_whose_outcome_it_will_not_hear_is_not_called_refused(tmp_path: P
     assert told(tmp_path) == ["0 submitted"]
 
 
+def test_a_history_that_will_lack_an_outcome_says_so(tmp_path: Path, caplog) -> None:
+    async def live() -> None:
+        async with started(tmp_path) as history:
+            history.submitted(step(0))
+        async with started(tmp_path, cursor=StepId(A, 1, 1)):
+            pass
+
+    asyncio.run(live())
+    assert "its history is older than its state" in caplog.text
+
+
 def test_an_outcome_and_the_next_submission_share_one_sync(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import errno
 import os
+import threading
 import time
 from pathlib import Path
 from unittest import mock
@@ -12,7 +13,7 @@ import psutil
 import pytest
 
 from splitledger.protocol.steps import Blob, digest
-from splitledger.storage.blobs import BlobFiles, blob_folder
+from splitledger.storage.blobs import BlobFiles, BlobStore, blob_folder
 from splitledger.storage.files import make_folder
 from splitledger.storage.slots import HEADER_BYTES, MOST_FREE_SLOTS, slot_paths
 from tests.contracts.benches import RealBench, on_real
@@ -172,6 +173,39 @@ async def test_a_slot_that_cannot_be_read_holds_up_no_start_and_is_not_given_up(
             break
         await asyncio.sleep(0.01)
     assert (await blobs.read(OLD), blobs.holds(OLD)) == (OLD_DATA, True)
+
+
+@on_real
+async def test_slots_that_come_back_are_all_found_and_none_is_waited_for(bench: RealBench) -> None:
+    blobs, pread, mended = bench.blobs(), os.pread, threading.Event()
+    await blobs.write(OLD, OLD_DATA)
+    await blobs.write(NEW, NEW_DATA)
+    absent, _ = gradient(2)
+
+    def slow_to_mend(*arguments: int) -> bytes:
+        if threading.current_thread() is threading.main_thread():
+            raise OSError(errno.EIO, "I/O")
+        mended.wait(10)
+        return pread(*arguments)
+
+    with mock.patch("os.pread", slow_to_mend):
+        files = BlobFiles(bench.folder)
+        blobs = BlobStore(files)
+        assert (await blobs.read(absent), blobs.held()) == (None, [])
+        mended.set()
+        files.close()  # which waits for both
+    assert await blobs.read(absent) is None
+    assert blobs.holds(OLD) and blobs.holds(NEW)
+
+
+@on_real
+async def test_an_error_in_a_slot_names_its_file(bench: RealBench) -> None:
+    failure = OSError(errno.EIO, "I/O")
+    with (
+        mock.patch("os.fdatasync", side_effect=failure),
+        pytest.raises(OSError, match=r"\.0\.slot"),
+    ):
+        await bench.blobs().write(OLD, OLD_DATA)
 
 
 @on_real

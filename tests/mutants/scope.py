@@ -30,6 +30,11 @@ SCOPES = {
     "protocol/state.py": Scope(RULES),
     "ledger/client.py": Scope(["tests/ledger/test_fence.py"], only=("follow", "fence")),
     "ledger/member/rules.py": Scope(["tests/ledger/test_rules.py"]),
+    "trunk/aggregation/aggregator.py": Scope(SERVER, only=("_close_from", "_close")),
+    "trunk/aggregation/snapshots.py": Scope(SERVER),
+    "trunk/aggregation/versions.py": Scope(
+        SERVER, only=("_until_offered", "_checkable", "served_at", "_remake")
+    ),
     "trunk/log/archive.py": Scope(SERVER),
     "trunk/log/high_water_mark.py": Scope(SERVER),
     "trunk/log/feeds.py": Scope(SERVER),

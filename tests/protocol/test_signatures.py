@@ -4,6 +4,7 @@ import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding
 from msgspec.structs import replace
 
@@ -105,9 +106,11 @@ def test_no_server_serves_a_run_that_was_begun_under_another_authority(authority
         Begin("job", "numerics", authority=authority).require(honest(Begin("job", "numerics")))
 
 
-def test_a_certificate_with_another_kind_of_key_vouches_for_nothing() -> None:
+@pytest.mark.parametrize("kind", [Ed25519PrivateKey, X25519PrivateKey])
+def test_a_certificate_with_another_kind_of_key_vouches_for_nothing(kind: type) -> None:
+    """The second cannot verify at all, and an error here would stop every reader of the log."""
     true = x509.load_der_x509_certificate(certificate_of(C))
-    key, day = Ed25519PrivateKey.generate().public_key(), true.not_valid_before_utc
+    key, day = kind.generate().public_key(), true.not_valid_before_utc
     draft = x509.CertificateBuilder(true.issuer, true.subject, key, 1, day, day)
     certificate = draft.sign(key_of("edge"), hashes.SHA256()).public_bytes(Encoding.DER)
     assert not vouches_for(C, replace(voucher_of(C), certificate=certificate), None)

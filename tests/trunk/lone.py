@@ -142,6 +142,13 @@ async def started(work: Coroutine[Any, Any, Any], after_s: float = 0.2) -> async
     return task
 
 
+async def lets_others_run(work: Awaitable[None]) -> bool:
+    """Work that does not would silence its server, which would then be taken for dead."""
+    asyncio.get_running_loop().call_soon(other := mock.Mock())
+    await work
+    return other.called
+
+
 def alone(test: Callable[[Lone], Awaitable[None]]) -> Callable[[], None]:
     def run() -> None:
         async def story() -> None:

@@ -11,6 +11,7 @@ from splitledger.concurrency import now_s
 from splitledger.config.job import Job
 from splitledger.config.timing import (
     FLUSH_S,
+    INTRODUCE_EVERY_S,
     KEEPALIVE_S,
     NO_NEWS_S,
     QUIET_LOG_S,
@@ -25,6 +26,7 @@ from splitledger.protocol.entries import (
     Add,
     Admit,
     Drain,
+    Enlist,
     Leave,
     Mark,
     Move,
@@ -34,9 +36,11 @@ from splitledger.protocol.entries import (
 )
 from splitledger.protocol.messages import (
     AskHighWaterMark,
+    Done,
     FetchLog,
     Follow,
     Health,
+    Introduce,
     Located,
     Log,
     Report,
@@ -66,6 +70,7 @@ from tests.trunk.lone import (
     alone,
     chain_hash_of,
     encoded,
+    lets_others_run,
     started,
 )
 
@@ -120,6 +125,12 @@ async def test_a_scrub_reads_the_first_and_the_last_record_of_every_table(server
             pytest.raises(DamagedError),
         ):
             await server.archive.scrub()
+
+
+@alone
+async def test_a_scrub_of_a_long_log_lets_the_server_do_its_other_work(server: Lone) -> None:
+    server.archive.extend([NO_OP] * 250)
+    assert await lets_others_run(server.archive.scrub())
 
 
 @alone
@@ -418,6 +429,30 @@ async def test_an_order_to_retire_lasts_while_its_operator_is_there_and_the_ledg
     await server.follows_the_ledger()
     await asyncio.sleep(1)
     assert (order.result(), retiring()) == (None, ())
+
+
+@alone
+async def test_a_server_introduces_itself_only_if_it_was_added_counts_and_has_lost_the_ledger(
+    server: Lone,
+) -> None:
+    async def introductions() -> list[object]:
+        new.others[T1].asked.clear()
+        await asyncio.sleep(INTRODUCE_EVERY_S)
+        return new.others[T1].asked
+
+    new = Lone(server.process, "trunk-5")
+    new.others[T0].is_down, new.others[T1].receive = True, mock.AsyncMock()
+    for each in server, new:
+        await started(marks_of(each).keep_introducing())
+        each.reads(*OPENING, Add("trunk-5", "there:1"))
+    await asyncio.sleep(INTRODUCE_EVERY_S / 2)
+    assert await introductions() == []
+    new.reads(Enlist("trunk-5"))
+    assert await introductions() == [Introduce({"trunk-5": "there:1"})]
+    new.others[T1].receive.assert_awaited_once_with(Done)
+    new.ledger.entries += encoded(Add("trunk-5", "there:1"), Enlist("trunk-5"))
+    await new.follows_the_ledger()
+    assert await introductions() == [] and not server.others[T1].asked
 
 
 @alone

@@ -66,3 +66,17 @@ async def test_a_save_and_its_seal_are_handed_in_until_they_are_read(server: Lon
         *["trunk.proposed"] * 3,
         "trunk.decided",
     ]
+
+
+@alone
+async def test_a_drill_strikes_only_once_the_proposal_has_had_its_turn_to_leave(
+    server: Lone,
+) -> None:
+    """Or the drills of a step in doubt would pass without ever having made one."""
+    happened: list[str] = []
+    soon = asyncio.get_running_loop().call_soon
+    proposals = opened(server, mock.Mock(side_effect=lambda _: soon(happened.append, "left")), 0)
+    with mock.patch.object(points, "observers", [happened.append]):
+        proposals.save(Lease(step(0), now_s() + 10), prepare(step(0)))
+        await asyncio.sleep(0.01)
+    assert happened == ["left", "trunk.proposed"]

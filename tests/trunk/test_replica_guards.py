@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from splitledger.concurrency import Waits, now_s
 from splitledger.config.job import Job
-from splitledger.config.timing import ABSENT_S, RETRY_S, SCRUB_S, SLOW_S
+from splitledger.config.timing import ABSENT_S, RETRY_S, SCRUB_S, SLOW_S, SUSPECT_S
 from splitledger.protocol.entries import (
     TRUNK,
     Drain,
@@ -29,7 +29,7 @@ from splitledger.trunk.replicas.repair import Repair
 from tests.protocol.scripts import DIGEST, A, B, prepare, sealed, step
 from tests.signing import honest
 from tests.simulation.disk import Harm
-from tests.trunk.lone import JOB, OPENING, T0, T1, T2, T3, T4, Lone, alone, started
+from tests.trunk.lone import JOB, OPENING, T0, T1, T2, T3, T4, Lone, alone, lets_others_run, started
 
 DATA = b"some numbers"
 
@@ -121,6 +121,37 @@ async def test_a_slow_disk_is_waited_for_only_if_it_is_needed(server: Lone) -> N
     server.disk.failing = 1
     assert await kept_in_s(2, T2, T1) == 5
     assert list(server.others[T2].blobs) == [gradient(2)] and not server.others[T3].asked
+
+
+@alone
+async def test_a_sound_disk_is_waited_for_in_full_beside_a_suspected_one(server: Lone) -> None:
+    server.peers.suspect(T4, "it was slow")
+    for name, times in (T1, 1.2), (T2, 5), (T3, 0.5), (T4, 5):
+        server.others[name].delay_s = times * SLOW_S
+    await server.replicas.keep_for_good(SUM, DATA)
+    assert server.holders(SUM) == [T0, T1, T3]
+
+
+@alone
+async def test_a_brief_wait_renews_no_suspicion_so_a_third_replica_is_made_again(
+    server: Lone,
+) -> None:
+    server.hears_of(T0, T1, T2)
+    server.peers.suspect(T2, "it was slow")
+    server.others[T2].delay_s = SLOW_S / 2
+    for holders in [T0, T1], [T0, T1, T2]:
+        await asyncio.sleep(0.6 * SUSPECT_S)
+        await server.replicas.keep_for_good(SUM, DATA)
+        assert server.holders(SUM) == holders
+
+
+@alone
+async def test_a_large_blob_is_given_the_time_to_reach_its_third_disk(server: Lone) -> None:
+    large = bytes(24 << 20)
+    server.hears_of(T0, T1, T2)
+    server.others[T2].delay_s = 2 * SLOW_S
+    await server.replicas.keep_for_good(blob := replace(SUM, digest=digest(large)), large)
+    assert server.holders(blob) == [T0, T1, T2]
 
 
 @alone
@@ -249,6 +280,14 @@ async def test_damage_to_what_the_log_does_not_name_keeps_no_server_unsettled(se
 async def test_a_server_is_not_settled_before_its_first_scrub(server: Lone) -> None:
     server.archive.scrub = lambda: asyncio.sleep(10)
     assert not (await repairing(server)).settled
+
+
+@alone
+async def test_a_look_through_many_rounds_lets_the_server_do_its_other_work(server: Lone) -> None:
+    server.reads(*OPENING)
+    close_rounds(server, 101)
+    repair = Repair(server.archive, server.peers, *[mock.Mock()] * 4)
+    assert await lets_others_run(repair._find_duties())
 
 
 @alone

@@ -1,0 +1,224 @@
+"""What a server proposes as a round or a part, and which weights it will serve."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Iterator
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from splitledger.concurrency import Waits
+from splitledger.errors import FatalError
+from splitledger.protocol import points
+from splitledger.protocol.entries import TRUNK, Mark, Part, Round
+from splitledger.protocol.messages import Version
+from splitledger.protocol.ports import DeclinedError
+from splitledger.protocol.rounds import CHECKPOINT_ROUNDS, round_facts
+from splitledger.protocol.steps import Blob, digest
+from splitledger.trunk.aggregation.aggregator import Aggregator
+from splitledger.trunk.aggregation.snapshots import Snapshots
+from splitledger.trunk.aggregation.versions import Served, Versions
+from tests.protocol.scripts import DIGEST, save, step
+from tests.simulation.model import Overflows, TrunkHashes
+from tests.trunk.lone import OPENING, T0, T1, T2, T3, T4, Lone, alone, encoded, started
+
+MODEL = TrunkHashes(Overflows())
+TOTAL = b"a sum"
+INITIAL = MODEL.initial_state()
+
+
+def versions_of(server: Lone) -> Versions:
+    async def run(function: Callable[..., object], *args: object) -> object:
+        await asyncio.sleep(0.001)
+        return function(*args)
+
+    parts = server.archive, server.peers, server.replicas, server.network
+    return Versions(MODEL, *parts, mock.Mock(run=run), Waits())
+
+
+def snapshots_of(server: Lone) -> Snapshots:
+    versions = versions_of(server)
+    return Snapshots(server.archive, server.reader, server.replicas, versions, server.parts)
+
+
+def another_closes(server: Lone, before: bytes, served_digest: bytes | None = None) -> bytes:
+    """A round of one step, whose sum trunk-1 holds. Returns the state that it makes."""
+    version = server.state.version + 1
+    server.reads(save(step(version - 1)))
+    facts = round_facts(version, server.state.unapplied, server.state.staleness_steps)
+    after = MODEL.advance(before, TOTAL, facts)
+    served_digest = served_digest or digest(MODEL.served(after))
+    server.reads(entry := Round(version, version, T1, digest(TOTAL), served_digest, None))
+    server.others[T1].blobs[entry.sum_blob] = TOTAL
+    return after
+
+
+@contextlib.contextmanager
+def noting_points() -> Iterator[list[str]]:
+    reached: list[str] = []
+    with mock.patch.object(points, "observers", [reached.append]):
+        yield reached
+
+
+# Rounds.
+
+
+async def closing(server: Lone, steps: int) -> mock.Mock:
+    """Rounds of one step each. Returns the aggregator's `Versions`, to show what it was given."""
+    server.ledger.entries += encoded(*(save(step(at), private_version=at) for at in range(steps)))
+    await server.follows_the_ledger()
+    versions = mock.Mock(wraps=versions_of(server), weights_bytes=1)
+    sums = mock.Mock(total=mock.AsyncMock(return_value=TOTAL))
+    parts = server.archive, server.reader, server.peers, server.replicas
+    server.closing = asyncio.create_task(Aggregator(1, *parts, versions, sums).run())
+    return versions
+
+
+@alone
+async def test_a_round_is_proposed_only_once_its_sum_and_checkpoint_are_on_two_disks(
+    server: Lone,
+) -> None:
+    keep, held_up = server.replicas.keep_for_good, {"sum", "state"}
+
+    async def keep_late(blob: Blob, data: bytes) -> None:
+        while blob.kind in held_up:
+            await asyncio.sleep(0.1)
+        await keep(blob, data)
+
+    server.replicas.keep_for_good = keep_late
+    versions = await closing(server, CHECKPOINT_ROUNDS)
+    for kind, version in ("sum", 0), ("state", CHECKPOINT_ROUNDS - 1):
+        await asyncio.sleep(3)
+        assert server.state.version == version
+        held_up.remove(kind)
+    await asyncio.sleep(3)
+    entry = server.state.newest
+    assert server.archive.closed(1).round.state_blob is None
+    assert len(server.holders(entry.sum_blob)) == len(server.holders(entry.state_blob)) == 3
+    versions.state_at.assert_called_once_with(0)  # each round was built on the one before
+
+
+@alone
+async def test_a_round_is_offered_proposed_until_it_lands_and_remembered(server: Lone) -> None:
+    with noting_points() as reached:
+        versions = await closing(server, 1)
+        server.ledger.is_down = True
+        await asyncio.sleep(3)
+        server.ledger.is_down = False
+        await asyncio.sleep(3)
+    assert reached == ["trunk.round-summed", "trunk.round-recorded", "trunk.round-proposed"]
+    after = MODEL.advance(INITIAL, TOTAL, server.archive.closed(1).facts)
+    versions.offer.assert_called_once_with(Version(1, (T1, T2, T3, T4)), MODEL.served(after))
+    versions.remember.assert_called_once_with(1, after)
+
+
+@alone
+async def test_a_state_whose_round_has_lost_is_neither_remembered_nor_built_on(
+    server: Lone,
+) -> None:
+    async def lose(entry: Round, **_: object) -> None:
+        await asyncio.sleep(0.01)
+        server.reads(replace(entry, aggregator=T1, sum_digest=DIGEST))
+
+    versions = await closing(server, 2)
+    server.reader.propose = mock.AsyncMock(side_effect=lose)
+    await asyncio.sleep(0.5)
+    assert server.state.version == 1 and not versions.remember.called
+    assert [call.args[0].version for call in server.reader.propose.await_args_list] == [1]
+
+
+# Versions.
+
+
+@alone
+async def test_only_the_newest_offer_that_the_log_vouches_for_is_served(server: Lone) -> None:
+    server.reads(*OPENING)
+    versions = versions_of(server)
+    first = MODEL.served(state := another_closes(server, INITIAL))
+    second = MODEL.served(state := another_closes(server, state))
+    versions.offer(Version(1), first)
+    versions.offer(Version(2), second)
+    versions.newest = await versions._until_offered()
+    assert versions.newest == Served(2, 2, second)
+    third = MODEL.served(another_closes(server, state))
+    taking = await started(versions._until_offered())
+    for version, weights in (2, second), (3, b"other weights"), (4, third):
+        versions.offer(Version(version), weights)
+        await asyncio.sleep(0.1)
+        assert not taking.done()
+    versions.offer(Version(3), third)
+    assert await taking == Served(3, 3, third)
+
+
+@alone
+async def test_an_old_version_is_made_again_unless_it_is_pruned(server: Lone) -> None:
+    server.reads(*OPENING)
+    versions = versions_of(server)
+    first = another_closes(server, INITIAL)
+    versions.newest = Served(2, 2, MODEL.served(another_closes(server, first)))
+    assert await versions.served_at(2) is versions.newest
+    assert await versions.served_at(0) == Served(0, 0, MODEL.served(INITIAL))
+    server.state.pruned = 1
+    assert await versions.served_at(1) == Served(1, 1, MODEL.served(first))
+    with pytest.raises(DeclinedError, match="pruned"):
+        await versions.served_at(0)
+
+
+@alone
+async def test_a_server_that_computes_another_version_than_the_log_has_stops(server: Lone) -> None:
+    server.reads(*OPENING)
+    another_closes(server, INITIAL, served_digest=DIGEST)
+    with pytest.raises(FatalError, match="computes version 1 of the trunk differently"):
+        await versions_of(server).served_at(1)
+
+
+# Snapshots.
+
+
+@alone
+async def test_a_part_is_proposed_only_once_its_marker_and_its_trunk_are_replicated(
+    server: Lone,
+) -> None:
+    server.ledger.entries += encoded(Mark(0))
+    await server.follows_the_ledger()
+    [snapshot] = server.state.snapshots
+    with noting_points() as reached:
+        await started(snapshots_of(server).keep_filing(), 3)
+        assert not snapshot.trunk_blob and not reached
+        for name in T1, T2, T3, T4:
+            server.others[name].is_down = True
+        server.hears_all_is_replicated()
+        await asyncio.sleep(3)
+        assert not snapshot.trunk_blob and not reached
+        server.others[T1].is_down, server.ledger.is_down = False, True
+        await asyncio.sleep(3)
+        server.ledger.is_down = False
+        await asyncio.sleep(3)
+    assert reached == ["trunk.part-recorded"]
+    assert snapshot.trunk_blob == Blob("state", "0", digest(INITIAL))
+    assert server.holders(snapshot.trunk_blob) == [T0, T1]
+    await server.reader.propose(Mark(1))
+    server.hears_all_is_replicated()
+    await asyncio.sleep(3)
+    assert server.state.snapshots[1].trunk_blob
+
+
+@alone
+async def test_a_part_is_held_only_once_the_trunk_that_was_filed_is_on_the_disk(
+    server: Lone,
+) -> None:
+    trunks = b"here", b"elsewhere", INITIAL, b"what it does not compute"
+    server.reads(*OPENING, *(Mark(number) for number in range(4)))
+    await server.parts.write(0, b"here")
+    await server.parts.write(1, b"spoilt")
+    server.others[T1].blobs[Blob("state", "0", digest(b"elsewhere"))] = b"elsewhere"
+    snapshots = snapshots_of(server)
+    holding = await started(snapshots.keep_holding())
+    for number, trunk in enumerate(trunks):
+        assert snapshots.held == number
+        server.reads(Part(number, TRUNK, 0, digest(trunk)))
+        await asyncio.sleep(1)
+    assert [await server.parts.read(number) for number in range(4)] == [*trunks[:3], None]
+    with pytest.raises(FatalError, match="trunk of snapshot 3 differently"):
+        holding.result()
