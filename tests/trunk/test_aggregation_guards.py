@@ -64,14 +64,14 @@ def noting_points() -> Iterator[list[str]]:
 # Rounds.
 
 
-async def closing(server: Lone, steps: int) -> mock.Mock:
-    """Rounds of one step each. Returns the aggregator's `Versions`, to show what it was given."""
+async def closing(server: Lone, steps: int, round_steps: int = 1) -> mock.Mock:
+    """Returns the aggregator's `Versions`, to show what it was given."""
     server.ledger.entries += encoded(*(save(step(at), private_version=at) for at in range(steps)))
     await server.follows_the_ledger()
     versions = mock.Mock(wraps=versions_of(server), weights_bytes=1)
     sums = mock.Mock(total=mock.AsyncMock(return_value=TOTAL))
     parts = server.archive, server.reader, server.peers, server.replicas
-    server.closing = asyncio.create_task(Aggregator(1, *parts, versions, sums).run())
+    server.closing = asyncio.create_task(Aggregator(round_steps, *parts, versions, sums).run())
     return versions
 
 
@@ -111,6 +111,16 @@ async def test_a_round_is_offered_proposed_until_it_lands_and_remembered(server:
     after = MODEL.advance(INITIAL, TOTAL, server.archive.closed(1).facts)
     versions.offer.assert_called_once_with(Version(1, (T1, T2, T3, T4)), MODEL.served(after))
     versions.remember.assert_called_once_with(1, after)
+
+
+@alone
+async def test_a_round_grows_only_while_the_one_before_is_being_computed(server: Lone) -> None:
+    server.replicas.keep_for_good = lambda *_: asyncio.sleep(1)
+    await closing(server, 0, round_steps=2)
+    for at, pause_s in enumerate([0.1, 0.1, 0.1, 0.1, 5, 0.1, 5]):
+        await server.reader.propose(save(step(at), private_version=at))
+        await asyncio.sleep(pause_s)
+    assert [server.archive.closed(version).round.steps for version in (1, 2, 3)] == [2, 5, 7]
 
 
 @alone
