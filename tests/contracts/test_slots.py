@@ -167,12 +167,13 @@ async def test_a_slot_that_cannot_be_read_holds_up_no_start_and_is_not_given_up(
         for _ in range(3):
             await blobs.write(NEW, NEW_DATA)
             assert (await blobs.read(NEW), await blobs.read(OLD)) == (NEW_DATA, None)
-            assert not blobs.holds(OLD)
+            assert not blobs.holds(OLD) and blobs.may_hold_more()
     for _ in range(3000):
         if await blobs.read(OLD):
             break
         await asyncio.sleep(0.01)
     assert (await blobs.read(OLD), blobs.holds(OLD)) == (OLD_DATA, True)
+    assert not blobs.may_hold_more()
 
 
 @on_real

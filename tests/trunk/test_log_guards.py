@@ -168,13 +168,37 @@ async def test_a_heartbeat_replicates_only_the_same_log_and_takes_nothing_back(
     archive = server.archive
     server.reads(*OPENING)
     for position in 1, 3:
+        (misled := server.reopened()).extend(encoded(*OPENING))
         with pytest.raises(FatalError, match="different logs"):
-            archive.note_replicated(T1, position, DIGEST)
+            misled.note_replicated(T1, position, DIGEST)
+        assert misled.replicated == 0
     server.hears_all_is_replicated()
     archive.note_replicated(T1, 1, archive.chain_hash_at(1))
     assert archive.replicated == 3
     archive.note_replicated(T1, 9, DIGEST)
     assert archive.replicated == 3
+
+
+@alone
+async def test_a_heartbeat_from_further_on_vouches_for_no_dropped_seal(server: Lone) -> None:
+    archive, surviving = server.archive, [*encoded(*OPENING), NO_OP, NO_OP]
+    server.reads(*OPENING, save(step(0)))
+    archive.note_replicated(T1, 5, chain_hash_of(surviving))
+    assert archive.replicated == 0
+    with pytest.raises(FatalError, match="different logs"):
+        archive.extend(surviving[4:])
+    assert archive.replicated == 0
+
+
+@alone
+async def test_a_server_that_is_always_behind_the_heartbeats_still_follows(server: Lone) -> None:
+    archive, waiting = server.archive, await started(server.archive.until_replicated(2))
+    for said in range(2, 20):
+        archive.note_replicated(T1, said, chain_hash_of([NO_OP] * said))
+        archive.extend([NO_OP])
+        assert said - 3 < archive.replicated < said
+    archive.extend([NO_OP])
+    assert archive.replicated == 19 and await waiting
 
 
 # The coordinator's count of disks.
@@ -204,10 +228,20 @@ async def test_the_log_is_replicated_as_far_as_two_servers_that_count_have_it(se
         (T2, 0, 2),  # has lost its disk
         (T3, 1, 2),
         (T3, 3, 3),
-        (T1, 7, 6),
-        (T3, 7, 6),  # more than the coordinator has read
+        (T1, 7, 3),
+        (T3, 7, 3),  # more than the coordinator has read, and so can check
     ]:
         assert replicated_after(coordinator, name, log[:durable]) == replicated
+    server.archive.extend(log[6:])
+    assert replicated_after(coordinator, T0, log[:6]) == 7
+
+
+@alone
+async def test_longer_logs_vouch_for_no_seal_that_only_the_coordinator_has(server: Lone) -> None:
+    coordinator = coordinator_of(server, log := encoded(*OPENING, save(step(0))))
+    surviving = [*log[:3], NO_OP, NO_OP]
+    for name, its in (T0, log), (T1, surviving), (T2, surviving):
+        assert replicated_after(coordinator, name, its) == 0
 
 
 @alone

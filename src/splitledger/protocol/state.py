@@ -274,6 +274,11 @@ class State(msgspec.Struct):
 
     # Rounds.
 
+    def unsummed(self) -> dict[Save, None]:
+        """The steps that are in no round yet. One that is prepared may be sealed at any time."""
+        prepared = (save for of in self.accounts.values() for save in of.prepared.values())
+        return dict.fromkeys([*prepared, *(saved.save for saved in self.unapplied)])
+
     def _close_round(self, entry: Round) -> list[Fact]:
         """A retired server may have added up steps that the ledger has since dropped."""
         if entry.version != self.version + 1 or entry.aggregator in self.retired:

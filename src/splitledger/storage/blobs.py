@@ -53,6 +53,9 @@ class Medium(Protocol):
     def found_late(self) -> Iterable[Blob]:
         """Those that were too, but have only now been made out. It looks again for any others."""
 
+    def has_unread(self) -> bool:
+        """Whether there may be such others."""
+
     async def read(self, blob: Blob) -> tuple[bytes, bytes]:
         """What is there, and its digest, which takes too long to make on the event loop."""
 
@@ -79,6 +82,9 @@ class BlobStore:
 
     def doubts(self, blob: Blob) -> bool:
         return not self._is_whole.get(blob, True)
+
+    def may_hold_more(self) -> bool:
+        return self._medium.has_unread()
 
     async def read(self, blob: Blob) -> bytes | None:
         if not self.holds(blob):
@@ -133,6 +139,9 @@ class BlobFiles:
 
     def found_late(self) -> Iterable[Blob]:
         return self._slots.found_late()
+
+    def has_unread(self) -> bool:
+        return self._slots.has_unread()
 
     async def read(self, blob: Blob) -> tuple[bytes, bytes]:
         if blob.kind == "gradient":

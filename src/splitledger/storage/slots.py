@@ -100,6 +100,9 @@ class Slots:
                 found += self._take_stock(path, self._unread.pop(path).result)
         return found
 
+    def has_unread(self) -> bool:
+        return bool(self._unread)
+
     async def read(self, blob: Blob) -> tuple[bytes, bytes]:
         if blob not in self._filled:
             raise FileNotFoundError(f"gradient {blob.label} is in no slot")

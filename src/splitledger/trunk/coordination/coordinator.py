@@ -31,7 +31,7 @@ from splitledger.protocol.ports import LinkError, Network
 from splitledger.protocol.scheduler import Scheduler
 from splitledger.trunk.coordination.attachment import Attachment
 from splitledger.trunk.coordination.attendance import Attendance
-from splitledger.trunk.log.archive import Archive
+from splitledger.trunk.log.archive import Agreement, Archive
 from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.membership.peers import stop_if_retired
 
@@ -56,6 +56,7 @@ class Coordinator:
         self._scheduler = Scheduler(state.in_flight, state.staleness_steps)
         self._posts: dict[str, Callable[[Heartbeat | Credits], None]] = {}
         self._heard: dict[str, Report] = {}  # the last from each live server
+        self._on_disk: dict[str, Agreement] = {}  # how much of this log each of them has
         self._silences: collections.Counter[str] = collections.Counter()  # in looks
         self._committing_since_s = math.inf
         self._entries: dict[Save | Seal, None] = {}
@@ -116,8 +117,10 @@ class Coordinator:
     def _take(self, server: str, report: Report) -> None:
         if server in self._state.retired:  # its log may be another
             raise LinkError("it has left the run")
+        if server not in self._heard or report.health.durable < self._on_disk[server].position:
+            self._on_disk[server] = Agreement(self._archive)
         if report.health.durable > self._replicated or server not in self._heard:
-            self._archive.require_same_log(server, report.health.durable, report.chain_hash)
+            self._on_disk[server].hear(server, report.health.durable, report.chain_hash)
         if server not in self._heard and server != self._name:
             log.info("%s is live", server)
         self._heard[server], self._silences[server] = report, 0
@@ -136,7 +139,7 @@ class Coordinator:
         self._scheduler.forget(server)
 
     def _post(self, server: str, message: Heartbeat | Credits) -> None:
-        """A retired server may have read other entries, and would take those for replicated."""
+        """A retired server is not to think itself in touch."""
         try:
             if server not in self._state.retired and (post := self._posts.get(server)):
                 post(message)
@@ -226,6 +229,8 @@ class Coordinator:
 
     def _note_durable(self) -> None:
         """The log is replicated as far as two servers have it, or one if the run has no other."""
-        heard = map(self._heard.get, self._state.roster.at("serving", "draining"))
-        durable = (each.health.durable if each else 0 for each in heard)
-        self._replicated = max(self._replicated, min([self._state.position, *sorted(durable)[-2:]]))
+        durable = dict.fromkeys(self._state.roster.at("serving", "draining"), 0)
+        for server in filter(self._heard.__contains__, durable):
+            self._on_disk[server].check()
+            durable[server] = self._on_disk[server].position
+        self._replicated = max(self._replicated, min(sorted(durable.values())[-2:], default=0))

@@ -6,6 +6,9 @@ Only then may a hospital hear of it, or anything be deleted because of it. So a 
 cannot trust its own disk learns from the servers how far the log had come (`high_water_mark.py`),
 even if one of them has lost its disk too.
 
+A server may hold entries that the ledger has since dropped, and cannot tell. So another's word
+about a position counts only once this log has the same chain hash there: see `Agreement`.
+
 Beside the log are two indexes: the rounds, and each hospital's *feed* of the facts that concern it.
 They would touch a page for each hospital in each write, so they go to disk only with a checkpoint
 of the state. A restart reads the log on from there, which makes the rest of them again.
@@ -64,7 +67,7 @@ class Archive:
         self.syncs_at_once = True  # see `protocol/duties.py`
         self._read = Signal()  # more of the log
         self._stored = Signal()  # more of it, here or on two disks
-        self._replicated = 0
+        self._replicated = Agreement(self)
         self.news_at: dict[str, int] = {}  # where each feed has last grown, since the start
         self._run = run
         self._records = records
@@ -90,6 +93,8 @@ class Archive:
                 self._index(fact)
             self._recent["log", state.position] = encode(Logged(state.chain_hash, entry))
         self._read.notify()
+        if self._replicated.check():
+            self._stored.notify()
 
     async def until(self, holds: Callable[[], object], timeout_s: float | None = None) -> bool:
         return await self._read.until(holds, timeout_s)
@@ -99,23 +104,15 @@ class Archive:
 
     @property
     def replicated(self) -> int:
-        return min(self._replicated, self.state.position)
+        return self._replicated.position
 
     async def until_replicated(self, position: int, timeout_s: float | None = None) -> bool:
         return await self._stored.until(lambda: self.replicated >= position, timeout_s)
 
     def note_replicated(self, coordinator: str, position: int, chain_hash: bytes) -> None:
-        if position > self._replicated:
-            self.require_same_log(coordinator, position, chain_hash)
-            self._replicated = position
+        if position > self.replicated:
+            self._replicated.hear(coordinator, position, chain_hash)
             self._stored.notify()
-
-    def require_same_log(self, server: str, position: int, chain_hash: bytes) -> None:
-        if position <= self.state.position and chain_hash != self.chain_hash_at(position):
-            raise FatalError(
-                f"{server} and this server have read different logs at position {position}. "
-                "More disks were lost than the ledger can survive: start a new run from a snapshot."
-            )
 
     def _index(self, fact: Fact) -> None:
         if isinstance(fact, Closed):
@@ -202,3 +199,31 @@ class Archive:
         if value is None:
             raise DamagedError(f"record {key} of {table} is missing")
         return value
+
+
+class Agreement:
+    """How far what others have said of their log is known to be true of this one."""
+
+    def __init__(self, archive: Archive) -> None:
+        self.position = 0
+        self._archive = archive
+        self._ahead: list[tuple[int, bytes, str]] = []  # what this log has yet to reach
+
+    def hear(self, server: str, position: int, chain_hash: bytes) -> None:
+        # The first stays, or a server that is always a little behind would never reach any.
+        self._ahead[1:] = [(position, chain_hash, server)]
+        self.check()
+
+    def check(self) -> bool:
+        """Returns whether the log has reached anything that was said."""
+        reached = [said for said in self._ahead if said[0] <= self._archive.state.position]
+        for position, chain_hash, server in reached:
+            if chain_hash != self._archive.chain_hash_at(position):
+                raise FatalError(
+                    f"{server} and this server have read different logs at position {position}. "
+                    "If one has come back with a disk that had been lost, give it an empty one. "
+                    "Otherwise too many disks were lost: start a new run from a snapshot."
+                )
+            self.position = max(self.position, position)
+        self._ahead = [said for said in self._ahead if said not in reached]
+        return bool(reached)

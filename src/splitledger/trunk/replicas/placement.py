@@ -8,7 +8,7 @@ enough only if the run has no other server.
 import asyncio
 import contextlib
 from asyncio import FIRST_COMPLETED
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from splitledger.concurrency import Waits, stop
@@ -54,10 +54,10 @@ class Replicas:
                     return
                 await asyncio.sleep(RETRY_S)
 
-    async def hand_over(self, blob: Blob) -> None:
+    async def hand_over(self, blob: Blob, may_be_here: Callable[[], bool] = lambda: False) -> None:
         """Returns once a blob of this server, which is draining, is on servers that stay."""
         peers = self._peers
-        while self._blobs.holds(blob) or self._blobs.doubts(blob):
+        while self._blobs.holds(blob) or self._blobs.doubts(blob) or may_be_here():
             if data := await self._blobs.read(blob) or await self.fetch(blob):
                 keepers = peers.keepers(peers.name if blob.kind == "gradient" else int(blob.label))
                 wanted = min(REPLICAS, sum(not peers.is_absent(server) for server in keepers))

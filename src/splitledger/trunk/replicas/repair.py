@@ -15,7 +15,6 @@ from typing import NamedTuple
 
 from splitledger.concurrency import Waits, race
 from splitledger.config.timing import REPAIR_S, SCRUB_S
-from splitledger.protocol.entries import Save
 from splitledger.protocol.ports import Blobs, Parts
 from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.steps import Blob, digest
@@ -119,19 +118,14 @@ class Repair:
     async def _refill_steps(self) -> None:
         """Most gradients are in a round within a second. This is for those that linger."""
         while True:
-            earlier = self._unsummed()
+            earlier = self._state.unsummed()
             await asyncio.sleep(4 * REPAIR_S)
-            for save in [save for save in self._unsummed() if save in earlier]:
+            for save in [save for save in self._state.unsummed() if save in earlier]:
                 servers = dict.fromkeys([*save.shard, *self._peers.ring(save.step.batch)])
                 holders = [server for server in servers if self._peers.is_live(server)]
                 holders = [server for server in holders if not self._peers.is_draining(server)]
-                if self._peers.name in holders[:REPLICAS] and save in self._unsummed():
+                if self._peers.name in holders[:REPLICAS] and save in self._state.unsummed():
                     await self._refill(save.blob, save.shard)
-
-    def _unsummed(self) -> dict[Save, None]:
-        """The steps that are in no round yet. One that is prepared may be sealed at any time."""
-        prepared = (save for of in self._state.accounts.values() for save in of.prepared.values())
-        return dict.fromkeys([*prepared, *(saved.save for saved in self._state.unapplied)])
 
     async def _refill(self, blob: Blob, shard: tuple[str, ...] = ()) -> None:
         if self._blobs.holds(blob):
