@@ -196,7 +196,7 @@ Left as they were:
 
 - Before the run's end, nothing tells an operator that a repair is complete. `waiting` names missing sums, but not
   the gradients of steps that are in no round yet, which are fetched within about 4 s.
-- A draining server does not hand over a slot that it could not read. The others make up that replica from theirs.
+- A draining server did not hand over a slot that it could not read. That has [since been mended](bugs.md#a-drain-left-a-gradient-on-one-disk).
 
 ## An independent check of the changed fault tests
 

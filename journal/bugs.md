@@ -562,3 +562,22 @@ that hides a pause from its guest's clocks hides it from this one too.
 ## The console said that a new coordinator "was drained"
 
 Found by reading. It worded every change among the servers by a table with a default, which `Elect` fell through to.
+
+## A disk that came back made a hospital hear of 12 steps that were never saved
+
+- **Symptom.** Found by reading, and shown on real processes. One server alone read a `Seal`, and then started without
+  its disk. A bootstrap rightly dropped the entry. After the repair the server came back with that disk, a slow first
+  sync and a ledger that lagged by 0.3 s. A hospital that reached no other had 15 steps in its history, and the log 3.
+- **Cause.** The same as for [a server that was given up](#a-server-that-had-been-given-up-reported-a-dropped-step-as-saved),
+  whose fix held only for the retired. A heartbeat for a position not yet reached made all that had been read
+  replicated, unchecked. The coordinator likewise counted reports from beyond its own log.
+- **Fix.** Both wait in an `Agreement` until the log has reached them, and count only if the chain hash is the same. It
+  keeps the oldest too, or a server that is always a little behind would never reach one. In the same trial the
+  server now stops, and the hospital stays at 3.
+
+## A drain left a gradient on one disk
+
+- **Symptom.** Found by reading, and shown with one server on fakes. A draining server did not hand over a slot that it
+  had been unable to read since its start. If the only other replica was away, one lost disk then lost a saved step.
+- **Fix.** With such a slot it waits out a lease, and hands over every gradient that the log needs, fetched from
+  wherever it is. To wait until the slot reads would never drain a server with a bad sector.

@@ -163,7 +163,9 @@ async def test_a_slot_that_cannot_be_read_holds_up_no_start_and_is_not_given_up(
         return pread(descriptor, *where)
 
     with mock.patch("os.pread", with_a_bad_sector):
-        blobs = bench.blobs()
+        with mock.patch("splitledger.storage.slots.log") as log:
+            blobs = bench.blobs()
+        assert str(path) in str(log.warning.call_args.args[1])
         for _ in range(3):
             await blobs.write(NEW, NEW_DATA)
             assert (await blobs.read(NEW), await blobs.read(OLD)) == (NEW_DATA, None)

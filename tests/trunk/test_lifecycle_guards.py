@@ -97,7 +97,7 @@ async def test_a_server_with_a_slot_that_it_cannot_read_leaves_no_gradient_on_on
         assert await stage_after(server, 60) == "draining"
         server.hears_of(T1, T2, T3, T4, durable=4)
         assert await stage_after(server, 5) == "drained"
-    assert server.holders(save.blob) == [T0, T1, T2, T3, T4]
+    assert server.holders(save.blob) == [T1, T2, T3, T4]
 
 
 @alone
