@@ -248,3 +248,24 @@ One bug came of it:
   | 0.6 s | 640 | 674 | 645 |
   | 2 s | 191 | 28 | 148 |
   | 4 s | 99 | 1 | 56 |
+
+## A fourth hostile reading
+
+It sought every way in which a server can take a dropped entry for replicated. **It found two ways to lose a saved
+step,** both now mended: [a disk that came back](bugs.md#a-disk-that-came-back-made-a-hospital-hear-of-12-steps-that-were-never-saved)
+and [a drain](bugs.md#a-drain-left-a-gradient-on-one-disk). The latest mends, `aes.c` and `heap.c` were only read, and
+nothing was found in them. Left as they were:
+
+- If the coordinator is the first to see that a returning disk has another log, it is the one that stops, and so may
+  its successors. Nothing is lost, but an operator must empty that disk and start them again.
+- Trimming and a drain count such a disk as a copy of the log. It is then the one that may be lost.
+- The simulator neither brings back a disk with a dropped entry, nor has a slot that cannot be read.
+
+The same reader checked the changes to fault tests from aed3ac0 to 64f1bec:
+
+| test | change | verdict |
+|---|---|---|
+| `test_slots.py` | A slot that cannot be read no longer fails a start. | As strict, as it must be found again later. That the file is named was no longer checked: restored. |
+| the simulator's lost disks | No second one while a server that is being retired runs, or has replicas that matter. | Less is struck, but rightly: that loss is not repaired yet. Seeds 0 to 149 lose 9 second disks, and 10 without the rule. Its seed, 268605, now passes without it too. |
+| `test_rules.py`, the oracle, the audit's `leases` and `boundary`, `test_seeds.py`, the fuzzer, `replacing.pml` | More is asked, or more is tried. | Stricter. |
+| the fake ledger and disk, `test_stores.py`, the audit's `TRUNK_FILE` | They follow the real interfaces and names. | As strict. |
