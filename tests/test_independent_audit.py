@@ -150,8 +150,10 @@ def forget_what_was_heard(evidence: Evidence, kind: str, field: int) -> None:
 
 
 def ask_again_after_a_grant(evidence: Evidence) -> None:
-    life = evidence.lives_of("hospital")[0]
-    granted = next(talk for talk in life.conversations() if talk.frame("Grant"))
+    talks = (
+        (life, talk) for life in evidence.lives_of("hospital") for talk in life.conversations()
+    )
+    life, granted = next((life, talk) for life, talk in talks if talk.frame("Grant"))
     ask = granted.frames[0]
     life.lines += [ask, ask | {"what": "got", "message": ["Redirect", None]}]
 
