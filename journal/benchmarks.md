@@ -73,3 +73,33 @@ steps a second and kept 27 cores busy, where `bare` made 157.0 at 198 ms and kep
 
 A wrong guess: that pinned numerics would cost the unsplit network a quarter of its speed, as they
 did on an Intel machine. On this AMD one they cost 1%.
+
+## Against release 0.1
+
+We measured twice, each time alternately with d777db3 on a virtual machine of its own with 32 cores:
+`python -m benchmarks splitledger --steps 7000 --repeats 1`, in a checkout of each commit.
+
+| steps a second over the whole job, each turn | it | 0.1 | the medians' ratio |
+|---|---|---|---|
+| 0e34ae2 | 128.7, 135.7, 135.2 | 101.9, 114.5, 116.8 | 1.18 |
+| aed3ac0 | 134.1, 135.4, 138.1 | 108.9, 116.3, 129.9 | 1.16 |
+
+The target was 1.4. The 36 commits between the two changed the speed by nothing that we can see, and the median
+staleness went from 66 or 67 to between 68 and 70. Release 0.1 was slowest in its first turn and quickest in its last both
+times, so a single pair could have shown anything from 1.06 to 1.26.
+
+In the second, the references followed each of our runs, with `--seconds 12`:
+
+| aed3ac0, each turn | steady steps/s | CPU ms a step |
+|---|---|---|
+| release 0.1 | 115.6, 118.8, 131.3 | 247, 244, 222 |
+| splitledger | 141.8, 143.0, 139.6 | 198, 198, 203 |
+| `bare` | 194.7, 195.3, 188.2 | 156, 155, 161 |
+| `unsplit` | 319.4, 348.9, 352.9 | 101, 93, 90 |
+| `torch-rpc` | 215.0, 248.9, 240.3 | 143, 124, 128 |
+| `flare` | 113.5, 123.8, 117.3 | 269, 248, 264 |
+
+**Most of what we gained, the references gained too.** A step costs 46 ms less, of which 23 are
+[arithmetic](arithmetic.md), which `bare` and the frameworks share, and 17 are moving, which `bare` shares. So the
+steady ratios to `bare` and FLARE rose only from 0.68 and 1.09 to 0.73 and 1.19, and that to torch RPC stayed at 0.6.
+Only `unsplit` shares neither, and there it rose from 0.32 to 0.41. The earlier ratios are from another machine.

@@ -1,7 +1,7 @@
 # Earlier results
 
-[The results](../docs/results.md) are of the release. These are of the commits before it, from the same commands.
-`git show 81348d3:docs/results.md` has them in full.
+These are of release 0.1, whose code is 6454b8b's, and of the commits before it. `git show d777db3:docs/results.md` and
+`git show 81348d3:docs/results.md` have them in full. [The results](../docs/results.md) have the later ones.
 
 | the main job on one machine, one run each | 15af7e8 | 0806b75 | 6454b8b |
 |---|---|---|---|
