@@ -3,6 +3,6 @@
 Two releases may read an entry differently, or compute other bits, and neither would notice.
 """
 
-VERSION = "0.1.0"
+VERSION = "0.2.0.dev0"
 PROTOCOL = 6  # raised with every change to a message, an entry, or the rules that decide one
 RELEASE = f"splitledger {VERSION} (protocol {PROTOCOL})"
