@@ -32,8 +32,9 @@ SCOPES = {
     "ledger/member/rules.py": Scope(["tests/ledger/test_rules.py"]),
     "trunk/aggregation/aggregator.py": Scope(SERVER, only=("_close_from", "_close")),
     "trunk/aggregation/snapshots.py": Scope(SERVER),
+    "trunk/aggregation/sums.py": Scope(SERVER, only=("total", "_add_up", "_read", "_fetch")),
     "trunk/aggregation/versions.py": Scope(
-        SERVER, only=("_until_offered", "_checkable", "served_at", "_remake")
+        SERVER, only=("_until_offered", "_checkable", "served_at", "state_at", "_remake")
     ),
     "trunk/log/archive.py": Scope(SERVER),
     "trunk/log/high_water_mark.py": Scope(SERVER),

@@ -9,17 +9,19 @@ import pytest
 from msgspec.structs import replace
 
 from splitledger.concurrency import Waits
+from splitledger.config.timing import RETRY_S
 from splitledger.errors import FatalError
 from splitledger.protocol import points
-from splitledger.protocol.entries import TRUNK, Mark, Part, Round
-from splitledger.protocol.messages import Version
+from splitledger.protocol.entries import TRUNK, Mark, Part, Round, Saved
+from splitledger.protocol.messages import AddUp, Content, Version
 from splitledger.protocol.ports import DeclinedError
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS, round_facts
 from splitledger.protocol.steps import Blob, digest
 from splitledger.trunk.aggregation.aggregator import Aggregator
 from splitledger.trunk.aggregation.snapshots import Snapshots
+from splitledger.trunk.aggregation.sums import Sums
 from splitledger.trunk.aggregation.versions import Served, Versions
-from tests.protocol.scripts import DIGEST, save, step
+from tests.protocol.scripts import DIGEST, prepare, save, step
 from tests.simulation.model import Overflows, TrunkHashes
 from tests.trunk.lone import OPENING, T0, T1, T2, T3, T4, Lone, alone, encoded, started
 
@@ -28,11 +30,18 @@ TOTAL = b"a sum"
 INITIAL = MODEL.initial_state()
 
 
-def versions_of(server: Lone) -> Versions:
-    async def run(function: Callable[..., object], *args: object) -> object:
-        await asyncio.sleep(0.001)
-        return function(*args)
+async def run(function: Callable[..., object], *args: object) -> object:
+    await asyncio.sleep(0.001)
+    return function(*args)
 
+
+def sums_of(server: Lone) -> Sums:
+    """Its gradients are so large that it reads the fewest at once."""
+    parts = server.peers, server.replicas, server.blobs, server.network
+    return Sums(MODEL, 1 << 30, *parts, mock.Mock(run=run), Waits())
+
+
+def versions_of(server: Lone) -> Versions:
     parts = server.archive, server.peers, server.replicas, server.network
     return Versions(MODEL, *parts, mock.Mock(run=run), Waits())
 
@@ -43,14 +52,17 @@ def snapshots_of(server: Lone) -> Snapshots:
 
 
 def another_closes(server: Lone, before: bytes, served_digest: bytes | None = None) -> bytes:
-    """A round of one step, whose sum trunk-1 holds. Returns the state that it makes."""
+    """A round of one step, whose blobs trunk-1 holds. Returns the state that it makes."""
     version = server.state.version + 1
-    server.reads(save(step(version - 1)))
+    server.reads(save(step(version - 1), private_version=version - 1))
     facts = round_facts(version, server.state.unapplied, server.state.staleness_steps)
     after = MODEL.advance(before, TOTAL, facts)
     served_digest = served_digest or digest(MODEL.served(after))
-    server.reads(entry := Round(version, version, T1, digest(TOTAL), served_digest, None))
+    checkpoint = None if version % CHECKPOINT_ROUNDS else digest(after)
+    server.reads(entry := Round(version, version, T1, digest(TOTAL), served_digest, checkpoint))
     server.others[T1].blobs[entry.sum_blob] = TOTAL
+    if entry.state_blob:
+        server.others[T1].blobs[entry.state_blob] = after
     return after
 
 
@@ -59,6 +71,38 @@ def noting_points() -> Iterator[list[str]]:
     reached: list[str] = []
     with mock.patch.object(points, "observers", [reached.append]):
         yield reached
+
+
+# Sums.
+
+
+def saved_at(aggregator: str, sequence: int) -> tuple[Saved, bytes]:
+    gradient = b"gradient %d" % sequence
+    entry = replace(prepare(step(sequence)), shard=(aggregator, T1), trunk_digest=digest(gradient))
+    return Saved(entry, sequence, 1 / (1 + sequence), 0.0), gradient
+
+
+@alone
+async def test_every_step_is_added_once_however_many_batches_a_sum_takes(server: Lone) -> None:
+    shares = [[saved_at(f"lost-{n}", 9 * n + at) for at in range(9)] for n in range(25)]
+    steps = [pair for share in shares for pair in share]
+    server.others[T1].blobs = {saved.save.blob: gradient for saved, gradient in steps}
+    subtotals = (MODEL.add(None, [(it.weight, data) for it, data in share]) for share in shares)
+    expected = MODEL.add(None, [(1.0, subtotal) for subtotal in subtotals])
+    assert await sums_of(server).total([saved for saved, _ in steps]) == expected
+
+
+@alone
+async def test_no_sum_is_made_without_a_gradient_that_cannot_be_found(server: Lone) -> None:
+    (saved, gradient), sums, channel = saved_at(T0, 0), sums_of(server), mock.AsyncMock()
+    with pytest.raises(DeclinedError, match="not-found"):
+        await sums.answer(channel, AddUp([saved]))
+    summing = await started(sums.total([saved]), 10 * RETRY_S)
+    assert not summing.done() and len(server.others[T1].asked) <= 10
+    await server.blobs.write(saved.save.blob, gradient)
+    await sums.answer(channel, AddUp([saved]))
+    channel.send.assert_awaited_once_with(Content(), subtotal := MODEL.add(None, [(1.0, gradient)]))
+    assert await summing == MODEL.add(None, [(1.0, subtotal)])
 
 
 # Rounds.
@@ -173,6 +217,24 @@ async def test_an_old_version_is_made_again_unless_it_is_pruned(server: Lone) ->
     assert await versions.served_at(1) == Served(1, 1, MODEL.served(first))
     with pytest.raises(DeclinedError, match="pruned"):
         await versions.served_at(0)
+
+
+@alone
+async def test_a_state_is_made_from_the_nearest_before_it_and_from_no_sum_before_its_checkpoint(
+    server: Lone,
+) -> None:
+    """Those may be pruned."""
+    server.reads(*OPENING)
+    states, versions, blobs = [INITIAL], versions_of(server), server.others[T1].blobs
+    for _ in range(CHECKPOINT_ROUNDS + 3):
+        states.append(another_closes(server, states[-1]))
+    for version, then_lost in (2, [1, 2]), (1, []), (3, range(3, CHECKPOINT_ROUNDS + 1)):
+        assert await versions.state_at(version) == states[version]
+        for lost in then_lost:
+            del blobs[server.archive.closed(lost).round.sum_blob]
+    for version in CHECKPOINT_ROUNDS + 1, CHECKPOINT_ROUNDS, CHECKPOINT_ROUNDS + 3:
+        assert await versions.state_at(version) == states[version]
+        blobs.pop(server.archive.closed(CHECKPOINT_ROUNDS).round.state_blob, None)
 
 
 @alone
