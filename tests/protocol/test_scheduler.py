@@ -238,6 +238,18 @@ def test_a_site_that_hangs_does_not_take_the_credit_twice_running() -> None:
     assert server.report(0.2 + OVERDUE_S, [healthy, again], running=[hung]) == [healthy]
 
 
+def test_a_site_whose_step_is_lost_with_its_server_need_not_wait_for_another_turn() -> None:
+    job, server = Job(studies=(320_000, 32)), Server()
+    server.state = State.initial(job, "run")
+    large, lost, again = request("hospital-0"), request("hospital-1"), request("hospital-1")
+    server.scheduler.note("gone", Report(Health(0, True), b"", 9, [lost], [], [], []), 0.0)
+    assert server.report(0.0) == [lost]
+    server.scheduler.forget("gone")
+    report = Report(Health(0, True), b"", 9, [again], [large], [], [])
+    server.scheduler.note("here", report, 0.1)
+    assert server.scheduler.decide(server.state, 0.1)
+
+
 def holds_its_credit(server: Server, since_s: float, for_s: float) -> bool:
     stalled = request("hospital-1")
     assert server.report(since_s, [stalled])

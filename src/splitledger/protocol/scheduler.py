@@ -165,7 +165,9 @@ class Scheduler:
 
     def forget(self, server: str) -> None:
         self._reports.pop(server, None)
-        self._answered.pop(server, None)
+        for lost in filter(None, self._answered.pop(server, {}).values()):
+            self._started_s[lost.hospital] = -math.inf  # so it need not wait for another turn
+            self._uploading.discard(lost.hospital)
         self._step_s_at.pop(server, None)
 
     def decide(self, state: State, now_s: float) -> dict[Waiting, str]:
