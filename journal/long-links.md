@@ -87,6 +87,8 @@ a wrong estimate harmless. The plain program too must take turns: with overlappi
 waiting for the uplink. And we first asked ahead at every site. The scheduler times uploads from one ask to the
 next, so it let the small sites run too fast: in the simulator the first finished at 79% of the job, against 84%.
 
+The whole epoch then took 16 min 41 s (68d97ae), against 17 min 45 s for 0.1 on other machines.
+
 ## What is left
 
 An upload takes 160 to 180 ms and not 134. The links of these machines are tunnels, whose round trip grows to 35 ms
