@@ -184,6 +184,67 @@ of the steps that it had open, which are fenced. Its memo is not synced. Both ch
 Not covered: torn writes within a block and failing fsyncs on separate machines, packet loss, delay
 between machines, and more than six hospitals apart.
 
+## Release 0.1
+
+On 6454b8b the sweep (47 of 47), 60 random drills, 20,000 seeds of the simulation and three runs on 16 virtual
+machines were clean. Three members, six servers and seven hospitals each had one of 2 cores.
+
+*Gap* is the longest that a healthy hospital went between saved steps, in the first two runs. Without a fault
+it was up to 1.2 s.
+
+| fault | times | worst gap | target |
+|---|---|---|---|
+| a hospital is killed, paused, cut off or wiped, loses power, or has a full disk | 9 | 1.0 s | 2 s more than usual |
+| a server is killed or wiped, loses power, or has a full disk | 7 | 1.4 s | 5 s |
+| a server is paused | 2 | 2.3 s | 5 s |
+| a server is cut off, both ways or one | 4 | 3.1 s | 5 s |
+| the leader is killed; paused | 1; 1 | 1.3 s; 2.1 s | 5 s |
+| a member loses power, is wiped, or has a full disk | 5 | 2.2 s | 5 s |
+| a member is cut off, both ways or one | 5 | 2.6 s | 5 s |
+| the alliance is split in two: the side with two members | 1 | 3.4 s | |
+| all members lose power for 2 s; all servers | 1; 1 | 4.6 s; 7.4 s | |
+| everything loses power for 2 s, which the gap includes | 6 | 7.5 s | 15 s from the start |
+| the same on slow disks; three times within 7 s | 1; 1 | 9.8 s; 11.7 s | |
+| clocks jump by a day | 3 | 0.8 s | |
+
+By its tap, a server with an empty, old or damaged disk granted a pass 2.8 to 4.2 s after its start (5 times).
+
+Before the first round, new schedules found three bugs. [The journal](bugs.md) has these and the rest.
+
+| schedule | what happened | fixed in |
+|---|---|---|
+| `wrong-disks` | A hospital took another's state folder for its own, and hung or stopped with a false reason. | 6b5acc2 |
+| `slow-rebuild` | A hospital was retired for absence while it was rebuilding its weights. | 45ba526 |
+| the same | It did not say that it was rebuilding. | 6b5acc2 |
+
+The first round was on c08691b. The sweep with seed 12001 (47 of 47), 24 random drills, the million fuzzed cases
+and the runs "power" and "crashes" were clean. Of simulation seeds 40,000 to 119,999, nine failed. None broke one
+of the five promises.
+
+| seeds | what happened | now |
+|---|---|---|
+| 50872, 58181 | The holders of a snapshot's trunk vanished one after another. The servers that were left asked each other for it for ever, and said nothing. | fixed in 81a650e |
+| 41869, 73829 | A hospital that was cut off cost the others 2.005 and 2.04 s, against a bound of 2 s. | fixed in 81a650e |
+| 68719 | A hung hospital won the only slot twice running, which cost another 2.02 s. | fixed in 6454b8b |
+| 93918 | A server that had lost the ledger held a request for news. That cost 6.71 s, against a bound of 5 s. | fixed in 6454b8b |
+| 43089, 61219 | The simulator's error: it began to count 15 s for recovery while work that it had slowed was still hanging. | It counts from that work's end (04390cd). |
+| 92722 | A hospital that was rebuilding met a damaged record, and began again. Nothing was saved for over 15 s, as the others had finished. | The seed passes on 6454b8b only because its draws have moved. Since 0.1, [a damaged gradient costs one step](suspicion.md). |
+
+The first round's machines also showed two misleading lines in a member's log. One still said that it was waiting
+after a cut had healed (fixed in 81a650e). The other remains: after a power cut in the first moments
+of a new etcd, it calls that etcd's empty database damaged.
+
+Between the rounds, a run of 8,142 steps on 04390cd had the machines of a hospital, a server and a member replaced
+together, besides full disks, a revocation and 35 random faults. `check` failed it, wrongly: `obeyed` did not know
+the command `retire`. It now does, and the same record is clean.
+
+Two of the audit's own faults did not bite at first, and were made harder. `many-sites` woke its two sleepers
+before they were retired. The first round's full disks held nobody up, so the second kept filling them.
+
+The auditor also read each change to a fault test that others reported for this release, and found none less strict.
+Its own were the simulator's above, `obeyed`, and one to `leases`, which now only notes a `Save` that a paused server
+held past its lease and never posted.
+
 ## A hostile reading of the newest code
 
 A reader who had written none of it looked for a way to lose a saved step in the slots, replicas, rounds,

@@ -581,3 +581,34 @@ Found by reading. It worded every change among the servers by a table with a def
   had been unable to read since its start. If the only other replica was away, one lost disk then lost a saved step.
 - **Fix.** With such a slot it waits out a lease, and hands over every gradient that the log needs, fetched from
   wherever it is. To wait until the slot reads would never drain a server with a bad sector.
+
+## Three waits without end, all with added servers
+
+- **Two newcomers waited for each other.** About 40 of simulation seeds 200,000 to 299,999. A server that the log has
+  yet to name copies as far as two others have it, and took the other newcomer for one of those. It now counts only
+  servers that are ready.
+- **The ledger could not find an added server.** The audit's `stale-files`. Of the servers in the members' files one
+  was left, and it lost its disk in a blackout. In 0.1 every server sent it heartbeats, but now only a coordinator does,
+  and there is none without a ledger. An added server that has lost the ledger now sends `Introduce` to the others.
+- **Nobody was elected.** Seeds 268605 and 317503. A restarted server learnt the added servers' addresses only
+  from a heartbeat, so it could ask none for its pre-vote. It now takes them from its log.
+
+## A hospital never filed its parts
+
+Seeds 359684 and 444193. One that was making a damaged part again read on into the next marker, and was stopped there
+before it had noted that marker as durable. It then waited for that for good. It now forgets such marks afterwards.
+
+## Two servers called themselves settled too soon
+
+- **A checkpoint stayed on two disks.** Seed 244745. An `Add` moves some replicas in the ring even if that server never
+  serves, but duties were shared out anew only when the serving ones changed. Two servers each left it to the other.
+- **The end of the log was not on a disk.** The audit's `random-22016`. A server that had just caught up was stopped
+  within the half second for which it may leave entries unwritten. Three others had them.
+
+## Two delays and a traceback
+
+- **Members ran to no effect for 16 s.** Seeds 207, 262136 and 263817. One was a learner, or they were in different
+  clusters, and the third was gone. They waited four turns as for an election, which they could not hold. Now they wait one.
+- **A hospital that vanished in a recomputed pass was present for a lease.** Seed 215682. Now only while it is heard.
+- **A server that was stopped as a caller came printed a traceback,** from asyncio's `sock_accept`. The audit's
+  `random-21001`. `routes.accept` takes its place.
