@@ -120,6 +120,20 @@ async def closing(server: Lone, steps: int, round_steps: int = 1) -> mock.Mock:
 
 
 @alone
+async def test_no_round_is_made_from_a_disk_that_nobody_has_vouched_for(server: Lone) -> None:
+    """The ledger may have dropped its last `Seal`, and have saved another step in its place."""
+    await closing(server, 1, round_steps=2)
+    server.closing.cancel()
+    await server.archive.until_durable(server.state.position)
+    server.archive.found = server.reopened().found
+    parts = server.archive, server.reader, server.peers, server.replicas, versions_of(server)
+    await started(Aggregator(1, *parts, mock.AsyncMock(**{"total.return_value": TOTAL})).run(), 5)
+    assert server.state.version == 0
+    server.hears_all_is_replicated()
+    assert await server.archive.until(lambda: server.state.version == 1, 5)
+
+
+@alone
 async def test_a_round_is_proposed_only_once_its_sum_and_checkpoint_are_on_two_disks(
     server: Lone,
 ) -> None:

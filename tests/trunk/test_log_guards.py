@@ -52,6 +52,7 @@ from splitledger.protocol.ports import (
     LinkError,
     TrimmedError,
 )
+from splitledger.trunk.coordination.attachment import Attachment
 from splitledger.trunk.coordination.coordinator import Coordinator
 from splitledger.trunk.log.archive import CHECKPOINT_RECORDS, Logged
 from splitledger.trunk.log.feeds import Feeds
@@ -65,6 +66,7 @@ from tests.trunk.lone import (
     T1,
     T2,
     T3,
+    T4,
     TERMS,
     Lone,
     alone,
@@ -209,10 +211,13 @@ def coordinator_of(server: Lone, log: list[bytes]) -> Coordinator:
     return Coordinator(T0, server.archive, server.reader, *[mock.Mock()] * 4)
 
 
+def report_of(log: list[bytes], *entries) -> Report:
+    return Report(Health(len(log), True), chain_hash_of(log), 1, [], [], list(entries), [])
+
+
 def replicated_after(coordinator: Coordinator, server: str, log: list[bytes], *entries) -> int:
     """That server reports that it has `log` on its disk."""
-    report = Report(Health(len(log), True), chain_hash_of(log), 1, [], [], list(entries), [])
-    coordinator._take(server, report)
+    coordinator._take(server, report_of(log, *entries))
     return coordinator._heartbeat().replicated[0]
 
 
@@ -257,6 +262,31 @@ async def test_a_disk_with_another_log_replicates_nothing(server: Lone) -> None:
     for name, other in (T1, [NO_OP] * 3), (T2, [NO_OP]):
         with pytest.raises(FatalError, match="different logs"):
             replicated_after(coordinator, name, other)
+
+
+@alone
+async def test_the_server_with_a_dropped_entry_stops_and_not_its_coordinator(server: Lone) -> None:
+    coordinator = coordinator_of(server, log := [*encoded(*OPENING), NO_OP])
+    stale = Lone(server.process, T1)
+    stale.archive.extend(forked := encoded(*OPENING, save(step(0))))
+    for name, its in (T0, log), (T1, forked):
+        coordinator._hear(name, report_of(its))
+    assert coordinator._heartbeat().replicated[0] == 0
+    coordinator._hear(T2, report_of(log))
+    heartbeat = coordinator._heartbeat()
+    assert list(heartbeat.servers) == [T0, T2]
+    with pytest.raises(FatalError, match="different logs"):
+        Attachment(stale.archive, stale.reader, stale.peers, *[mock.Mock()] * 2).take(T0, heartbeat)
+
+
+@alone
+async def test_a_coordinator_stops_once_every_other_server_has_another_log(server: Lone) -> None:
+    coordinator = coordinator_of(server, encoded(*OPENING, save(step(0))))
+    server.archive.found, surviving = 4, report_of([*encoded(*OPENING), NO_OP])
+    for name in T1, T2, T3:
+        coordinator._hear(name, surviving)
+    with pytest.raises(FatalError, match="different logs"):
+        coordinator._hear(T4, surviving)
 
 
 @alone

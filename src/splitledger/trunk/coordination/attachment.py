@@ -136,7 +136,8 @@ class Attachment:
                     answer.set_result(server)
             return
         name, archive = self._peers.name, self._archive
-        if name not in message.servers:  # its reports are late, or do not get through
+        archive.note_replicated(coordinator, *message.replicated)
+        if name not in message.servers:  # its reports are late, or lost, or of another log
             self._lose_touch_soon()
         else:
             self._in_touch_until_s = now_s() + timing().out_of_touch_s
@@ -145,7 +146,6 @@ class Attachment:
                 self._to_read = message.replicated[0], now_s()
             self._peers.note(coordinator, message)
             archive.syncs_at_once = syncs_at_once(name, self._peers.line)
-            archive.note_replicated(coordinator, *message.replicated)
 
     def _lose_touch_soon(self) -> None:
         """Silence may be an election, but now the fault seems to be here."""

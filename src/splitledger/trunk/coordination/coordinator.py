@@ -31,7 +31,7 @@ from splitledger.protocol.ports import LinkError, Network
 from splitledger.protocol.scheduler import Scheduler
 from splitledger.trunk.coordination.attachment import Attachment
 from splitledger.trunk.coordination.attendance import Attendance
-from splitledger.trunk.log.archive import Agreement, Archive
+from splitledger.trunk.log.archive import Agreement, Archive, DifferentLogsError
 from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.membership.peers import stop_if_retired
 
@@ -57,6 +57,7 @@ class Coordinator:
         self._posts: dict[str, Callable[[Heartbeat | Credits], None]] = {}
         self._heard: dict[str, Report] = {}  # the last from each live server
         self._on_disk: dict[str, Agreement] = {}  # how much of this log each of them has
+        self._differing: set[str] = set()  # those that have been seen with another log
         self._silences: collections.Counter[str] = collections.Counter()  # in looks
         self._committing_since_s = math.inf
         self._entries: dict[Save | Seal, None] = {}
@@ -96,7 +97,7 @@ class Coordinator:
         self._posts[name] = lambda message: self._attachment.take(name, message)
         while True:
             try:
-                await self._attachment.report_to(name, self._term, lambda it: self._take(name, it))
+                await self._attachment.report_to(name, self._term, lambda it: self._hear(name, it))
             except LinkError:  # it has a successor, which the log will soon show
                 await asyncio.sleep(HEARTBEAT_S)
 
@@ -107,12 +108,25 @@ class Coordinator:
                     await channel.send(Attach(self._term))
                     self._posts[server] = channel.post
                     while True:
-                        self._take(server, await channel.receive(Report))
+                        self._hear(server, await channel.receive(Report))
             except LinkError as error:
                 stop_if_retired(error)
                 self._posts.pop(server, None)
                 self._lose(server, str(error))
             await asyncio.sleep(HEARTBEAT_S)
+
+    def _hear(self, server: str, report: Report) -> None:
+        """A server with another log is not live, and stops at a heartbeat that shows it so."""
+        try:
+            self._take(server, report)
+        except DifferentLogsError as error:
+            if error.server not in self._differing:
+                log.warning("%s", error)
+            self._differing.add(error.server)
+            others = set(self._state.roster.at("serving", "draining")) - {self._name}
+            if others <= self._differing and self._replicated < self._archive.found:
+                raise  # nobody is left who could vouch for this one
+            self._lose(error.server, "it has read another log")
 
     def _take(self, server: str, report: Report) -> None:
         if server in self._state.retired:  # its log may be another

@@ -47,11 +47,25 @@ class Checkpoint(msgspec.Struct):
     feed_lengths: dict[str, int]
 
 
+class DifferentLogsError(FatalError):
+    def __init__(self, server: str, position: int) -> None:
+        super().__init__(
+            f"{server} and this server have read different logs at position {position}. "
+            "If one has come back with a disk that had been lost, give it an empty one. "
+            "Otherwise too many disks were lost: start a new run from a snapshot."
+        )
+        self.server = server
+
+
 class LogView(Protocol):
     """All that most parts of a server need of the log."""
 
     @property
     def state(self) -> State: ...
+
+    @property
+    def found(self) -> int:
+        """How much was on its disk at the start. The ledger may have dropped some of that."""
 
     async def until(self, holds: Callable[[], object], timeout_s: float | None = None) -> bool:
         """Waits for a condition on the state, and returns whether it came true in time."""
@@ -83,6 +97,7 @@ class Archive:
             self.extend([logged.entry])
             if logged.chain_hash != self.state.chain_hash:
                 raise DamagedError(f"the log's hash chain breaks at {self.state.position}")
+        self.found = self.state.position
         # A process that was killed may have left these in the page cache only, so write them again.
         self.durable = 0
 
@@ -219,11 +234,7 @@ class Agreement:
         reached = [said for said in self._ahead if said[0] <= self._archive.state.position]
         for position, chain_hash, server in reached:
             if chain_hash != self._archive.chain_hash_at(position):
-                raise FatalError(
-                    f"{server} and this server have read different logs at position {position}. "
-                    "If one has come back with a disk that had been lost, give it an empty one. "
-                    "Otherwise too many disks were lost: start a new run from a snapshot."
-                )
+                raise DifferentLogsError(server, position)
             self.position = max(self.position, position)
         self._ahead = [said for said in self._ahead if said not in reached]
         return bool(reached)
