@@ -101,6 +101,16 @@ async def test_a_server_with_a_slot_that_it_cannot_read_leaves_no_gradient_on_on
 
 
 @alone
+async def test_a_server_with_such_a_slot_waits_for_a_ledger_that_is_down(server: Lone) -> None:
+    server.ledger.entries += encoded(Drain(T0, 0))
+    server.hears_of(T1, T2, T3, durable=4)
+    with mock.patch.object(FakeBlobFiles, "has_unread", return_value=True):
+        await living(server)
+        for server.ledger.is_down, stage in (True, "draining"), (False, "drained"):
+            assert await stage_after(server, 3 * LEASE_S) == stage
+
+
+@alone
 async def test_a_server_with_steps_leaves_only_when_their_leases_are_over(server: Lone) -> None:
     server.ledger.entries += encoded(Drain(T0, 0))
     server.hears_of(T1, T2, durable=4)

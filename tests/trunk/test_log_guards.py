@@ -203,6 +203,15 @@ async def test_a_server_that_is_always_behind_the_heartbeats_still_follows(serve
     assert archive.replicated == 19 and await waiting
 
 
+@alone
+async def test_whoever_waits_is_woken_when_the_log_reaches_what_was_said(server: Lone) -> None:
+    server.archive.note_replicated(T1, 1, chain_hash_of([NO_OP]))
+    waiting = await started(server.archive.until_replicated(1))
+    server.archive.extend([NO_OP])
+    await asyncio.sleep(0.1)
+    assert waiting.done()
+
+
 # The coordinator's count of disks.
 
 
@@ -239,6 +248,28 @@ async def test_the_log_is_replicated_as_far_as_two_servers_that_count_have_it(se
         assert replicated_after(coordinator, name, log[:durable]) == replicated
     server.archive.extend(log[6:])
     assert replicated_after(coordinator, T0, log[:6]) == 7
+
+
+@alone
+async def test_what_a_lost_disk_had_counts_no_longer(server: Lone) -> None:
+    coordinator = coordinator_of(server, log := encoded(*OPENING))
+    for name, its in (T1, log), (T1, []), (T0, log):
+        assert replicated_after(coordinator, name, its) == 0
+
+
+@alone
+async def test_a_disk_that_is_always_ahead_of_the_coordinator_still_counts(server: Lone) -> None:
+    coordinator = coordinator_of(server, [])
+    for read in range(1, 9):
+        server.archive.extend([NO_OP])
+        replicated_after(coordinator, T1, [NO_OP] * (read + 1))
+        assert replicated_after(coordinator, T0, [NO_OP] * read) > read - 3
+
+
+@alone
+async def test_nothing_is_replicated_by_no_server_that_counts(server: Lone) -> None:
+    log = encoded(*OPENING, Add("trunk-5", "there:1"), *map(Retire, server.job.servers))
+    assert replicated_after(coordinator_of(server, log), "trunk-5", log) == 0
 
 
 @alone
