@@ -330,3 +330,30 @@ The same reader checked the changes to fault tests from aed3ac0 to 64f1bec:
 | the simulator's lost disks | No second one while a server that is being retired runs, or has replicas that matter. | Less is struck, but rightly: that loss is not repaired yet. Seeds 0 to 149 lose 9 second disks, and 10 without the rule. Its seed, 268605, now passes without it too. |
 | `test_rules.py`, the oracle, the audit's `leases` and `boundary`, `test_seeds.py`, the fuzzer, `replacing.pml` | More is asked, or more is tried. | Stricter. |
 | the fake ledger and disk, `test_stores.py`, the audit's `TRUNK_FILE` | They follow the real interfaces and names. | As strict. |
+
+## A fifth hostile reading
+
+It sought what else a server does on a log that nobody has vouched for. **It found one way to lose a saved step,**
+[a round made from a dropped `Seal`](bugs.md#a-disk-that-came-back-put-a-step-that-was-never-saved-into-the-trunk),
+and [one to spoil a replay](bugs.md#a-disk-that-came-back-could-serve-a-dropped-version). Both are mended, and so is
+[the coordinator's stop](bugs.md#a-disk-that-came-back-stopped-the-coordinator). `Agreement`, the drain, repair, pruning,
+snapshots, the slots and a hospital's store and history were only read, and nothing was found in them. An `Agreement`
+cannot stall: it always keeps the oldest word, and is looked at again with each report or entry. Left as they were, and
+not tried:
+
+- A server that is new, or behind what the ledger has trimmed, may copy dropped entries from a disk that has come back,
+  before that one stops. If one of the two then coordinates they vouch for each other, and a hospital could hear of a
+  dropped step. A copy needs a chain hash from the ledger to be checked against.
+- A bootstrap does not compare the chain hash of a server that stands exactly where its copy begins. So it may carry
+  over the end of such a disk's log, and a `Round` there would count without the dropped `Seal` that it was made from.
+
+The same reader checked the changes to fault tests from 64f1bec to 7d80738:
+
+| test | change | verdict |
+|---|---|---|
+| `test_log_guards.py`, the count of disks | 3 for 6, when two servers report more than the coordinator has read. | Stricter. The 6 was the bug, and the count must now reach 7 once the entry is read. |
+| `test_log_guards.py`, a heartbeat with another hash | A fresh archive for each position. | Stricter. A refused word stays in an archive, so the second case would pass on the first's. Nothing may be replicated afterwards. |
+| the forgery `ask_again_after_a_grant` | It takes the first grant of any hospital's life, not of the first life. | As strict. The same lines are forged, and the same check must fail. |
+| `test_slots.py`, `test_seeds.py`, `test_signatures.py`, the mutants' excuses | More is asked, or more is tried. | Stricter. Six excuses are new, for mutants that change nothing or only speed. |
+| the simulator's disk | It has no unread slot. | As before. |
+| `test_models.py` | The warning of a short job follows a new measurement. | Not a fault test. |

@@ -612,3 +612,27 @@ before it had noted that marker as durable. It then waited for that for good. It
 - **A hospital that vanished in a recomputed pass was present for a lease.** Seed 215682. Now only while it is heard.
 - **A server that was stopped as a caller came printed a traceback,** from asyncio's `sock_accept`. The audit's
   `random-21001`. `routes.accept` takes its place.
+
+## A disk that came back put a step that was never saved into the trunk
+
+- **Symptom.** Found by reading, and shown on real processes, with rounds of one step and no elections. The coordinator
+  alone read a `Seal`, and lost its disk. A bootstrap rightly dropped the entry, and another hospital's step was saved
+  in its place. The server then came back with that disk, and its links to the others took 6 s to come up. It closed
+  round 7 from the dropped step, and the log took that as the round of the saved one, whose gradient is in no sum.
+- **Cause.** A `Round` only counts its steps, so it passes in any log that has as many. The guard against that held
+  only for a retired server.
+- **Fix.** A coordinator closes no round until all that it found on its disk at the start is replicated. In the same
+  trial the trunk stays at version 6, and the server stops.
+
+## A disk that came back could serve a dropped version
+
+- **Symptom.** Found by reading, and not shown on real processes. Just after a blackout a heartbeat may vouch for
+  nothing yet. A server with a dropped `Round` could then run a step on its weights, under a number that the log has
+  given to other weights, so that replay would fail.
+- **Fix.** It offers no credits until all that it found on its disk is replicated.
+
+## A disk that came back stopped the coordinator
+
+- **Symptom.** A coordinator that was the first to see another log in a report stopped, and so might its successors.
+- **Fix.** It takes that server for failed, and that server stops at a heartbeat. The coordinator stops only if every
+  other server has differed and none has vouched for its own disk. Of two servers, either may so be the one that stops.

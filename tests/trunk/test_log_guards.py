@@ -321,6 +321,17 @@ async def test_a_coordinator_stops_once_every_other_server_has_another_log(serve
 
 
 @alone
+async def test_no_credit_is_offered_from_a_disk_that_nobody_has_vouched_for(server: Lone) -> None:
+    """The ledger may have dropped its last `Round`, and have given that number to another."""
+    await server.follows_the_ledger()
+    server.archive.found = server.state.position
+    attachment = Attachment(server.archive, server.reader, server.peers, mock.Mock(), lambda: 2)
+    assert attachment._report().credits == 0
+    server.hears_all_is_replicated()
+    assert attachment._report().credits == 2
+
+
+@alone
 async def test_a_server_hands_in_no_other_servers_save(server: Lone) -> None:
     coordinator, own = coordinator_of(server, []), replace(prepare(step(1)), server=T1)
     replicated_after(coordinator, T1, [], prepare(step(0)), own)

@@ -155,7 +155,8 @@ class Attachment:
     def _report(self) -> Report:
         archive, ready = self._archive, self._reader.ready
         entries, self._entries, self._has_news = list(self._entries), {}, False
-        waiting, running, self._offered = [], [], self._credits() if ready else 0
+        is_vouched_for = archive.replicated >= archive.found  # or it may serve a dropped version
+        waiting, running, self._offered = [], [], self._credits() if ready and is_vouched_for else 0
         for ticket, request in self._requests.items():
             if not (answer := self._answers[ticket]).done():
                 waiting.append(request)
