@@ -30,7 +30,7 @@ SCOPES = {
     "protocol/state.py": Scope(RULES),
     "ledger/client.py": Scope(["tests/ledger/test_fence.py"], only=("follow", "fence")),
     "ledger/member/rules.py": Scope(["tests/ledger/test_rules.py"]),
-    "trunk/aggregation/aggregator.py": Scope(SERVER, only=("_close_from", "_close")),
+    "trunk/aggregation/aggregator.py": Scope(SERVER, only=("run", "_close_from", "_close")),
     "trunk/aggregation/snapshots.py": Scope(SERVER),
     "trunk/aggregation/sums.py": Scope(SERVER, only=("total", "_add_up", "_read", "_fetch")),
     "trunk/aggregation/versions.py": Scope(
@@ -40,7 +40,7 @@ SCOPES = {
     "trunk/log/high_water_mark.py": Scope(SERVER),
     "trunk/log/feeds.py": Scope(SERVER),
     "trunk/log/reader.py": Scope(SERVER),
-    "trunk/coordination/coordinator.py": Scope(SERVER, only=("_take", "_note_durable")),
+    "trunk/coordination/coordinator.py": Scope(SERVER, only=("_hear", "_take", "_note_durable")),
     "trunk/membership/lifecycle.py": Scope(SERVER),
     "trunk/membership/peers.py": Scope(
         SERVER, only=("keepers", "archived_on", "kept_by_others", "kept_in_reach", "_durable_on")

@@ -172,6 +172,17 @@ async def test_a_round_is_offered_proposed_until_it_lands_and_remembered(server:
 
 
 @alone
+async def test_a_new_coordinator_is_not_blamed_for_a_round_that_was_overdue(server: Lone) -> None:
+    server.reads(*OPENING, save(step(0)))
+    parts = server.archive, server.reader, server.peers, server.replicas
+    aggregator = Aggregator(1, *parts, versions_of(server), sums_of(server))
+    await started(aggregator.watch(), 1000)
+    assert not aggregator.keeps_up
+    await started(aggregator.run())
+    assert aggregator.keeps_up
+
+
+@alone
 async def test_a_round_grows_only_while_the_one_before_is_being_computed(server: Lone) -> None:
     server.replicas.keep_for_good = lambda *_: asyncio.sleep(1)
     await closing(server, 0, round_steps=2)

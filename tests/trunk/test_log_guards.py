@@ -321,6 +321,19 @@ async def test_a_coordinator_stops_once_every_other_server_has_another_log(serve
 
 
 @alone
+async def test_a_coordinator_that_was_vouched_for_outlasts_them_and_takes_none_for_live(
+    server: Lone,
+) -> None:
+    coordinator = coordinator_of(server, log := encoded(*OPENING, save(step(0))))
+    server.archive.found = 3
+    for name in T0, T1:
+        coordinator._hear(name, report_of(log[:3]))
+    for name in T1, T2, T3, T4:
+        coordinator._hear(name, report_of([*log[:3], NO_OP]))
+    assert list(coordinator._heartbeat().servers) == [T0]
+
+
+@alone
 async def test_no_credit_is_offered_from_a_disk_that_nobody_has_vouched_for(server: Lone) -> None:
     """The ledger may have dropped its last `Round`, and have given that number to another."""
     await server.follows_the_ledger()
