@@ -1,7 +1,7 @@
 # Mutation testing
 
 In release 0.1, deleting `self._ledger.fence()` passed the protocol's tests and all 400 seeds. We did not know how
-many other guards were as unwatched. Now `make mutants` breaks the code that bears on safety in 2,280 ways, and fails
+many other guards were as unwatched. Now `make mutants` breaks the code that bears on safety in some 2,500 ways, and fails
 unless each is noticed or explained. [The docs](../docs/mutation.md) name the files, and have the count for each.
 
 ## What the first run found
@@ -33,6 +33,21 @@ under faults within the model, so it cannot see a guard that another covers for,
 second lost disk. So `tests/trunk/` gives one server's real parts a scripted ledger and scripted peers, in virtual
 time, and meets each guard alone. Those tests take about two seconds. Seeds killed 254 mutants in the
 first run, and are now needed for 10.
+
+## A review of the reasons
+
+A second reading of the 115 reasons gave 14 of those mutants a test. None showed a bug in the code.
+
+| the reason | what it hid |
+|---|---|
+| equivalent: another kind of key raises `TypeError` | An X25519 key raises `AttributeError`, so without the guard such a certificate stops whoever checks it. |
+| speed: how long a server is waited for | A large blob, or one whose third server was once suspected, ends on two disks. |
+| speed: how often a loop lets others run | If it never does, a server with a long log falls silent. |
+| only a drill's aim | The drills of a step in doubt would pass without making one. |
+| wording | It is the only sign that a history lacks an outcome. |
+
+When `trunk/aggregation/` was first mutated, the seeds let through a part proposed before its marker or its trunk
+was replicated, and a server that computes another version than the log has and carries on.
 
 ## The tool
 

@@ -330,7 +330,7 @@ async def test_a_coordinator_that_was_vouched_for_outlasts_them_and_takes_none_f
         coordinator._hear(name, report_of(log[:3]))
     for name in T1, T2, T3, T4:
         coordinator._hear(name, report_of([*log[:3], NO_OP]))
-    assert list(coordinator._heartbeat().servers) == [T0]
+    assert list(coordinator._heard) == [T0]
 
 
 @alone
