@@ -36,7 +36,7 @@ first run, and are now needed for 10.
 
 ## A review of the reasons
 
-A second reading of the 115 reasons gave 14 of those mutants a test. None showed a bug in the code.
+A second reading of the 115 reasons gave 13 of those mutants a test. None showed a bug in the code.
 
 | the reason | what it hid |
 |---|---|
