@@ -333,19 +333,18 @@ The same reader checked the changes to fault tests from aed3ac0 to 64f1bec:
 
 ## A fifth hostile reading
 
-It sought what else a server does on a log that nobody has vouched for. **It found one way to lose a saved step,**
+It sought what else a server does on a log that nobody has vouched for. **It lost a saved step,** by
 [a round made from a dropped `Seal`](bugs.md#a-disk-that-came-back-put-a-step-that-was-never-saved-into-the-trunk),
-and [one to spoil a replay](bugs.md#a-disk-that-came-back-could-serve-a-dropped-version). Both are mended, and so is
+which [a bootstrap could also have let in](bugs.md#a-bootstrap-could-join-the-end-of-a-dropped-log-to-the-true-one),
+and found [a way to spoil a replay](bugs.md#a-disk-that-came-back-could-serve-a-dropped-version). Those are mended, and so is
 [the coordinator's stop](bugs.md#a-disk-that-came-back-stopped-the-coordinator). `Agreement`, the drain, repair, pruning,
 snapshots, the slots and a hospital's store and history were only read, and nothing was found in them. An `Agreement`
-cannot stall: it always keeps the oldest word, and is looked at again with each report or entry. Left as they were, and
-not tried:
+cannot stall: it always keeps the oldest word, and is looked at again with each report or entry. One way is left **open,**
+and was not tried:
 
 - A server that is new, or behind what the ledger has trimmed, may copy dropped entries from a disk that has come back,
   before that one stops. If one of the two then coordinates they vouch for each other, and a hospital could hear of a
   dropped step. A copy needs a chain hash from the ledger to be checked against.
-- A bootstrap does not compare the chain hash of a server that stands exactly where its copy begins. So it may carry
-  over the end of such a disk's log, and a `Round` there would count without the dropped `Seal` that it was made from.
 
 The same reader checked the changes to fault tests from 64f1bec to 7d80738:
 

@@ -631,6 +631,14 @@ before it had noted that marker as durable. It then waited for that for good. It
   given to other weights, so that replay would fail.
 - **Fix.** It offers no credits until all that it found on its disk is replicated.
 
+## A bootstrap could join the end of a dropped log to the true one
+
+- **Symptom.** Found by reading, and shown on the rules alone. A disk came back with a longer log than the others had,
+  and they stood exactly where the copy that was fetched from it began. Their chain hashes were not compared, so its
+  last entries were carried over. A `Round` among them would count without the `Seal` that it was made from.
+- **Fix.** They are compared, and the members stop, as for any two logs that differ. The mutant that is this very fix
+  had been excused.
+
 ## A disk that came back stopped the coordinator
 
 - **Symptom.** A coordinator that was the first to see another log in a report stopped, and so might its successors.

@@ -142,6 +142,13 @@ def test_what_was_fetched_must_hold_every_servers_log() -> None:
     assert isinstance(with_fetched("abc", "a", "abc", "ab"), Wait)
 
 
+def test_the_end_of_a_dropped_log_is_not_joined_to_the_start_of_the_true_one() -> None:
+    """A `Round` there would count without the `Seal` that it was made from."""
+    disks = {f"ledger-{index}": [copy("ab")] for index in range(3)}
+    said = dict(zip(SERVERS, map(seen, ("axy", "ab", "ab", "ab")), strict=True))
+    assert isinstance(decide(disks, said, SERVERS, [copy("axy", trimmed=2)]), Stop)
+
+
 def test_a_rebuilt_log_leaves_behind_only_what_three_servers_have_on_disk() -> None:
     high_water_marks = [replace(seen("abcde"), durable=durable) for durable in (5, 1, 2, 4)]
     assert verdict([None] * 2, *high_water_marks) == Fetch("trunk-0", replace(BLANK, trimmed=2), 5)

@@ -75,7 +75,7 @@ class Copy(msgspec.Struct, frozen=True):
     def holds(self, high_water_marks: Sequence[HighWaterMark]) -> bool:
         """Whether it has the very entries that each server has seen, and not merely as many."""
         # Only what three servers have archived is ever trimmed, so that needs no checking.
-        beyond = [seen for seen in high_water_marks if seen.position > self.trimmed]
+        beyond = [seen for seen in high_water_marks if seen.position >= self.trimmed]
         if not beyond:
             return True
         start = beyond[0].chain_hashes.get(self.trimmed, b"")
