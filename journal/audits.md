@@ -344,7 +344,9 @@ and was not tried:
 
 - A server that is new, or behind what the ledger has trimmed, may copy dropped entries from a disk that has come back,
   before that one stops. If one of the two then coordinates they vouch for each other, and a hospital could hear of a
-  dropped step. A copy needs a chain hash from the ledger to be checked against.
+  dropped step. A copy needs a chain hash from the ledger to be checked against. Better still, a server would note in which
+  cluster it read its last entry, and each bootstrap would name the position at which every earlier cluster was cut off. A
+  disk that came back could then tell by itself what was dropped, before it spoke to anyone.
 
 The same reader checked the changes to fault tests from 64f1bec to 7d80738:
 

@@ -49,6 +49,18 @@ Release 0.1 (d777db3) and 0e34ae2 ran alternately, for 7,000 steps on 32 cores, 
 | median staleness | 86 to 90 | 66 to 67 |
 | longest that a site went without a saved step | 3.3 to 4.7 s | 1.5 s |
 
+Later commits, with rounds of 24, measured 68 to 70, which misses our aim of 64. Two more settings did not move it. Each ran
+twice, for 3,600 steps, and the first turn shared its host:
+
+| | median staleness | steady steps/s |
+|---|---|---|
+| as it is | 70, 68 | 90, 136 |
+| group commits every 16 ms, not 32 | 74, 68 | 121, 133 |
+| rounds of 16 | 71, 70 | 116, 135 |
+| both | 72, 68 | 122, 135 |
+
+A round grows while the one before is being closed, so it is the closing that would have to be quicker.
+
 ## What we got wrong
 
 The simulator found each of these, in seeds that stall one node and time everybody else.
