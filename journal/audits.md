@@ -358,3 +358,18 @@ The same reader checked the changes to fault tests from 64f1bec to 7d80738:
 | `test_slots.py`, `test_seeds.py`, `test_signatures.py`, the mutants' excuses | More is asked, or more is tried. | Stricter. Six excuses are new, for mutants that change nothing or only speed. |
 | the simulator's disk | It has no unread slot. | As before. |
 | `test_models.py` | The warning of a short job follows a new measurement. | Not a fault test. |
+
+## The audit's own changes
+
+Whoever played [the last round](../docs/independent-audit.md#what-was-run), on 983d6c4, also read what the auditor
+before had changed in the fault tests (e743f87, 13c4de5 and cfc700d).
+
+| test | change | verdict |
+|---|---|---|
+| the audit's `boundary` | A hospital may bind `[::1]:0`. | As strict. That socket cannot be reached from another machine, or dial or send unseen, and any `listen` now fails. Another address and a `listen` each have a forgery. |
+| the audit's `memory` | A server may write `/proc/self/comm`. | As strict. The path must match exactly, is on no disk, and holds 15 bytes. |
+| the audit's `trunk_disks` | It knows `damaged-TIME/`. | As strict. Only the records' three files may lie there, and the old name is no longer allowed. |
+| the audit's taps | One that holds only `started` and `found` is dropped, as from before a node runs itself again. | As strict for a tap that works: one line of anything else keeps it. **Looser** if none works: all are then dropped, and the checks of taps are skipped without a failure. `make test` would notice, and every drill that gave a count on 983d6c4 had 6 taps or more. Unchanged. |
+| the simulator's `roll_back` | A disk without an image comes back empty, with as many shelves as it has. | As strict. The fault now strikes where the nemesis crashed. |
+| the simulator's lost disks | No second one until a retiring server has stopped, and its replicas are repaired. | **Looser,** and rightly, as [the fourth reading](#a-fourth-hostile-reading) found: two losses between repairs are beyond the model. No check or limit changed. |
+| the simulator's members | A learner, or a member alone in its cluster, gives its etcd up after one turn and not four. | As strict: it follows the same change to `process.py`, and no limit moved. But it is a copy of that rule, so seeds 207, 262136 and 263817 say nothing of the real one, and the mend came with no test of its own. |
