@@ -5,16 +5,14 @@ SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 # A test on a real cluster is about ten processes, so a worker wants a few cores to itself.
 WORKERS ?= $(shell n=$$(nproc); echo $$(( n < 4 ? 2 : n > 24 ? 8 : (n + 2) / 3 )))
 # etcd is the ledger. Spin checks the specification, with a C compiler. Tests dial through tinyproxy,
-# and make the console a certificate with openssl. TLS is compiled against OpenSSL 3, and is quicker
-# with Intel's AES where Debian has that to give.
+# and make the console a certificate with openssl. TLS is compiled against OpenSSL 3.
 MISSING = $(strip $(if $(shell command -v etcd),,etcd-server) \
 	$(if $(shell command -v spin),,spin) \
 	$(if $(shell command -v tinyproxy),,tinyproxy-bin) \
 	$(if $(shell command -v openssl),,openssl) \
 	$(if $(shell command -v gcc),,gcc libc6-dev) \
 	$(if $(wildcard $(PYTHON_HEADERS)/Python.h),,python3-dev) \
-	$(if $(wildcard /usr/include/openssl/ssl.h),,libssl-dev) \
-	$(if $(wildcard /usr/include/intel-ipsec-mb.h),,$(if $(shell command -v apt-get),libipsec-mb-dev)))
+	$(if $(wildcard /usr/include/openssl/ssl.h),,libssl-dev))
 PYTHON_HEADERS = $(shell $(PYTHON) -c 'import sysconfig; print(sysconfig.get_path("include"))')
 
 apt_install = $(if $(shell command -v apt-get), \

@@ -15,7 +15,6 @@ from splitledger.errors import FatalError
 
 VERSIONS = ROOT / "benchmarks/versions.toml"
 STEP_BYTES = 16 << 20
-_LIBRARIES = {"session": ["-lssl", "-lcrypto"], "aes": ["-lIPSec_MB", "-lcrypto"]}
 _REPORTED = (
     "refused_steps",
     "step_latency_s",
@@ -48,7 +47,8 @@ def source_of(version: str) -> Path:
     if Path(version, "src/splitledger").is_dir():
         return Path(version).resolve()
     commit = tomllib.loads(VERSIONS.read_text()).get(version, version)
-    git = subprocess.run(["git", "archive", commit, "src"], cwd=ROOT, capture_output=True)
+    archiving = ["git", "archive", commit, "src", "pyproject.toml"]
+    git = subprocess.run(archiving, cwd=ROOT, capture_output=True)
     if git.returncode:
         raise FatalError(
             f"{commit} is neither a commit of this clone nor a folder that holds splitledger. "
@@ -59,8 +59,12 @@ def source_of(version: str) -> Path:
         archive.extractall(folder, filter="data")
     # Without its compiled parts a version would still run, but not as it does once installed.
     headers = f"-I{sysconfig.get_path('include')}"
-    for source in folder.glob("src/**/*.c"):
+    tools = tomllib.loads((folder / "pyproject.toml").read_text())["tool"]
+    for module in tools.get("setuptools", {}).get("ext-modules", []):
+        source = folder / module["sources"][0]
         library = source.with_name(f"_{source.stem}.so")
         compiling = ["cc", "-O2", "-shared", "-fPIC", headers, source, "-o", library]
-        subprocess.run([*compiling, *_LIBRARIES.get(source.stem, [])], check=source.stem != "aes")
+        linking = [f"-l{name}" for name in module.get("libraries", [])]
+        # An old version may want a library that is no longer installed. It then runs without.
+        subprocess.run([*compiling, *linking], check=source.stem == "session")
     return folder

@@ -5,8 +5,8 @@
 of its cost. Python's own `ssl` was to be taken if it came within 5% on the main job.
 
 **The decision** (86a6baf). One module in C, `session.c`, on the public interface of the system's OpenSSL.
-Python's `ssl` stands in where there is no compiler. Where OpenSSL is 3.0 and the processor has wide AES,
-`aes.c` lends it Intel's.
+Python's `ssl` stands in where there is no compiler. At first a second module, `aes.c`, lent Intel's AES to
+OpenSSL 3.0. That module [has since been deleted](#aesc-is-deleted).
 
 ## The libraries
 
@@ -34,8 +34,21 @@ records of our own over `cryptography`'s AES, which would be a TLS of our own.
 **What `aes.c` is.** OpenSSL takes ciphers from *providers*. This one passes each call to Intel's IPsec
 library, which Debian packages. The handshake, keys, nonces and records stay OpenSSL's. Ours are the order of
 the calls and the comparison of the tag, so the tests run it against `ssl` both ways, and flip a bit on the
-way. It declines on any other OpenSSL, in FIPS mode, and without VAES and AVX-512. When 3.0 has died out,
-delete the file.
+way. It declines on any other OpenSSL, in FIPS mode, and without VAES and AVX-512.
+
+## `aes.c` is deleted
+
+The file was last in 0090297. An independent audit measured the CPU time for 16 MiB each way, at both ends
+together, on an Intel processor with AVX-512:
+
+| | CPU ms |
+|---|---|
+| OpenSSL 3.0 with `aes.c` | 20.7 |
+| OpenSSL 3.0 alone | 29.0 |
+| OpenSSL 3.5 alone | 21.6 |
+
+So a newer OpenSSL gives the same gain, and no hospital has to review cryptographic code of ours. Over real links
+the largest site's link sets the epoch, and 8 ms of processor time a step do not show.
 
 ## The main job
 

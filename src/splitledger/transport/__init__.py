@@ -5,7 +5,7 @@ A message goes down through these, and comes up through them at the other end:
     network.py  dials a server or answers as one, and keeps connections for reuse
     channel.py  one connection: frames, and noticing that the peer is gone
     tls.py      TLS with this node's credentials, and threads for large payloads
-    session.py  TLS itself: compiled from session.c and aes.c, or else by Python's `ssl`
+    session.py  TLS itself: compiled from session.c, or else by Python's `ssl`
 
 And these decide who may be at the other end, and how it is reached:
 

@@ -10,7 +10,6 @@
 
 #include <errno.h>
 #include <openssl/err.h>
-#include <openssl/provider.h>
 #include <openssl/ssl.h>
 #include <poll.h>
 #include <sys/socket.h>
@@ -39,7 +38,6 @@ typedef struct {
 } Session;
 
 static BIO_METHOD *queues;
-static OSSL_LIB_CTX *library; /* OpenSSL's default one, unless `prefer_provider` has made another */
 
 static size_t least(size_t one, size_t other) { return one < other ? one : other; }
 
@@ -334,7 +332,7 @@ static PyObject *load_context(PyObject *module, PyObject *arguments) {
     if (!PyArg_ParseTuple(arguments, "yyy|y", &certificate, &key, &authority, &other_authority))
         return NULL;
     ERR_clear_error();
-    SSL_CTX *context = SSL_CTX_new_ex(library, NULL, TLS_method());
+    SSL_CTX *context = SSL_CTX_new(TLS_method());
     if (!context || !SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) ||
         !SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384") ||
         !SSL_CTX_use_certificate_chain_file(context, certificate) ||
@@ -354,20 +352,6 @@ static PyObject *load_context(PyObject *module, PyObject *arguments) {
     return PyCapsule_New(context, "SSL_CTX", free_context);
 }
 
-/* In a library context of our own, so that nothing else in the process is touched. */
-static PyObject *prefer_provider(PyObject *module, PyObject *path) {
-    const char *file = PyBytes_AsString(path);
-    OSSL_LIB_CTX *own = file && !EVP_default_properties_is_fips_enabled(NULL) ? OSSL_LIB_CTX_new()
-                                                                              : NULL;
-    if (own && OSSL_PROVIDER_load(own, "default") && OSSL_PROVIDER_load(own, file) &&
-        EVP_set_default_properties(own, "?provider=splitledger"))
-        library = own;
-    else
-        OSSL_LIB_CTX_free(own);
-    ERR_clear_error();
-    return file ? PyBool_FromLong(library != NULL) : NULL;
-}
-
 static PyMethodDef methods[] = {
     {"shake_hands", (PyCFunction)shake_hands, METH_NOARGS},
     {"peer_release", (PyCFunction)peer_release, METH_NOARGS},
@@ -381,11 +365,7 @@ static PyType_Slot slots[] = {
     {Py_tp_new, new_session}, {Py_tp_dealloc, free_session}, {Py_tp_methods, methods}, {0}};
 static PyType_Spec session = {
     "splitledger.transport._session.Session", sizeof(Session), 0, Py_TPFLAGS_DEFAULT, slots};
-static PyMethodDef functions[] = {
-    {"load_context", load_context, METH_VARARGS},
-    {"prefer_provider", prefer_provider, METH_O},
-    {0},
-};
+static PyMethodDef functions[] = {{"load_context", load_context, METH_VARARGS}, {0}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_session", NULL, -1, functions};
 
 PyMODINIT_FUNC PyInit__session(void) {

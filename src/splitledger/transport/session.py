@@ -54,7 +54,7 @@ Sessions = Callable[[socket.socket], Session]
 def compiled() -> Any:
     """The module that `session.c` is compiled to, or None."""
     try:
-        module = importlib.import_module("splitledger.transport._session")
+        return importlib.import_module("splitledger.transport._session")
     except ImportError as error:
         log.warning(
             "TLS will take twice the processor time, as its compiled part is missing (%s). Install "
@@ -62,9 +62,6 @@ def compiled() -> Any:
             error,
         )
         return None
-    for provider in Path(__file__).parent.glob("_aes.*so"):
-        module.prefer_provider(os.fsencode(provider))
-    return module
 
 
 def sessions_with(
