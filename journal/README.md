@@ -56,7 +56,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Pace](pace.md) | a site that is ahead waits a little | priority in each server's queue |
 | [Synthetic studies](synthetic-studies.md) | moderately faint findings | two fainter kinds |
 | [Numerics](numerics.md) | only those savings that keep PyTorch's bits | quicker sums in another order |
-| [Arithmetic](arithmetic.md) | filters' gradients in C, with PyTorch's bits; products through oneDNN | whole convolutions in C; OpenBLAS; tiles |
+| [Arithmetic](arithmetic.md) | PyTorch's own convolutions; products through oneDNN | filters' gradients or whole convolutions in C; OpenBLAS; tiles |
 | [Plain modules](plain-modules.md) | a user's `nn.Module`s, made pure | copies of them; a lock round dropout |
 
 | privacy and security | we chose | over |

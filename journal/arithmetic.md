@@ -5,8 +5,9 @@ changed at the cut, weights packed again, copies. `ONEDNN_VERBOSE=1`, PyTorch's 
 little of that. The time was in two slow kernels that every network meets, and in going over the 16 MiB
 more often than needed.
 
-**The decision.** The gradient of a convolution's filters is made by a loop in C that gives PyTorch's bits
-(`network/convolutions.py`), and large matrix products go through oneDNN (`products.py`). The stand-in's
+**The decision.** Large matrix products go through oneDNN (`products.py`). For a time the gradient of a
+convolution's filters was made by a loop in C, which the figures below include and which [we have
+removed](#the-loop-in-c-is-removed). The stand-in's
 own first layer, with its sum in NumPy, is gone: it is now a plain `nn.Conv2d`.
 
 All times are CPU ms on a shared AMD machine, whose speed varied by half from minute to minute. So the
@@ -52,6 +53,21 @@ a compiler has the same bits. Layers of one pixel never are ours, though the loo
 on one: other bits would make the compiler a part of the numerics.
 
 A test showed that oneDNN's fused ReLU turns NaN into zero, so it is given only finite numbers.
+
+## The loop in C is removed
+
+All the figures above came from one AMD machine. An independent measurement of 0090297, the last commit with
+the loop, used an Intel processor with AVX-512:
+
+| CPU ms a step, single runs | with the loop | without it |
+|---|---|---|
+| the stand-in's arithmetic | 37 | 43 |
+| ResNet-18 | 1,583 | 1,488 |
+| DenseNet-121 | 3,027 | 2,923 |
+
+So the loop helped the stand-in, which nobody needs to train, and slowed the networks that users do train. The
+same review found networks whose weights depended on whether the loop had been compiled, although each shape
+was tried first. We deleted 370 lines, and the stand-in pays about 6 ms a step.
 
 ## Whole convolutions in C: not kept
 

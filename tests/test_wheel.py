@@ -14,8 +14,6 @@ from tests.repository import ROOT
 SOURCES = ("pyproject.toml", "MANIFEST.in", "README.md", "CHANGELOG.md", "LICENSE")
 LEFT_BY_INSTALLING = shutil.ignore_patterns("__pycache__", "*.egg-info", "*.so")
 SESSION = "splitledger/transport/_session.abi3.so"
-HEAP = "splitledger/_heap.abi3.so"
-FILTERS = "splitledger/learning/network/_filters.abi3.so"
 
 
 def unpacked_wheel(home: Path) -> Path:
@@ -37,7 +35,7 @@ def package_in(folder: Path) -> set[str]:
 
 def test_it_has_the_whole_package_and_its_compiled_parts(tmp_path: Path) -> None:
     wheel = unpacked_wheel(tmp_path)
-    assert package_in(wheel) == package_in(tmp_path / "src") | {SESSION, FILTERS, HEAP}
+    assert package_in(wheel) == package_in(tmp_path / "src") | {SESSION}
     assert {path.name.partition("-")[0] for path in wheel.iterdir()} == {"splitledger"}
 
 

@@ -8,9 +8,6 @@ from pathlib import Path
 
 from splitledger.config.job import Job, load_job
 from splitledger.config.node import NodeConfig, load_node
-from splitledger.heap import set_large_blocks_apart
-
-set_large_blocks_apart()  # as a node of splitledger does
 
 
 def command_line() -> tuple[str, NodeConfig, Job, set[str]]:

@@ -16,7 +16,6 @@ from typing import NoReturn
 
 from splitledger.cli.shortages import shortages_outlasted
 from splitledger.errors import BadInputError, FatalError
-from splitledger.heap import set_large_blocks_apart
 
 _NODE_COMMANDS = {"start", "hospital", "trunk", "ledger"}
 _FAILING_DISK = (errno.ENOSPC, errno.EDQUOT, errno.EIO)
@@ -26,7 +25,6 @@ def main() -> None:
     try:
         if _NODE_COMMANDS.intersection(sys.argv[1:2]):
             with shortages_outlasted():
-                set_large_blocks_apart()
                 _run_command()
         else:
             _run_command()

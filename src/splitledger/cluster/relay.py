@@ -22,11 +22,11 @@ from pathlib import Path
 
 import msgspec
 
+from splitledger.allocator import keep_freed_memory
 from splitledger.cluster.processes import group_of
 from splitledger.concurrency import Signal, both, now_s, race
 from splitledger.config.job import Pace
 from splitledger.config.node import split_address
-from splitledger.heap import keep_freed_memory
 from splitledger.transport.routes import accept
 
 _TURN_S = 0.004

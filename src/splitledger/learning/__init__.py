@@ -8,5 +8,5 @@ implement `protocol/models.py`: pure functions from bytes to bytes. The rest ser
     the data        studies.py says what is needed; privacy.py adds noise; scores.py gives AUROC
     bytes           tensors.py for weights and gradients, wire.py for what crosses the cut
     the same bits   numerics.py pins the kernels, terms.py proves it, draws.py is all randomness
-    speed           products.py and network/convolutions.py take the slowest kernels over
+    speed           products.py hands large matrix products to oneDNN
 """

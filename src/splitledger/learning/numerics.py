@@ -8,7 +8,7 @@ proves it with a fingerprint: see `terms.py`.
 import os
 import sys
 
-from splitledger.heap import keep_freed_memory
+from splitledger.allocator import keep_freed_memory
 
 _ENVIRONMENT = {
     "ONEDNN_MAX_CPU_ISA": "AVX2",

@@ -5,7 +5,6 @@ user_code.py     finds the function, and digests its code
 own_files.py     finds the files beside that code that it reads
 building.py      calls it, and measures the network that it returns
 parts.py         makes each of its three modules a pure function of named weights
-convolutions.py  trains their convolutions more cheaply, with the same bits, by filters.c
 torch_draws.py   makes dropout and initial weights a pure function of a key
 check.py         tries a user's network for what would spoil a run
 joined.py        makes one module of the three, and loads an exported one

@@ -17,7 +17,6 @@ from torch import Tensor, nn
 from torch.nn.modules.batchnorm import _NormBase
 
 from splitledger.learning import draws
-from splitledger.learning.network.convolutions import quicken
 from splitledger.learning.network.definition import PartName
 from splitledger.learning.network.torch_draws import KeyedDraws
 from splitledger.learning.tensors import Tensors, pull_back
@@ -67,7 +66,6 @@ class Part:
         if training not in modules:
             modules[training] = copy.deepcopy(self._hollow)
             modules[training].train(training)
-            quicken(modules[training])
         return modules[training]
 
     def _call(self, weights: Tensors, inputs: Tensor, training: bool) -> Tensor:
