@@ -644,3 +644,19 @@ before it had noted that marker as durable. It then waited for that for good. It
 - **Symptom.** A coordinator that was the first to see another log in a report stopped, and so might its successors.
 - **Fix.** It takes that server for failed, and that server stops at a heartbeat. The coordinator stops only if every
   other server has differed and none has vouched for its own disk. Of two servers, either may so be the one that stops.
+
+## The compiled TLS ignored the host's ciphers, and no connection changed its keys
+
+- **Symptom.** On a host that allows only AES-256, `session.c` agreed on AES-128. A connection in constant use kept one
+  key for ever, although RFC 8446 allows an AES-GCM key about 360 GiB: 23,000 steps.
+- **Fix.** `session.c` names no cipher. OpenSSL's own first choice is AES-256, which `openssl speed -evp aes-256-gcm` put
+  3% behind AES-128 (one run, on a busy machine). A connection is not reused after 32 GiB, and is ended at 64 GiB.
+  A KeyUpdate would have needed more C, and Python's `ssl` cannot send one.
+
+## Replayed ClientHellos locked hospitals out
+
+- **Symptom.** The server signed for each hello, and could do so 570 times a second. At that rate from one address, an
+  honest caller made 3 connections in 5 s in place of 83, and 2 more timed out.
+- **Fix.** An address is charged the processor time of its failed handshakes, and is turned away unread beyond a fifth
+  of a core. Beside 6,400 hellos a second, the honest caller made 61 connections and none failed. A limit on all
+  handshakes would have hindered hospitals that share a proxy.

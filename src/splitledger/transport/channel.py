@@ -8,11 +8,14 @@ drives a non-blocking socket itself instead of using asyncio's streams.
 Most frames are small, and what they cost is the event loop's bookkeeping. So the socket stays
 watched from one frame to the next, what comes is read at once into an *inbox*, and a task is woken
 only if that is more than keepalives. Timers are left to run out, and then see whether they are due.
+
+Keys are changed by changing connections, since Python's `ssl` cannot send a KeyUpdate.
 """
 
 import asyncio
 import contextlib
 import struct
+import time
 from collections.abc import Iterator
 
 import msgspec
@@ -28,6 +31,9 @@ from splitledger.transport.tls import PUMPED_BYTES, TlsSocket
 
 MAX_MESSAGE_BYTES = 1 << 20
 MAX_PAYLOAD_BYTES = 1 << 31
+# RFC 8446 allows one AES-GCM key 360 GiB. A connection is not used again once it has carried this
+# much in both directions together, and a conversation that goes on to twice as much is ended.
+WORN_BYTES = 32 << 30
 _KEEPALIVE, _FRAME = b"\0", 1
 _HEAD = struct.Struct("!BII")
 _INBOX_BYTES = 1 << 12
@@ -47,6 +53,8 @@ class TlsChannel:
         self.most_message_bytes = MAX_MESSAGE_BYTES
         self.payload_bytes_sent = 0
         self.payload_bytes_received = 0
+        self.handshake_cpu_s = 0.0
+        self._carried_bytes = 0
         self._socket = connection
         self._loop = asyncio.get_running_loop()
         self._heard_s = self._spoke_s = self._loop.time()
@@ -67,12 +75,23 @@ class TlsChannel:
 
     async def shake_hands(self) -> Certificate:
         try:
-            while not (certificate := self._socket.shake_hands()):
+            while not (certificate := self._go_on_shaking_hands()):
                 await self._until_readable()
         except OSError as error:
             raise LinkError(str(error)) from None
         self.peer, self._heard_s = certificate.name, self._loop.time()
         return certificate
+
+    def _go_on_shaking_hands(self) -> Certificate | None:
+        began_s = time.thread_time()
+        try:
+            return self._socket.shake_hands()
+        finally:
+            self.handshake_cpu_s += time.thread_time() - began_s
+
+    @property
+    def is_worn(self) -> bool:
+        return self._carried_bytes >= WORN_BYTES
 
     @contextlib.contextmanager
     def conversation(self) -> Iterator[None]:
@@ -150,6 +169,7 @@ class TlsChannel:
             _, body_bytes, payload_bytes = _HEAD.unpack_from(self._inbox)
             if body_bytes > self.most_message_bytes or payload_bytes > MAX_PAYLOAD_BYTES:
                 raise LinkError(f"{self.peer} sent an oversized frame")
+            self._carried_bytes += _HEAD.size + body_bytes + payload_bytes
             message: Message = _decode(await self._read_body(body_bytes, payload_bytes))
         except _BROKEN as error:
             raise LinkError(str(error)) from None
@@ -173,7 +193,10 @@ class TlsChannel:
     def _begin_frame(self, message: Message, payload_bytes: int) -> bytes:
         if self._mid_send:
             raise LinkError("an earlier frame was cut short")
+        if self._carried_bytes >= 2 * WORN_BYTES:
+            raise LinkError(f"the connection to {self.peer} has worn out its keys")
         body = encode(message)
+        self._carried_bytes += _HEAD.size + len(body) + payload_bytes
         self._mid_send = True
         return _HEAD.pack(_FRAME, len(body), payload_bytes) + body
 

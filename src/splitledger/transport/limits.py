@@ -3,6 +3,10 @@
 Until its handshake is over a caller is a *stranger*, known only by its address. When there are too
 many, the address with the most loses its oldest: turning the newcomer away would let a flood keep
 everyone out. After the handshake each hospital has a limit of its own, and can only hinder itself.
+
+A handshake costs the server a signature, and a caller that replays its first message nothing. So an
+address is charged the processor time of its handshakes that fail. While it is over its share, its
+connections are closed unread. Handshakes that succeed are free, however many share an address.
 """
 
 import asyncio
@@ -22,6 +26,8 @@ from splitledger.transport.channel import TlsChannel
 log = logging.getLogger(__name__)
 
 MOST_STRANGERS = 256
+FAILED_HANDSHAKES_SHARE = 0.2  # of the event loop's time, for each address
+_MOST_OWED_S = 2.0  # so it may use this many seconds' share at once
 SITE_CONNECTIONS = 192  # for 64 steps in flight, and as many that a restart has left behind
 SITE_MESSAGE_BYTES = 4096  # a hospital's longest names 64 steps
 TELL_EVERY_S = 60.0
@@ -32,8 +38,25 @@ class ConnectionLimits:
     def __init__(self) -> None:
         self._strangers: dict[asyncio.Timeout, str] = {}  # their addresses, the oldest first
         self._connections: collections.Counter[str] = collections.Counter()
+        self._paid_off_s: dict[str, float] = {}  # when, for each address that owes anything
         self._told: set[tuple[str, str]] = set()
         self._told_since_s = -math.inf
+
+    def turns_away(self, address: str) -> bool:
+        if is_over := self._paid_off_s.get(address, -math.inf) > now_s() + _MOST_OWED_S:
+            self.tell(address, "too many of its handshakes fail")
+        return is_over
+
+    @contextlib.contextmanager
+    def charged_if_failed(self, channel: TlsChannel, address: str) -> Iterator[None]:
+        try:
+            yield
+        except (LinkError, asyncio.CancelledError):  # as it is when a stranger is put out
+            now = now_s()
+            owing = {each: at_s for each, at_s in self._paid_off_s.items() if at_s > now}
+            owed_s = channel.handshake_cpu_s / FAILED_HANDSHAKES_SHARE
+            self._paid_off_s = owing | {address: owing.get(address, now) + owed_s}
+            raise
 
     @contextlib.asynccontextmanager
     async def stranger(self, address: str) -> AsyncIterator[None]:

@@ -79,7 +79,7 @@ class TlsNetwork:
                 self._close_idle(peer)  # whatever broke this one has likely broken them all
             raise
         self.trust.note_answer()
-        if len(self._idle[peer]) < _MAX_IDLE:
+        if len(self._idle[peer]) < _MAX_IDLE and not channel.is_worn:
             self._idle[peer].append((channel, now_s()))
         else:
             channel.close()
@@ -132,14 +132,16 @@ class TlsNetwork:
             async with asyncio.TaskGroup() as connections:
                 while True:
                     try:
-                        plain, caller = await accept(listener)
-                        secure = tls.secure(unpaced_if_local(without_delay(plain)))
+                        plain, (address, _) = await accept(listener)
+                        if self._limits.turns_away(address):
+                            plain.close()
+                        else:
+                            secure = tls.secure(unpaced_if_local(without_delay(plain)))
+                            channel = TlsChannel(secure, SERVER_SILENCE_S)
+                            connections.create_task(self._serve_caller(channel, address, handler))
                     except OSError as error:
                         log.warning("could not accept a connection: %s", error)
                         await asyncio.sleep(0.01)
-                        continue
-                    channel = TlsChannel(secure, SERVER_SILENCE_S)
-                    connections.create_task(self._serve_caller(channel, caller[0], handler))
                     await asyncio.sleep(0)  # a flood of callers must not hold the event loop
 
     def _open_listener(self) -> socket.socket:
@@ -168,13 +170,14 @@ class TlsNetwork:
     async def _identify(self, channel: TlsChannel, address: str) -> None:
         """Shakes hands. A caller that is turned away is told why."""
         try:
-            if not self.trust.admit(channel, await channel.shake_hands()):
-                await channel.send(Failure("revoked"))
-                raise LinkError(f"{channel.peer} is revoked")
-            if channel.peer_release != RELEASE:
-                theirs = channel.peer_release or "another release"
-                await channel.send(OtherRelease(RELEASE))
-                raise LinkError(_other_release(channel.peer, theirs))
+            with self._limits.charged_if_failed(channel, address):
+                if not self.trust.admit(channel, await channel.shake_hands()):
+                    await channel.send(Failure("revoked"))
+                    raise LinkError(f"{channel.peer} is revoked")
+                if channel.peer_release != RELEASE:
+                    theirs = channel.peer_release or "another release"
+                    await channel.send(OtherRelease(RELEASE))
+                    raise LinkError(_other_release(channel.peer, theirs))
         except LinkError as error:
             self._limits.tell(address, str(error))
             await asyncio.sleep(_LINGER_S)

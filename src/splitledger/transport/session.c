@@ -332,9 +332,9 @@ static PyObject *load_context(PyObject *module, PyObject *arguments) {
     if (!PyArg_ParseTuple(arguments, "yyy|y", &certificate, &key, &authority, &other_authority))
         return NULL;
     ERR_clear_error();
+    /* The ciphers and their order are left to the host's openssl.cnf, as `ssl` leaves them. */
     SSL_CTX *context = SSL_CTX_new(TLS_method());
     if (!context || !SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) ||
-        !SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384") ||
         !SSL_CTX_use_certificate_chain_file(context, certificate) ||
         !SSL_CTX_use_PrivateKey_file(context, key, SSL_FILETYPE_PEM) ||
         !SSL_CTX_check_private_key(context) || !SSL_CTX_load_verify_file(context, authority) ||
