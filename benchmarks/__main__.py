@@ -17,7 +17,7 @@ from typer import Argument, Option
 from benchmarks import product, reference, table
 from benchmarks.heat import BUILD, ROOT, Heat, Result
 from splitledger.config.folder import RunFolder
-from splitledger.config.job import BATCH_STUDIES, Job, load_job
+from splitledger.config.job import USUAL_BATCH_SIZE, Job, load_job
 from splitledger.errors import FatalError
 
 CONTESTANTS = {
@@ -41,11 +41,11 @@ def scaled_job(hospitals: int, servers: int, in_flight: int, steps: int) -> Job:
     sizes = [main.studies[round(i * last / max(1, hospitals - 1))] for i in range(hospitals)]
     return replace(
         main,
-        studies=tuple(BATCH_STUDIES * max(1, round(steps * s / sum(sizes))) for s in sizes),
+        studies=tuple(USUAL_BATCH_SIZE * max(1, round(steps * s / sum(sizes))) for s in sizes),
         trunk_servers=servers,
         trunk_memory_mib=main.trunk_memory_mib * max(1, hospitals // (5 * servers)),
         in_flight=in_flight,
-        data=replace(main.data, held_out=BATCH_STUDIES),
+        data=replace(main.data, held_out=USUAL_BATCH_SIZE),
         training=replace(main.training, round_steps=main.round_steps),
     )
 

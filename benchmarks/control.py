@@ -29,7 +29,7 @@ from splitledger.cluster.preparation import write_node_files
 from splitledger.concurrency import Waits, now_s
 from splitledger.config.files import write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
-from splitledger.config.job import BATCH_STUDIES, Job
+from splitledger.config.job import USUAL_BATCH_SIZE, Job
 from splitledger.config.policy import Policy
 from splitledger.hospital.diary import DiaryFiles
 from splitledger.hospital.egress import EgressFile
@@ -201,7 +201,7 @@ def main() -> None:
         asyncio.run(run_nodes(RunFolder(options.dir), options.nodes, options.rate))
         return
     shares = [(index / max(1, options.hospitals - 1)) ** 1.7 for index in range(options.hospitals)]
-    studies = tuple(BATCH_STUDIES * round(625 + 5000 * share) for share in shares)
+    studies = tuple(USUAL_BATCH_SIZE * round(625 + 5000 * share) for share in shares)
     job = Job(studies=studies, epochs=10, trunk_servers=options.servers)
     with (
         tempfile.TemporaryDirectory(dir=options.dir) as root,

@@ -17,7 +17,7 @@ import numpy
 from matplotlib.figure import Figure
 
 from splitledger.audit.disks import read_lines
-from splitledger.console.report.scores import Note, final_auroc
+from splitledger.console.report.scores import Note, final_scores
 from splitledger.console.report.timing import latencies_s
 from splitledger.protocol.ports import HistoryLine
 
@@ -37,7 +37,7 @@ class Run:
             steps = [json.loads(line) for line in log]
         staleness = [step["staleness"] for step in steps if step["outcome"] == "saved"]
         metrics = self.folder.glob("**/metrics.jsonl")
-        auroc = final_auroc({path.parent.name: list(read_lines(path, Note)) for path in metrics})
+        auroc = final_scores({path.parent.name: list(read_lines(path, Note)) for path in metrics})
         first, last = len(self.saved_s) // 5, len(self.saved_s) * 4 // 5
         return {
             "saved": len(staleness),

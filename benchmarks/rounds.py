@@ -19,7 +19,7 @@ import psutil
 from benchmarks.heat import ROOT, STEADY_SHARES, Heat, Result
 from splitledger.audit.log import read_facts
 from splitledger.config.folder import RunFolder
-from splitledger.config.job import BATCH_STUDIES, Data, Job
+from splitledger.config.job import USUAL_BATCH_SIZE, Data, Job
 from splitledger.config.network import NetworkChoice
 from splitledger.config.training import Training
 
@@ -62,11 +62,11 @@ def main() -> None:
     parser.add_argument("--source", type=Path, default=ROOT, help="another checkout to measure")
     options = parser.parse_args()
     job = Job(
-        studies=(BATCH_STUDIES * (options.steps // options.hospitals),) * options.hospitals,
+        studies=(USUAL_BATCH_SIZE * (options.steps // options.hospitals),) * options.hospitals,
         in_flight=options.in_flight,
         trunk_servers=options.servers,
         trunk_memory_mib=2048,
-        data=Data(held_out=BATCH_STUDIES),
+        data=Data(held_out=USUAL_BATCH_SIZE),
         training=Training(round_steps=max(32, 2 * options.servers)),  # as in a long job
         network=NetworkChoice(build="benchmarks.heavy:build", options={"blocks": options.blocks}),
     )

@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 from PIL import Image
 
-from splitledger.config.job import BATCH_STUDIES, Data, Job
+from splitledger.config.job import USUAL_BATCH_SIZE, Data, Job
 from splitledger.config.scans import Scans
 from splitledger.data.decoders import DECODERS
 from splitledger.data.own_studies import OwnStudies
@@ -40,13 +40,13 @@ def measure(home: Path, scan: Path, copies: int) -> None:
     timed("first start", start)
     timed("restart", start)
     studies = start().studies()
-    timed("a batch", lambda: studies.training(np.arange(BATCH_STUDIES)))
+    timed("a batch", lambda: studies.training(np.arange(USUAL_BATCH_SIZE)))
 
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as scratch:
         for kind in ("UNCR", "J2KR"):
             radiograph = Path(str(files("data_store") / "data" / f"RG1_{kind}.dcm"))
-            measure(Path(scratch, kind), radiograph, BATCH_STUDIES + 1)
+            measure(Path(scratch, kind), radiograph, USUAL_BATCH_SIZE + 1)
         Image.linear_gradient("L").save(small := Path(scratch, "small.png"))
         measure(Path(scratch, "many"), small, 20_000)

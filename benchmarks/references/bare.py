@@ -18,7 +18,7 @@ from typing import TypeVar
 
 from benchmarks.references import History, command_line, parties
 from splitledger.concurrency import Signal, now_s, race
-from splitledger.config.job import BATCH_STUDIES
+from splitledger.config.job import USUAL_BATCH_SIZE
 from splitledger.hospital import process as hospital_process
 from splitledger.hospital.node import HospitalPorts
 from splitledger.learning.hospital import BottomAndHead
@@ -65,7 +65,7 @@ class Hospital:
         drawn = self._ports.chance.choices(job.servers, k=2)
         server, began_s = min(drawn, key=self._took_s.get), now_s()
         async with self._ports.network.dial(server) as channel:
-            await channel.send(messages.Recompute(0, BATCH_STUDIES, backward=True))
+            await channel.send(messages.Recompute(0, USUAL_BATCH_SIZE, backward=True))
             await channel.receive(messages.Grant)
             await channel.send(messages.Activations(), own.activations)
             await channel.receive(messages.Features)
@@ -89,7 +89,7 @@ class Server:
         self._place = job.servers.index(config.name)
         self._rounds = parties.Rounds(self._model, job)
         self._version, self._served = 0, self._rounds.served
-        self._pass_bytes = pass_bytes = self._model.held_bytes(BATCH_STUDIES)
+        self._pass_bytes = pass_bytes = self._model.held_bytes(USUAL_BATCH_SIZE)
         limit_bytes = bytes_for_passes(job.trunk_memory_mib << 20, pass_bytes, len(self._served))
         self._admission = Admission(Budget(limit_bytes, 1.0, job.in_flight), job.lease_s)
         self._credits = asyncio.Semaphore(math.ceil(FULL * _pick(handed, int)))

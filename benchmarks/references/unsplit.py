@@ -15,7 +15,7 @@ import numpy
 import torch
 from torch import nn
 
-from splitledger.config.job import BATCH_STUDIES, Job
+from splitledger.config.job import USUAL_BATCH_SIZE, Job
 from splitledger.data.opening import open_studies
 
 
@@ -32,8 +32,8 @@ def losses(job: Job, name: str) -> Iterator[float]:
         nn.Linear(128, len(studies.findings)),
     ).to(memory_format=torch.channels_last)
     optimiser = torch.optim.Adam(network.parameters(), 3e-4, fused=True)
-    for first in itertools.count(step=BATCH_STUDIES):
-        chosen = numpy.arange(first, first + BATCH_STUDIES) % job.studies_of(name)
+    for first in itertools.count(step=USUAL_BATCH_SIZE):
+        chosen = numpy.arange(first, first + USUAL_BATCH_SIZE) % job.studies_of(name)
         scans, labels = map(torch.from_numpy, studies.training(chosen))
         logits = network(scans.unsqueeze(-1).movedim(-1, 1))
         loss = nn.functional.binary_cross_entropy_with_logits(logits, labels)

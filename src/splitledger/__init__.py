@@ -14,7 +14,32 @@ docs/architecture.md has the other packages. The names below are all that a netw
 needs: see docs/networks.md.
 """
 
+import importlib
+from typing import TYPE_CHECKING
+
 from splitledger.learning.network.definition import Setting, SplitNetwork, loss_of_known_labels
 from splitledger.learning.network.joined import load_model
+from splitledger.protocol.models import Measure
 
-__all__ = ["Setting", "SplitNetwork", "load_model", "loss_of_known_labels"]
+if TYPE_CHECKING:
+    from splitledger.learning.tasks.findings import Findings
+    from splitledger.learning.tasks.task import Task
+
+_TASKS = ("Findings", "Task")
+
+__all__ = [
+    "Findings",
+    "Measure",
+    "Setting",
+    "SplitNetwork",
+    "Task",
+    "load_model",
+    "loss_of_known_labels",
+]
+
+
+def __getattr__(name: str) -> object:
+    """The tasks import torch, which a command must not do before it has pinned the numerics."""
+    if name not in _TASKS:
+        raise AttributeError(f"module 'splitledger' has no attribute {name!r}")
+    return getattr(importlib.import_module(f"splitledger.learning.tasks.{name.lower()}"), name)

@@ -42,7 +42,8 @@ class MadeUp:
         self.connected, self.waiting = set(job.hospitals), ""
         self._steps: list[Decided] = []
         self._rounds: list[Closed] = []
-        self.write(Begin("job", "numerics"), *(Join(n, 1, DIGEST, ()) for n in job.hospitals))
+        begin = Begin("job", "numerics", metric="AUROC")
+        self.write(begin, *(Join(n, 1, DIGEST, ()) for n in job.hospitals))
 
     def write(self, *entries: Entry, is_watched: bool = True) -> None:
         date = self.time if is_watched else None

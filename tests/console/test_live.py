@@ -12,12 +12,14 @@ import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
 
+import msgspec
 import pytest
 from playwright.sync_api import Page, expect
 from prometheus_client.parser import text_string_to_metric_families
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 
 from splitledger.config.folder import RunFolder
+from splitledger.protocol.models import Scores
 from tests.alliance.kits import Kits
 from tests.clusters import SPLITLEDGER, Run, event, splitledger, wait_until, write_job
 from tests.faults.strikes import Strikes
@@ -148,7 +150,8 @@ def test_a_run_serves_its_console_and_leaves_it_as_a_file(page: Page, tmp_path: 
     noted = {note["step"]: note["loss"] for note in notes if "step" in note}
     assert len(drawn) >= len(noted) - 1 > 50  # the kill may fall between the two
     assert drawn == pytest.approx({step: noted[step] for step in drawn})
-    assert curves.Scalars("held_out/auroc")[-1].value == pytest.approx(notes[-1]["scores"]["auroc"])
+    mean = msgspec.convert(notes[-1]["scores"], Scores).mean
+    assert curves.Scalars("held_out/auroc")[-1].value == pytest.approx(mean)
 
 
 def test_other_machines_are_served_only_with_tls(tmp_path: Path) -> None:

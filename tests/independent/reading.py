@@ -175,7 +175,7 @@ class Reading:
             if party in self.awaited(snapshot):
                 snapshot.parts[party] = content
 
-    def _score(self, hospital: str, epochs: int, auroc_thousandths: int, _: str) -> None:
+    def _score(self, hospital: str, epochs: int, thousandths: int, _: str) -> None:
         """It decides nothing."""
 
     def _retire(self, node: str) -> None:

@@ -168,5 +168,5 @@ def train_on_files(home: Path, root: Path) -> str:
             kits.wipe("trunk-1")
             kits.start(*kits.job.nodes)
             kits.until_more_saved("hospital-2", 5)
-        wait_until(lambda: (kits.status()["trunk-0"] or {}).get("auroc_by_hospital"), within_s=60)
+        wait_until(lambda: (kits.status()["trunk-0"] or {}).get("score_by_hospital"), within_s=60)
         return kits.finish(root, *kits.job.servers)

@@ -14,7 +14,7 @@ from splitledger.config.network import NetworkChoice
 from splitledger.config.training import Training, length_warning
 from splitledger.data.opening import open_hospital
 from splitledger.learning import optimisers
-from splitledger.learning.scores import auroc
+from splitledger.learning.tasks.findings import auroc
 from splitledger.learning.tensors import decode
 from splitledger.learning.terms import fingerprint
 from splitledger.learning.trunk import Trunk

@@ -26,7 +26,7 @@ from splitledger.learning.network.building import build_network, network_of
 from splitledger.learning.network.check import check_network
 from splitledger.learning.network.torch_draws import KeyedDraws
 from splitledger.learning.network.user_code import code_digest
-from splitledger.learning.scores import auroc
+from splitledger.learning.tasks.findings import auroc
 from splitledger.learning.tensors import decode
 from splitledger.learning.terms import own_terms
 from splitledger.learning.trunk import Trunk
@@ -66,7 +66,7 @@ def test_batch_norm_and_torch_optimisers_train_as_in_plain_pytorch(monkeypatch) 
         scans, labels = hospital.read(batch)
         whole.zero_grad()
         logits = plain.head(plain.trunk(plain.bottom(network_of(job).images(scans))))
-        plain.loss(logits, torch.tensor(labels)).backward()
+        plain.task.loss(logits, torch.tensor(labels)).backward()
         with monkeypatch.context() as patch:  # ours take roots that are the same on any processor
             patch.setattr(torch.Tensor, "sqrt", lambda self: torch.tensor(np.sqrt(self.numpy())))
             for optimiser in optimisers:

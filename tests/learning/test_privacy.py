@@ -6,11 +6,11 @@ import numpy as np
 import pytest
 import torch
 
+from splitledger import Findings, loss_of_known_labels
 from splitledger.config.job import Job, Privacy
 from splitledger.data.opening import open_studies
 from splitledger.learning.hospital import BottomAndHead
-from splitledger.learning.network.definition import loss_of_known_labels
-from splitledger.learning.privacy import loss_of_answers, noisy_labels, noisy_scans
+from splitledger.learning.privacy import noisy_scans
 from splitledger.learning.studies import Batch, Studies
 from splitledger.learning.tensors import decode, encode
 
@@ -20,7 +20,7 @@ SCANS = np.arange(5000, dtype=np.float32).reshape(-1, 1, 1)
 
 def answers(truth, epsilon):
     labels = np.full((len(SCANS), len(FINDINGS)), truth, np.float32)
-    return noisy_labels(Batch(SCANS, labels), FINDINGS, epsilon, b"secret")
+    return Findings().answers(Batch(SCANS, labels), FINDINGS, epsilon, b"secret")
 
 
 def worst_log_odds(seen):
@@ -42,7 +42,7 @@ def test_the_default_loss_becomes_the_likelihood_of_the_answers(epsilon) -> None
     flip = math.exp(-epsilon) / (1 + math.exp(-epsilon))
     yes = flip + (1 - 2 * flip) * logits.double().sigmoid()
     expected = -torch.cat([1 - yes[:, 0], yes[:, 1]]).log().mean()
-    loss = loss_of_answers(loss_of_known_labels, Privacy(label_epsilon=epsilon))
+    loss = Findings().loss_of_answers(loss_of_known_labels, epsilon)
     assert float(loss(logits, said)) == pytest.approx(float(expected), rel=1e-5)
 
 
@@ -60,9 +60,7 @@ def test_a_hospital_trains_on_the_likelihood() -> None:
 
 @pytest.mark.parametrize("truth", [0, 1])
 def test_a_networks_own_loss_gets_its_own_logits_and_unbiased_targets(truth) -> None:
-    loss = loss_of_answers(
-        lambda logits, labels: (logits + labels).mean(), Privacy(label_epsilon=2)
-    )
+    loss = Findings().loss_of_answers(lambda logits, labels: (logits + labels).mean(), 2)
     said = torch.tensor(answers(truth, 2.0))
     assert float(loss(torch.full_like(said, 5), said)) == pytest.approx(5 + truth, abs=0.007)
 

@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 
 from splitledger.config.folder import RunFolder
-from splitledger.learning.scores import auroc
+from splitledger.learning.tasks.findings import auroc
 from tests import clusters
 from tests.alliance import kits as machines
 from tests.alliance.kits import Kits

@@ -95,8 +95,11 @@ class HospitalHashes:
     def held_out_activations(self, state: bytes, batch: int) -> memoryview:
         return memoryview(_tensor(HELD_OUT, CUT.activation_bytes, 3, state, batch))
 
+    def held_out_results(self, state: bytes, batch: int, features: bytes) -> bytes:
+        return features
+
     def score(self, state: bytes, features: list[bytes]) -> Scores:
-        return Scores(float(int.from_bytes(mix(state, features)[:6])), None, {})
+        return Scores(float(int.from_bytes(mix(state, features)[:6])), "none", {})
 
 
 class TrunkHashPass:

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 
 import pytest
 
-from splitledger.config.job import BATCH_STUDIES, Job
+from splitledger.config.job import USUAL_BATCH_SIZE, Job
 from splitledger.config.training import Training
 from splitledger.protocol import points, scheduler
 from tests.signing import signing_by_hashes
@@ -46,7 +46,7 @@ def training(job: Job, credits: int = 8) -> Iterator[Alliance]:
 
 
 def uneven(steps: int) -> Job:
-    return Job(studies=tuple(BATCH_STUDIES * steps * size for size in SIZES), trunk_servers=4)
+    return Job(studies=tuple(USUAL_BATCH_SIZE * steps * size for size in SIZES), trunk_servers=4)
 
 
 def test_sites_of_uneven_sizes_finish_together(is_scheduled: bool) -> None:

@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 
 from splitledger.audit.models import evaluate, train_step
-from splitledger.config.job import BATCH_STUDIES, Job
+from splitledger.config.job import Data, Job
 from splitledger.config.training import Training
 from splitledger.data.opening import open_studies
 from splitledger.errors import BadInputError
@@ -28,7 +28,7 @@ THREADS = 4  # more only queue for the interpreter's lock, and are slower
 
 
 def baseline(job: Job, alone: str | None = None) -> dict[str, Any]:
-    """Trains on all sites' studies, or those of `alone`, and returns the report's `auroc`."""
+    """Trains on all sites' studies, or those of `alone`, and sums the scores up."""
     check_hospital(job, alone, "--alone")
     names = [alone] if alone else job.hospitals
     sites = {name: open_studies(job, name) for name in names}
@@ -59,12 +59,18 @@ def mock_secret(job: Job, name: str) -> bytes:
 
 
 def central_job(job: Job, studies: int) -> Job:
-    """Takes the network, seed and epochs from `job`, but not its training or privacy settings."""
-    steps = job.epochs * math.ceil(studies / BATCH_STUDIES)
+    """Like `job` at one site, but without its training or privacy settings."""
+    steps = job.epochs * math.ceil(studies / job.batch_size)
     # With no ledger to wait for, a short job does best with rounds smaller than the cluster's.
     training = Training(round_steps=max(1, min(32, steps // 1500)))
     return Job(
-        studies=(studies,), seed=job.seed, epochs=job.epochs, network=job.network, training=training
+        studies=(studies,),
+        seed=job.seed,
+        epochs=job.epochs,
+        batch_size=job.batch_size,
+        network=job.network,
+        data=Data(findings=job.data.findings),
+        training=training,
     )
 
 

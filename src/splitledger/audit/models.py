@@ -37,6 +37,15 @@ def train_step(
     return outer.finish(activation_gradient), trunk_gradient
 
 
+def held_out_results(
+    model: HospitalModel, state: bytes, trunk: TrunkModel, served: bytes
+) -> list[bytes]:
+    def results(batch: int) -> bytes:
+        features = trunk.infer(served, model.held_out_activations(state, batch))
+        return model.held_out_results(state, batch, features)
+
+    return [results(batch) for batch in range(model.held_out_batches)]
+
+
 def evaluate(model: HospitalModel, state: bytes, trunk: TrunkModel, served: bytes) -> Scores:
-    batches = (model.held_out_activations(state, batch) for batch in range(model.held_out_batches))
-    return model.score(state, [trunk.infer(served, batch) for batch in batches])
+    return model.score(state, held_out_results(model, state, trunk, served))

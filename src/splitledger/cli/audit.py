@@ -119,15 +119,16 @@ def baseline(
         raise BadInputError("Give either `--pooled` or `--alone hospital-N`.")
     numerics.pin()
     from splitledger.audit import baseline
+    from splitledger.learning.network.building import network_of
     from splitledger.learning.scores import describe
 
-    auroc = baseline.baseline(job, alone)
+    summary, metric = baseline.baseline(job, alone), network_of(job).task.metric
     if as_json:
-        print(json.dumps({"auroc": auroc}))
+        print(json.dumps({metric.lower(): summary}))
         return
-    for name, score in auroc["hospitals"].items():
-        print(f"{name:<13} AUROC {score:.3f}")
-    print(*describe(auroc), sep="\n")
+    for name, score in summary["hospitals"].items():
+        print(f"{name:<13} {metric} {score:.3f}")
+    print(*describe(metric, summary), sep="\n")
 
 
 @contextlib.contextmanager

@@ -41,7 +41,7 @@ def predict(
     hospital: Whose = None,
     out: Annotated[Path | None, typer.Option(help="Write here, not to the screen.")] = None,
 ) -> None:
-    """Score new scans through the trunk, and write each finding's probability as CSV."""
+    """Score new scans through the trunk, and write the predictions as CSV."""
     numerics.pin()
     from splitledger.results import places
     from splitledger.results import predict as scoring
@@ -110,7 +110,8 @@ def export(
                 loading = f"splitledger.load_model({str(path)!r}, {model.job.network.build!r})"
             shape = "×".join(map(str, model.network.input_shape))
             print(f"Wrote {_described(model)}. `{loading}` takes")
-            print(f"N×{shape} scans and gives each finding's probability: see docs/predicting.md.")
+            gives = model.network.task.prediction
+            print(f"N×{shape} scans and gives {gives}: see docs/predicting.md.")
 
     asyncio.run(write())
 

@@ -85,6 +85,8 @@ async def _train(job_file: Path, root: Path, console: str | None) -> None:
 
 
 def _describe(job: Job) -> str:
+    from splitledger.learning.network.building import network_of
+
     size = f"hospitals {len(job.hospitals)}, trunk servers {job.trunk_servers}"
     if (epsilon := job.privacy.label_epsilon) is None:
         labels = (
@@ -92,5 +94,5 @@ def _describe(job: Job) -> str:
             "Set `label_epsilon` under `[privacy]` to protect them."
         )
     else:
-        labels = f"Labels are protected, with epsilon {epsilon:g} for each finding."
+        labels = network_of(job).task.protection(epsilon)
     return f"{size}, steps {job.total_steps:,}.\n{labels}"

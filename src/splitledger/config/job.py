@@ -19,11 +19,12 @@ from splitledger.config.timing import Timing
 from splitledger.config.training import Training
 from splitledger.errors import BadInputError
 
-BATCH_STUDIES = 32
+USUAL_BATCH_SIZE = 32
 MEMBERS = ("ledger-0", "ledger-1", "ledger-2")
 LEDGER_MEMBERS = len(MEMBERS)
 
 Count = Annotated[int, Meta(ge=1, le=10**9)]
+BatchSize = Annotated[int, Meta(ge=1, le=4096)]
 Positive = Annotated[float, Meta(gt=0, le=1e9)]
 NonNegative = Annotated[float, Meta(ge=0, le=1e9)]
 Action = Literal[
@@ -73,6 +74,7 @@ class Job(Section, frozen=True, kw_only=True):
     studies: Annotated[tuple[Count, ...], Meta(min_length=1)]
     seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 0
     epochs: Count = 1
+    batch_size: BatchSize = USUAL_BATCH_SIZE  # studies a step
     in_flight: Annotated[int, Meta(ge=1, le=64)] = 4
     lease_s: Positive = 10.0
     trunk_servers: Annotated[int, Meta(ge=1, le=1000)] = 3
@@ -127,7 +129,7 @@ class Job(Section, frozen=True, kw_only=True):
     @property
     def total_steps(self) -> int:
         """As the run began. Learning rates follow from it, so a later hospital leaves it alone."""
-        return self.epochs * sum([math.ceil(count / BATCH_STUDIES) for count in self.studies])
+        return self.epochs * sum([math.ceil(count / self.batch_size) for count in self.studies])
 
     @property
     def round_steps(self) -> int:
@@ -150,20 +152,20 @@ class Job(Section, frozen=True, kw_only=True):
 
     def batches_of(self, hospital: str) -> int:
         """How many batches make one epoch at `hospital`."""
-        return math.ceil(self.studies_of(hospital) / BATCH_STUDIES)
+        return math.ceil(self.studies_of(hospital) / self.batch_size)
 
     def steps_of(self, hospital: str) -> int:
         return self.epochs * self.batches_of(hospital)
 
     def batch_studies(self, hospital: str, batch: int) -> int:
         """The size of a batch. Batches are numbered on from one epoch into the next."""
-        return batch_size(self.studies_of(hospital), batch)
+        return studies_in(batch, self.studies_of(hospital), self.batch_size)
 
     def identity(self) -> str:
         """A digest of all that decides what is learned. The rest may change when a run resumes."""
         data = replace(self.data, npz=self.data.npz and Path(self.data.npz).name)
         shape = (self.studies, self.seed, self.epochs, self.in_flight, self.trunk_servers)
-        described = msgspec.json.encode((shape, data, self.privacy, self.training))
+        described = msgspec.json.encode((shape, self.batch_size, data, self.privacy, self.training))
         if self.network != NetworkChoice():
             network = replace(self.network, path=None, files={})  # which the code's digest covers
             described += msgspec.json.encode(network, order="sorted")
@@ -172,10 +174,10 @@ class Job(Section, frozen=True, kw_only=True):
         return blake3(described).hexdigest(16)
 
 
-def batch_size(studies: int, batch: int) -> int:
+def studies_in(batch: int, studies: int, batch_size: int) -> int:
     """The last batch of each epoch may be short."""
-    in_epoch = batch % math.ceil(studies / BATCH_STUDIES)
-    return min(BATCH_STUDIES, studies - in_epoch * BATCH_STUDIES)
+    in_epoch = batch % math.ceil(studies / batch_size)
+    return min(batch_size, studies - in_epoch * batch_size)
 
 
 def check_members(table: str, names: Iterable[str]) -> None:

@@ -12,7 +12,7 @@ class Policy(Section, frozen=True, kw_only=True):
     model_code: tuple[str, ...] = ("stand-in",)  # the digests of the networks that may run here
     max_label_epsilon: Positive | None = None  # the weakest label protection that is accepted
     allow_common_start: bool = False  # whether the bottom may start from weights that servers know
-    share_scores: bool = False  # whether the alliance is told the mean held-out AUROC
+    share_scores: bool = False  # whether the alliance is told the mean held-out score
 
     def require(self, job: Job, code: str) -> None:
         """To be called before any of `code` is imported, and before a study is read."""

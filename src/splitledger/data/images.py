@@ -16,9 +16,7 @@ from numpy.typing import NDArray
 from PIL import Image, ImageOps, UnidentifiedImageError
 from pydicom.pixels import processing
 
-from splitledger.learning.studies import Floats
-
-Shape = tuple[int, ...]  # channels, height, width
+from splitledger.learning.studies import Floats, Shape
 
 _SUFFIXES = (".png", ".jpg", ".jpeg", ".jp2", ".tif", ".tiff")
 _LUMA = (0.299, 0.587, 0.114)

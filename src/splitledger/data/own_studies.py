@@ -12,17 +12,15 @@ from collections.abc import Callable, Iterator
 
 import numpy as np
 
-from splitledger.config.job import BATCH_STUDIES, Job
+from splitledger.config.job import Job
 from splitledger.config.scans import Scans
 from splitledger.data import sources, split
 from splitledger.data.cache import Cache, Known
 from splitledger.data.decoders import decoded, why
-from splitledger.data.images import Shape
 from splitledger.data.sources import Study
 from splitledger.errors import BadInputError, FatalError, is_passing
 from splitledger.learning import draws
-from splitledger.learning.scores import counted
-from splitledger.learning.studies import Batch, Floats, Indices, Studies
+from splitledger.learning.studies import Batch, Floats, Indices, Shape, Studies
 from splitledger.protocol.steps import digest
 
 log = logging.getLogger(__name__)
@@ -61,17 +59,13 @@ class OwnStudies:
             held_out_count=len(self.held_out),
         )
 
-    def held_out_counts(self) -> dict[str, tuple[int, int]]:
-        columns = np.stack([study.labels for study in self.held_out]).T
-        return dict(zip(self._job.data.findings, map(counted, columns), strict=True))
-
     def check_blank_labels(self, loss_takes: Callable[[Floats], bool]) -> None:
         """Tries the loss on the real labels, a batch at a time, wherever one is missing."""
         problems = []
         for studies in (self.training, self.held_out):
             # Shuffled as in training, or studies that lack a finding would fill a batch.
             mixed = [studies[place] for place in draws.permutation(len(studies), "blank labels")]
-            size = BATCH_STUDIES if studies is self.training else max(len(studies), 1)
+            size = self._job.batch_size if studies is self.training else max(len(studies), 1)
             for batch in (mixed[start : start + size] for start in range(0, len(mixed), size)):
                 labels = np.stack([study.labels for study in batch])
                 if np.isnan(labels).any() and not loss_takes(labels):

@@ -16,9 +16,8 @@ import numpy as np
 from splitledger.config.scans import Scans
 from splitledger.data import images
 from splitledger.data.decoders import Decode, why
-from splitledger.data.images import Shape
 from splitledger.errors import BadInputError
-from splitledger.learning.studies import Floats
+from splitledger.learning.studies import Floats, Shape
 from splitledger.protocol.steps import digest
 
 _LABELS = {"1": 1.0, "1.0": 1.0, "0": 0.0, "0.0": 0.0, "": math.nan, "na": math.nan}

@@ -9,7 +9,7 @@ import functools
 
 import numpy as np
 
-from splitledger.config.job import BATCH_STUDIES, Job
+from splitledger.config.job import Job
 from splitledger.data import chest
 from splitledger.learning import draws
 from splitledger.learning.studies import SIDE_PIXELS, Batch, Floats, Indices, Studies
@@ -17,8 +17,8 @@ from splitledger.learning.studies import SIDE_PIXELS, Batch, Floats, Indices, St
 _CHESTS = 48
 _TEXTURE_PIXELS = 512
 _UNSEEN_SHARE = 0.15  # of findings that are in the report but leave no mark
-# Held-out studies are enriched, as test sets are: AUROC does not depend on prevalence, and at 0.2%
-# a few thousand studies would hold too few hernias to measure it.
+# Held-out studies are enriched, as test sets are: a ranking does not depend on prevalence, and at
+# 0.2% a few thousand studies would hold too few hernias to measure it.
 _LEAST_HELD_OUT_PREVALENCE = 0.04
 
 
@@ -36,7 +36,7 @@ def open_studies(job: Job, name: str) -> Studies:
 def _held_out_count(job: Job) -> int:
     """Held-out studies cross the network too, so they are a small share of the job."""
     batches = job.total_steps // len(job.studies) // 20
-    return BATCH_STUDIES * max(2, min(64, batches))
+    return job.batch_size * max(2, min(64, batches))
 
 
 class _Site:

@@ -42,7 +42,7 @@ class DiaryFiles:
             self._files = files.pop_all()
         self.told: collections.Counter[str] = collections.Counter()
         self.loss: float | None = None
-        self.auroc: float | None = None
+        self.scores: Scores | None = None
 
     async def resume(self) -> bytes:
         return await self._insist(self._history.resume)
@@ -61,13 +61,14 @@ class DiaryFiles:
         line = {"epochs": epochs, "version": version, "final": final, "scores": scores}
         _append(self._metrics, line)
         os.fsync(self._metrics)
-        scalars = {"held_out/loss": scores.loss, "held_out/auroc": scores.auroc}
-        scalars |= {f"auroc/{finding}": area for finding, area in scores.auroc_by_finding.items()}
+        metric = scores.metric.lower()
+        scalars = {"held_out/loss": scores.loss, f"held_out/{metric}": scores.mean}
+        scalars |= {f"{metric}/{finding}": each.value for finding, each in scores.measures.items()}
         self._curves.add(epochs, {tag: each for tag, each in scalars.items() if each is not None})
-        self.auroc = scores.auroc
-        auroc = "undefined" if scores.auroc is None else f"{scores.auroc:.3f}"
-        auroc += f" {coverage(scores.counts)}"
-        log.info("after %d epochs: held-out AUROC %s, loss %.4f", epochs, auroc, scores.loss)
+        self.scores = scores
+        mean = "undefined" if scores.mean is None else f"{scores.mean:.3f}"
+        words = f"{scores.metric} {mean} {coverage(scores.measures)}"
+        log.info("after %d epochs: held-out %s, loss %.4f", epochs, words, scores.loss)
 
     def close(self) -> None:
         self._files.close()

@@ -56,6 +56,7 @@ class Gauges:
             metrics.counter("steps", "Since it started", diary.told[event], event=event)
         if diary.loss is not None:
             metrics.gauge("loss", "Of its last saved step", diary.loss)
-        if diary.auroc is not None:
-            metrics.gauge("auroc", "The last held-out mean: its log says over what", diary.auroc)
+        if diary.scores and diary.scores.mean is not None:
+            words = "The last held-out mean: its log says over what"
+            metrics.gauge(diary.scores.metric.lower(), words, diary.scores.mean)
         return metrics.exposition()

@@ -63,13 +63,14 @@ class Scorer:
         """A bad held-out study, or a version that was pruned meanwhile, costs only a score."""
         with contextlib.suppress(NonFiniteError, PrunedError):
             batches = range(self._model.held_out_batches)
-            features = [await self._features(version, state, batch) for batch in batches]
-            scores = await self._workers.run(self._model.score, state, features)
+            results = [await self._results(version, state, batch) for batch in batches]
+            scores = await self._workers.run(self._model.score, state, results)
             self._diary.note_scores(epochs, version, final, scores)
-            if self._policy.share_scores and scores.auroc is not None:
-                score = Score(self._hospital, epochs, round(1000 * scores.auroc))
+            if self._policy.share_scores and scores.mean is not None:
+                score = Score.of(self._hospital, epochs, scores.mean)
                 await self._home.share(self._signer.signed(score))
 
-    async def _features(self, version: int, state: bytes, batch: int) -> bytes:
+    async def _results(self, version: int, state: bytes, batch: int) -> bytes:
         activations = await self._workers.run(self._model.held_out_activations, state, batch)
-        return await self._home.infer(version, await self._workers.run(Parcel.of, activations))
+        features = await self._home.infer(version, await self._workers.run(Parcel.of, activations))
+        return await self._workers.run(self._model.held_out_results, state, batch, features)

@@ -2,19 +2,28 @@
 
 import functools
 import math
+from typing import NamedTuple
 
 import numpy as np
 import torch
 
-from splitledger.config.job import BATCH_STUDIES, Job
-from splitledger.learning import draws, hyperparameters, optimisers, privacy, scores
+from splitledger.config.job import Job
+from splitledger.learning import draws, hyperparameters, optimisers, privacy
 from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.network.definition import Loss
 from splitledger.learning.network.parts import Part
 from splitledger.learning.optimisers import Rule
-from splitledger.learning.studies import Batch, Indices, Studies
+from splitledger.learning.studies import Batch, Floats, Indices, Studies
 from splitledger.learning.tensors import Tensors, decode, encode, from_wire, require_finite, to_wire
-from splitledger.protocol.models import Buffer, HospitalPass, Scores
+from splitledger.protocol.models import Buffer, HospitalPass, Measure, Scores
+
+
+class HeldOut(NamedTuple):
+    """A row for each held-out study, in the order of `Studies.held_out`."""
+
+    predictions: Floats
+    labels: Floats
+    loss: float
 
 
 class SampleOrder:
@@ -26,7 +35,7 @@ class SampleOrder:
 
     def places_in(self, batch: int) -> Indices:
         epoch, place = divmod(batch, self._job.batches_of(self._name))
-        return self._order(epoch)[place * BATCH_STUDIES : (place + 1) * BATCH_STUDIES]
+        return self._order(epoch)[place * self._job.batch_size :][: self._job.batch_size]
 
     def _shuffle(self, epoch: int) -> Indices:
         count = self._job.studies_of(self._name)
@@ -46,11 +55,14 @@ class BottomAndHead:
         self._studies = studies
         self._network = network_of(job, len(studies.findings))
         self._bottom = self._network.bottom_of(job, secret)
-        self.loss = privacy.loss_of_answers(self._network.loss, job.privacy)
+        self.task, self.loss = self._network.task, self._network.loss
+        if job.privacy.label_epsilon is not None:
+            self.task.protection(job.privacy.label_epsilon)  # which may refuse
+            self.loss = self.task.loss_of_answers(self.loss, job.privacy.label_epsilon)
         self.findings = studies.findings
         self.cut = self._network.cut
         self._order = SampleOrder(job, name, secret)
-        self.held_out_batches = math.ceil(studies.held_out_count / BATCH_STUDIES)
+        self.held_out_batches = math.ceil(studies.held_out_count / job.batch_size)
 
     def initial_state(self) -> bytes:
         return optimisers.first_state(
@@ -60,7 +72,10 @@ class BottomAndHead:
     def read(self, batch: int) -> Batch:
         """A batch as it is trained, protected as the job says."""
         true = self._studies.training(self._order.places_in(batch))
-        return privacy.protect(true, self._studies.findings, self._job.privacy, self._secret)
+        labels, epsilon = true.labels, self._job.privacy.label_epsilon
+        if epsilon is not None:
+            labels = self.task.answers(true, self.findings, epsilon, self._secret)
+        return Batch(privacy.noisy_scans(true.scans, self._job.privacy, self._secret), labels)
 
     def begin(self, state: bytes, batch: int) -> HospitalPass:
         key = self.chance_key(batch)
@@ -90,17 +105,34 @@ class BottomAndHead:
         images = self._network.images(scans)
         return self._network.wire.pack(self._bottom.infer(decode(state), images))
 
-    def score(self, state: bytes, features: list[bytes]) -> Scores:
-        network = self._network
-        received = from_wire(b"".join(features), network.feature_shape)
-        logits = network.head.infer(decode(state), received)
-        truth = np.concatenate([self._held_out(batch).labels for batch in range(len(features))])
-        loss = float(network.loss(logits, torch.tensor(truth)))
-        return scores.score(logits.numpy(), truth, self._studies.findings, loss)
+    def held_out_results(self, state: bytes, batch: int, features: bytes) -> bytes:
+        network, labels = self._network, torch.tensor(self._held_out(batch).labels)
+        logits = network.head.infer(decode(state), from_wire(features, network.feature_shape))
+        losses = network.loss(logits, labels).expand(len(labels))
+        # In double precision, or the probabilities of sure findings would all be 1.
+        predictions = self.task.predict(logits.double())
+        return encode({"predictions": predictions, "labels": labels, "losses": losses})
+
+    def held_out(self, results: list[bytes]) -> HeldOut:
+        batches = [decode(each) for each in results]
+        rows = {name: torch.cat([each[name] for each in batches]).numpy() for name in batches[0]}
+        return HeldOut(rows["predictions"], rows["labels"], float(rows["losses"].mean()))
+
+    def score(self, state: bytes, results: list[bytes]) -> Scores:
+        predictions, labels, loss = self.held_out(results)
+        measures = self.task.measure(predictions, labels, self.findings)
+        return Scores(loss, self.task.metric, measures, self.task.higher_is_better)
+
+    def unlearned(self) -> dict[str, Measure]:
+        """What the held-out labels allow to be measured, whatever is predicted."""
+        batches = [self._held_out(batch).labels for batch in range(self.held_out_batches)]
+        labels = np.concatenate(batches)
+        guesses = self.task.predict(torch.zeros(len(labels), *self._network.logit_shape))
+        return self.task.measure(guesses.numpy(), labels, self.findings)
 
     def _held_out(self, batch: int) -> Batch:
-        end = min((batch + 1) * BATCH_STUDIES, self._studies.held_out_count)
-        return self._studies.held_out(np.arange(batch * BATCH_STUDIES, end))
+        first, count = batch * self._job.batch_size, self._studies.held_out_count
+        return self._studies.held_out(np.arange(first, min(first + self._job.batch_size, count)))
 
 
 class _Pass:

@@ -4,73 +4,64 @@ All that crosses the boundary is a function of the protected batch, whatever the
 is drawn from the hospital's secret and the scan's own pixels, and not from the seed, the step or
 the study's number. So a retry, an epoch, a rebuild or another run has nothing new to average.
 
-**Labels** get randomised response. With probability 1 - tanh(ε/2) a label is replaced by a fair
-coin, which flips it with probability 1 / (1 + e^ε) and makes it ε-differentially private. The
-network still predicts the true label: `loss_of_answers` allows for the flips.
+**Labels** get randomised response, if their task allows it. A label is one of k choices. With
+probability (e^ε - 1) / (e^ε + k - 1) it is *kept*, and otherwise it is replaced by a fair draw from
+all k. That makes it ε-differentially private. The network still predicts the true label, because
+the task's `loss_of_answers` allows for the noise.
 
-Runs with different ε must agree too. Each label has a falling series of thresholds, with a coin for
-each, and the answer is the coin of the last threshold above tanh(ε/2). The series has no memory, so
-the answer for a smaller ε is only a noisier copy of that for a larger: both together cost the
-larger. (With one threshold for flipping, two answers that differ would show the truth for certain.)
+Runs with different ε must agree too. Each label has a falling series of thresholds, with a draw for
+each, and the answer is the draw of the last threshold above the share kept. The series has no
+memory, so the answer for a smaller ε is only a noisier copy of that for a larger: both together
+cost the larger. (With one threshold, two answers that differ would show the truth for certain.)
 
 **Scans** get white noise. That has no such guarantee: see docs/privacy.md.
 """
 
+from collections.abc import Sequence
 from decimal import Decimal
+from typing import Any
 
 import numpy as np
 from blake3 import blake3
-from torch import Tensor
-from torch.nn.functional import logsigmoid
+from numpy.typing import NDArray
 
 from splitledger.config.job import Privacy
 from splitledger.learning import draws
-from splitledger.learning.network.definition import Loss, loss_of_known_labels
-from splitledger.learning.studies import Batch, Floats
+from splitledger.learning.network.definition import Loss
+from splitledger.learning.studies import Floats
 
 _THRESHOLDS = 32  # ε = 0.01 passes five of them, on average
 _GREY_LEVELS = 64  # in one unit of brightness
 
 
-def protect(batch: Batch, findings: tuple[str, ...], privacy: Privacy, secret: bytes) -> Batch:
-    epsilon = privacy.label_epsilon
-    labels = batch.labels if epsilon is None else noisy_labels(batch, findings, epsilon, secret)
-    return Batch(noisy_scans(batch.scans, privacy, secret), labels)
-
-
-def noisy_labels(batch: Batch, findings: tuple[str, ...], epsilon: float, secret: bytes) -> Floats:
-    """A missing label (NaN) stays missing, and that it is missing is not hidden."""
-    truth, kept = batch.labels > 0.5, _share_kept(epsilon)
+def randomised(
+    scans: Floats,
+    truth: NDArray[Any],
+    names: Sequence[str],
+    choices: int,
+    epsilon: float,
+    secret: bytes,
+) -> NDArray[np.intp]:
+    """`truth` has a row for each scan and a column for each name, with choices counted from 0."""
     # The label is in the key. Otherwise an answer that changed when it was corrected would be true.
     keys = [
-        ("label noise", secret, study, finding, label)
-        for study, row in zip(map(_digest_of, batch.scans), truth.tolist(), strict=True)
-        for finding, label in zip(findings, row, strict=True)
+        ("label noise", secret, study, name, label)
+        for study, row in zip(map(digest_of, scans), truth.tolist(), strict=True)
+        for name, label in zip(names, row, strict=True)
     ]
-    dice = draws.uniform_for_each((2, _THRESHOLDS), keys)
-    passed = (np.cumprod(1 - dice[:, 0], axis=1, dtype=np.float64) > kept).sum(axis=1)
-    coins = dice[np.arange(len(dice)), 1, passed - 1] < 0.5
-    answers = np.where(passed, coins, truth.ravel()).reshape(truth.shape)
-    labels: Floats = np.where(np.isnan(batch.labels), np.nan, answers).astype(np.float32)
-    return labels
+    dice = draws.uniform_for_each((2, _THRESHOLDS), keys).astype(np.float64)
+    passed = (np.cumprod(1 - dice[:, 0], axis=1) > share_kept(choices, epsilon)).sum(axis=1)
+    drawn = choices - 1 - (choices * dice[np.arange(len(dice)), 1, passed - 1]).astype(np.intp)
+    return np.where(passed, drawn, truth.ravel()).reshape(truth.shape)
 
 
-def loss_of_answers(loss: Loss, privacy: Privacy) -> Loss:
-    """What is trained on in place of the network's `loss`, which is for true labels."""
-    if (epsilon := privacy.label_epsilon) is None:
-        return loss
-    kept = _share_kept(epsilon)
+def stretched(loss: Loss, choices: int, epsilon: float) -> Loss:
+    """Gives `loss` targets whose mean is the true label. That is noisy, but suits any logits.
 
-    def by_likelihood(logits: Tensor, answers: Tensor) -> Tensor:
-        """With the log odds that the answer is yes, which lie within ±ε."""
-        return loss(logits + (logsigmoid(epsilon - logits) - logsigmoid(epsilon + logits)), answers)
-
-    def stretched(logits: Tensor, answers: Tensor) -> Tensor:
-        """With targets whose mean is the true label. It is noisier, but asks nothing of logits."""
-        return loss(logits, (answers - (1 - kept) / 2) / kept)
-
-    # Only of the default loss is it known that a logit is the log odds of one finding.
-    return by_likelihood if loss is loss_of_known_labels else stretched
+    The answers must be 1 for what was chosen, and 0 for the rest.
+    """
+    kept = share_kept(choices, epsilon)
+    return lambda logits, answers: loss(logits, (answers - (1 - kept) / choices) / kept)
 
 
 def noisy_scans(scans: Floats, privacy: Privacy, secret: bytes) -> Floats:
@@ -78,7 +69,7 @@ def noisy_scans(scans: Floats, privacy: Privacy, secret: bytes) -> Floats:
         return scans
     # The spread is in the key: the same noise at two strengths could be solved for.
     noise = [
-        draws.bell(scan.shape, "scan noise", secret, _digest_of(scan), float(spread))
+        draws.bell(scan.shape, "scan noise", secret, digest_of(scan), float(spread))
         for scan in scans
     ]
     # Rounded, because the last bits of a sum tell something of its terms.
@@ -86,10 +77,10 @@ def noisy_scans(scans: Floats, privacy: Privacy, secret: bytes) -> Floats:
     return rounded / _GREY_LEVELS
 
 
-def _share_kept(epsilon: float) -> float:
+def share_kept(choices: int, epsilon: float) -> float:
     odds = Decimal(-epsilon).exp()  # correctly rounded, which the C library's need not be
-    return float((1 - odds) / (1 + odds))
+    return float((1 - odds) / (1 + (choices - 1) * odds))
 
 
-def _digest_of(scan: Floats) -> bytes:
+def digest_of(scan: Floats) -> bytes:
     return blake3(scan.tobytes()).digest()

@@ -1,92 +1,73 @@
-"""How well a model ranks held-out studies, and how far that figure can be trusted.
+"""Sums up the hospitals' held-out scores, and says how far the result can be trusted.
 
-A hospital's AUROC is the mean over the findings of which it holds out both answers. With few
+A hospital's score is the mean of its task's metric over the findings that it can measure. With few
 studies that is a poor guide: some findings rest on a handful, and each site has other findings. So
 a figure always comes with what it covers, and the alliance's with one that compares like with like.
 """
 
+import collections
 import statistics
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Any
 
-import numpy as np
+from splitledger.protocol.models import Measure, Scores
 
-from splitledger.learning.studies import Floats
-from splitledger.protocol.models import Scores
-
-# With fewer positives or negatives a finding is *thin*. Even with ten positives among many
-# negatives, the 95% interval of an AUROC of 0.8 is about 0.16 either way.
+# With fewer studies of any kind that its measure counts, a finding is *thin*. Even with ten, the
+# 95% interval of a share near 0.8 is about 0.2 either way.
 LEAST_STUDIES = 10
 
 
-def score(logits: Floats, labels: Floats, findings: tuple[str, ...], loss: float) -> Scores:
-    columns = list(zip(findings, logits.T, labels.T, strict=True))
-    by_finding = {finding: auroc(values, truth) for finding, values, truth in columns}
-    counts = {finding: counted(truth) for finding, _, truth in columns}
-    return Scores(loss, _mean(by_finding.values()), by_finding, counts)
-
-
-def counted(labels: Floats) -> tuple[int, int]:
-    """The positives and the negatives."""
-    return int((labels > 0.5).sum()), int((labels <= 0.5).sum())
-
-
-def auroc(values: Floats, labels: Floats) -> float | None:
-    """The chance that a positive outranks a negative, ties counting half. None without both.
-
-    A missing label (NaN) is neither.
-    """
-    positives, negatives = values[labels > 0.5], np.sort(values[labels <= 0.5])
-    if not len(positives) or not len(negatives):
-        return None
-    below = np.searchsorted(negatives, positives, "left").sum()
-    not_above = np.searchsorted(negatives, positives, "right").sum()
-    return float((below + not_above) / (2 * len(positives) * len(negatives)))
-
-
-def coverage(counts: dict[str, tuple[int, int]]) -> str:
+def coverage(measures: Mapping[str, Measure]) -> str:
     """What one hospital's figure covers, in words."""
-    scored = {finding: count for finding, count in counts.items() if min(count)}
-    words = f"over {len(scored)} of {len(counts)} findings"
-    if thin := [f"{f} {p}+ {n}-" for f, (p, n) in scored.items() if min(p, n) < LEAST_STUDIES]:
-        words += f", with too few studies to trust for {len(thin)} ({', '.join(thin)})"
+    scored = {finding: each for finding, each in measures.items() if each.value is not None}
+    words = f"over {len(scored)} of {len(measures)} findings"
+    if thin := [f"{f}: {_spelt(each.counts)}" for f, each in scored.items() if _is_thin(each)]:
+        words += f", with too few studies to trust for {len(thin)} ({'; '.join(thin)})"
     return words
 
 
-def summarise(scores: dict[str, Scores]) -> dict[str, Any]:
-    """The report's `auroc`, from each hospital's scores."""
-    scored = {name: each for name, each in scores.items() if each.auroc is not None}
-    areas = {name: each.auroc_by_finding for name, each in scored.items()}
-    findings = list(dict.fromkeys(finding for own in areas.values() for finding in own))
-    somewhere = [f for f in findings if any(own[f] is not None for own in areas.values())]
-    sound = [f for f in findings if all(_least(s, f) >= LEAST_STUDIES for s in scored.values())]
+def summarise(scores: Mapping[str, Scores]) -> dict[str, Any]:
+    """What the report holds under the metric's name, from each hospital's scores."""
+    scored = {name: each for name, each in scores.items() if each.mean is not None}
+    findings = list(dict.fromkeys(f for each in scored.values() for f in each.measures))
+    measures = {f: [each.measures[f] for each in scored.values()] for f in findings}
+    means = {f: _mean(each.value for each in measures[f]) for f in findings}
+    somewhere = [f for f in findings if means[f] is not None]
+    sound = [f for f in findings if not any(map(_is_thin, measures[f]))]
+
+    def table(field: str) -> dict[str, dict[str, Any]]:
+        return {
+            name: {finding: getattr(each, field) for finding, each in own.measures.items()}
+            for name, own in scores.items()
+        }
+
     return {
-        **_over(somewhere, areas),
-        "findings": {f: _mean(own[f] for own in areas.values()) for f in somewhere},
-        "hospitals_by_finding": {name: each.auroc_by_finding for name, each in scores.items()},
-        "counts": {
-            name: {f: {"positives": p, "negatives": n} for f, (p, n) in each.counts.items()}
-            for name, each in scores.items()
-        },
-        "comparable": {**_over(sound, areas), "findings": sound},
-        "warnings": _warnings(scores, findings),
+        **_over(somewhere, scored),
+        "findings": {finding: means[finding] for finding in somewhere},
+        "hospitals_by_finding": table("value"),
+        "counts": table("counts"),
+        "others": table("others"),
+        "comparable": {**_over(sound, scored), "findings": sound},
+        "warnings": _warnings(scores, measures),
     }
 
 
-def describe(summary: dict[str, Any]) -> list[str]:
+def describe(metric: str, summary: dict[str, Any]) -> list[str]:
     """The headline, and whatever must be read with it."""
     lines = [f"Warning: {warning}" for warning in summary["warnings"]]
     if summary["mean"] is None:
         return lines
     covered, sound = len(summary["findings"]), summary["comparable"]
-    counts = [own[f] for own in summary["counts"].values() for f in summary["findings"]]
-    positives, negatives = (sum(c[side] for c in counts) for side in ("positives", "negatives"))
+    totals: collections.Counter[str] = collections.Counter()
+    for own in summary["counts"].values():
+        for finding in summary["findings"]:
+            totals.update(own[finding])
     lines.insert(
         0,
-        f"Held-out AUROC: {summary['mean']:.3f}, and {summary['worst']:.3f} at the worst, over "
-        f"{covered} finding(s) with {positives:,} positive and {negatives:,} negative labels.",
+        f"Held-out {metric}: {summary['mean']:.3f}, and {summary['worst']:.3f} at the worst, over "
+        f"{covered} finding(s) with {_spelt(totals)}.",
     )
-    enough = f"{LEAST_STUDIES} positives and {LEAST_STUDIES} negatives at every hospital"
+    enough = f"{_spelt(dict.fromkeys(totals, LEAST_STUDIES))} at every hospital"
     if not sound["findings"]:
         lines.append(f"No finding has {enough}. Hold out more before you rely on that figure.")
     elif len(sound["findings"]) < covered:
@@ -97,46 +78,50 @@ def describe(summary: dict[str, Any]) -> list[str]:
     return lines
 
 
-def _over(findings: list[str], areas: dict[str, dict[str, float | None]]) -> dict[str, Any]:
-    means = {name: _mean(own[finding] for finding in findings) for name, own in areas.items()}
+def _over(findings: list[str], scores: Mapping[str, Scores]) -> dict[str, Any]:
+    means = {name: _mean(own.measures[f].value for f in findings) for name, own in scores.items()}
     known = {name: mean for name, mean in means.items() if mean is not None}
-    worst = min(known.values(), default=None)
+    worst_of = min if all(own.higher_is_better for own in scores.values()) else max
+    worst = worst_of(known.values(), default=None)
     return {"mean": _mean(known.values()), "worst": worst, "hospitals": known}
 
 
-def _warnings(scores: dict[str, Scores], findings: list[str]) -> list[str]:
+def _warnings(scores: Mapping[str, Scores], measures: dict[str, list[Measure]]) -> list[str]:
     warnings = []
-    if unscored := [name for name, each in scores.items() if each.auroc is None]:
-        warnings.append(f"no finding has both answers held out at {_some(unscored)}: left out.")
-    scored = {name: each for name, each in scores.items() if name not in unscored}
-    least = {f: [_least(each, f) for each in scored.values()] for f in findings}
-    if nowhere := [f for f in findings if not any(least[f])]:
-        warnings.append(f"no hospital holds out both answers for {_some(nowhere)}: left out.")
-    if uneven := [f for f in findings if any(least[f]) and not all(least[f])]:
+    if unscored := [name for name, each in scores.items() if each.mean is None]:
+        warnings.append(f"too few studies are held out to score at {_some(unscored)}: left out.")
+    known = {f: [each.value is not None for each in own] for f, own in measures.items()}
+    if nowhere := [finding for finding in known if not any(known[finding])]:
+        warnings.append(f"no hospital holds out enough studies for {_some(nowhere)}: left out.")
+    if uneven := [finding for finding in known if any(known[finding]) and not all(known[finding])]:
         warnings.append(
-            f"the hospitals' means are over different findings, as only some hold out both "
-            f"answers for {_some(uneven)}."
+            "the hospitals' means are over different findings, as only some hold out enough "
+            f"studies for {_some(uneven)}."
         )
     thin = sorted(
-        (_least(each, finding), "{} at {} ({}+ {}-)".format(finding, name, *each.counts[finding]))
-        for name, each in scored.items()
-        for finding in findings
-        if 0 < _least(each, finding) < LEAST_STUDIES
+        (min(each.counts.values()), f"{finding} at {name} ({_spelt(each.counts)})")
+        for name, own in scores.items()
+        for finding, each in own.measures.items()
+        if each.value is not None and _is_thin(each)
     )
     if thin:
         warnings.append(
-            f"it includes scores with fewer than {LEAST_STUDIES} positives or negatives: "
+            f"it includes scores that rest on fewer than {LEAST_STUDIES} studies of a kind: "
             f"{_some([words for _, words in thin])}."
         )
     return warnings
 
 
-def _least(scores: Scores, finding: str) -> int:
-    return min(scores.counts.get(finding, (0, 0)))
+def _is_thin(measure: Measure) -> bool:
+    return measure.value is None or any(n < LEAST_STUDIES for n in measure.counts.values())
 
 
-def _mean(areas: Iterable[float | None]) -> float | None:
-    known = [area for area in areas if area is not None]
+def _spelt(counts: Mapping[str, int]) -> str:
+    return " and ".join(f"{count:,} {kind}" for kind, count in counts.items())
+
+
+def _mean(values: Iterable[float | None]) -> float | None:
+    known = [value for value in values if value is not None]
     return statistics.fmean(known) if known else None
 
 

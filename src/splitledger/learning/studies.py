@@ -9,13 +9,14 @@ from numpy.typing import NDArray
 
 SIDE_PIXELS = 128
 
+Shape = tuple[int, ...]
 Indices = NDArray[np.intp]
 Floats = NDArray[np.floating]  # always float32, which NumPy's stubs lose track of in arithmetic
 
 
 class Batch(NamedTuple):
     scans: Floats  # studies × channels × height × width, centred near zero; grey needs no channels
-    labels: Floats  # studies × findings, 1 where the finding is present and NaN where unknown
+    labels: Floats  # studies × the task's `label_shape`, with NaN for what is unknown
 
 
 @dataclass(frozen=True)

@@ -10,13 +10,13 @@ from importlib.metadata import version
 import numpy as np
 from blake3 import blake3
 
-from splitledger.config.job import Job
+from splitledger.config.job import Data, Job
 from splitledger.config.network import NetworkChoice
 from splitledger.learning import draws
 from splitledger.learning.hospital import BottomAndHead
-from splitledger.learning.network.building import network_of
+from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.network.user_code import code_digest
-from splitledger.learning.studies import SIDE_PIXELS, Batch, Indices, Studies
+from splitledger.learning.studies import Batch, Indices, Studies
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.entries import Begin
 from splitledger.protocol.models import RoundFacts
@@ -25,20 +25,22 @@ _STUDIES = 4
 
 
 def own_terms(job: Job, trunk_digest: bytes = b"") -> Begin:
-    return Begin(job.identity(), fingerprint(job.network), trunk_digest, code_digest(job.network))
+    numerics, metric = fingerprint(job.network, job.data.findings), network_of(job).task.metric
+    return Begin(job.identity(), numerics, trunk_digest, code_digest(job.network), metric=metric)
 
 
-def fingerprint(network: NetworkChoice) -> str:
+def fingerprint(network: NetworkChoice, findings: tuple[str, ...] = ()) -> str:
     release = version("torch").partition("+")[0]
-    bits = blake3(_train_once(network)).hexdigest(8)
+    bits = blake3(_train_once(network, findings)).hexdigest(8)
     return f"torch-{release}/avx2/1-thread/channels-last/{bits}"
 
 
-def _train_once(network: NetworkChoice) -> bytes:
+def _train_once(network: NetworkChoice, findings: tuple[str, ...]) -> bytes:
     """Returns every gradient and state that came out."""
-    job = Job(studies=(_STUDIES,), network=network)
-    findings = tuple(map(str, range(network_of(job).findings)))
-    noise = functools.partial(_noise, len(findings))
+    job = Job(studies=(_STUDIES,), network=network, data=Data(findings=findings))
+    built = network_of(job)
+    findings = tuple(map(str, range(built.findings)))
+    noise = functools.partial(_noise, built)
     studies = Studies(findings, noise, noise, held_out_count=0)
     hospital, trunk = BottomAndHead(job, "hospital-0", b"probe", studies), Trunk(job)
     private, shared = hospital.initial_state(), trunk.initial_state()
@@ -54,7 +56,7 @@ def _train_once(network: NetworkChoice) -> bytes:
     return b"".join([activation_gradient, trunk_gradient, private_gradient, shared, private])
 
 
-def _noise(findings: int, indices: Indices) -> Batch:
-    scans = draws.uniform((len(indices), SIDE_PIXELS, SIDE_PIXELS), "probe scans") - 0.5
-    labels = draws.uniform((len(indices), findings), "probe labels") < 0.5
+def _noise(network: BuiltNetwork, indices: Indices) -> Batch:
+    scans = draws.uniform((len(indices), *network.input_shape), "probe scans") - 0.5
+    labels = draws.uniform((len(indices), *network.label_shape), "probe labels") < 0.5
     return Batch(scans, labels.astype(np.float32))

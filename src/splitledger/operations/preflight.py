@@ -177,6 +177,7 @@ class _Machine:
 
     def _data(self) -> str:
         from splitledger.data.opening import open_held
+        from splitledger.learning.hospital import BottomAndHead
         from splitledger.learning.scores import coverage
 
         job, name, kept = self._job, self._config.name, self._credentials.studies
@@ -191,7 +192,8 @@ class _Machine:
             raise DoubtError(fingerprint.listed(heading, fingerprint.changes))
         words = f"{job.studies_of(name):,} studies, {self._findings} findings"
         if fingerprint:
-            words += f". Its AUROC will be {coverage(fingerprint.own.held_out_counts())}"
+            model = BottomAndHead(job, name, secret, studies)
+            words += f". Its {model.task.metric} will be {coverage(model.unlearned())}"
         return words
 
     def _network(self) -> str:

@@ -25,6 +25,7 @@ from splitledger.protocol.steps import (
 )
 
 TRUNK = "trunk"  # the trunk's name as a party to a snapshot
+_MOST_THOUSANDTHS = 10**7
 
 
 class Tagged(msgspec.Struct, frozen=True, array_like=True, tag=True, forbid_unknown_fields=True):
@@ -43,6 +44,7 @@ class Begin(Tagged, frozen=True):
     code: str = "stand-in"  # the digest of the network's code
     release: str = RELEASE
     authority: bytes = b""  # the certificate of the one that signs hospitals'
+    metric: str = "score"  # the name of the number in a `Score`, which the network's task gives
 
     def require(self, own: "Begin") -> None:
         if own.release != self.release:
@@ -188,12 +190,20 @@ class Part(Tagged, frozen=True):
 
 
 class Score(Tagged, frozen=True):
-    """A hospital's mean held-out AUROC, if its policy lets the alliance know."""
+    """A hospital's mean held-out score, if its policy lets the alliance know.
+
+    `Begin` names the metric, so that no text need leave a hospital.
+    """
 
     hospital: str
     epochs: Number
-    auroc_thousandths: Annotated[int, msgspec.Meta(ge=0, le=1000)]
+    thousandths: Annotated[int, msgspec.Meta(ge=-_MOST_THOUSANDTHS, le=_MOST_THOUSANDTHS)]
     signature: Signature = UNSIGNED
+
+    @classmethod
+    def of(cls, hospital: str, epochs: int, mean: float) -> "Score":
+        within = max(-_MOST_THOUSANDTHS, min(_MOST_THOUSANDTHS, 1000 * mean))
+        return cls(hospital, epochs, round(within))
 
 
 class Retire(Tagged, frozen=True):

@@ -21,7 +21,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from splitledger.config.job import BATCH_STUDIES
+from splitledger.config.job import BatchSize
 from splitledger.config.node import Address
 from splitledger.protocol.entries import (
     Begin,
@@ -79,7 +79,7 @@ class Recompute(Tagged, frozen=True):
     """Like `Ask`, for a pass that changes nothing: to score, or to recompute a saved step."""
 
     version: Number
-    studies: Annotated[int, msgspec.Meta(ge=1, le=BATCH_STUDIES)]
+    studies: BatchSize
     backward: bool
 
 
@@ -361,7 +361,8 @@ class Status(Tagged, frozen=True):
     paused: bool
     pruned: int  # the oldest version that is still served
     durable: int  # how much of the log is on this server's disk
-    auroc_by_hospital: dict[str, float]  # of those that share it
+    metric: str
+    score_by_hospital: dict[str, float]  # of those that share it
 
 
 class Examine(Tagged, frozen=True):

@@ -7,6 +7,8 @@ the same bits. `learning/` implements this with PyTorch, and the simulator with 
 Every call may block for as long as it computes, and calls may come from several threads at once.
 """
 
+import math
+import statistics
 from typing import Protocol
 
 import msgspec
@@ -39,11 +41,25 @@ class RoundFacts(msgspec.Struct, frozen=True):
     progress: float  # the share of the job that was saved before its last step
 
 
+class Measure(msgspec.Struct, frozen=True):
+    """How well one finding is predicted, by a metric that only the task understands."""
+
+    value: float | None  # None if the held-out studies do not allow it
+    counts: dict[str, int]  # the studies that it rests on, by kind
+    others: dict[str, float | None] = {}  # further metrics, by name
+
+
 class Scores(msgspec.Struct, frozen=True):
     loss: float
-    auroc: float | None  # the mean over the findings that have one
-    auroc_by_finding: dict[str, float | None]  # None if the held-out studies all agree
-    counts: dict[str, tuple[int, int]] = {}  # each finding's positives and negatives
+    metric: str  # the name of the measures' values
+    measures: dict[str, Measure]  # by finding
+    higher_is_better: bool = True
+
+    @property
+    def mean(self) -> float | None:
+        values = (each.value for each in self.measures.values())
+        known = [value for value in values if value is not None and math.isfinite(value)]
+        return statistics.fmean(known) if known else None
 
 
 class HospitalPass(Protocol):
@@ -82,8 +98,11 @@ class HospitalModel(Protocol):
 
     def held_out_activations(self, state: bytes, batch: int) -> memoryview: ...
 
-    def score(self, state: bytes, features: list[bytes]) -> Scores:
-        """Scores the held-out studies, given the trunk's answer for each batch of them."""
+    def held_out_results(self, state: bytes, batch: int, features: bytes) -> bytes:
+        """All that `score` needs of a batch, which is small however large the features are."""
+
+    def score(self, state: bytes, results: list[bytes]) -> Scores:
+        """Scores the held-out studies, given the results of each batch of them."""
 
 
 class TrunkPass(Protocol):

@@ -26,7 +26,7 @@ from typing import assert_never
 
 import msgspec
 
-from splitledger.config.job import BATCH_STUDIES, Job
+from splitledger.config.job import Job
 from splitledger.protocol.accounts import Account, Batches
 from splitledger.protocol.entries import (
     TRUNK,
@@ -90,6 +90,7 @@ class State(msgspec.Struct):
     accounts: dict[str, Account]
     steps_left: int
     epochs: int
+    batch_size: int
     roster: Roster
     terms: Begin | None = None
     coordinator: str = "trunk-0"
@@ -361,12 +362,18 @@ class State(msgspec.Struct):
         }
         roster = Roster({name: Place() for name in job.servers}, len(job.servers))
         limits = job.in_flight, job.staleness_steps
-        return cls(0, first_chain_hash(run), *limits, accounts, job.total_steps, job.epochs, roster)
+        sizes = job.total_steps, job.epochs, job.batch_size
+        return cls(0, first_chain_hash(run), *limits, accounts, *sizes, roster)
 
     def grown(self, job: Job) -> Job:
         """The job with the hospitals and servers that have come since it began."""
         later = list(self.accounts.values())[len(job.studies) :]
         return job.grown((of.studies for of in later), len(self.roster.places) - job.trunk_servers)
+
+    @property
+    def metric(self) -> str:
+        """The name of the hospitals' scores."""
+        return self.terms.metric if self.terms else ""
 
     def _begin(self, terms: Begin) -> list[Fact]:
         self.terms = terms
@@ -400,7 +407,7 @@ class State(msgspec.Struct):
         assert self.terms is not None
         if admit.hospital != f"hospital-{len(self.accounts)}" or self.is_trained:
             return []
-        steps = self.epochs * math.ceil(admit.studies / BATCH_STUDIES)
+        steps = self.epochs * math.ceil(admit.studies / self.batch_size)
         self.accounts[admit.hospital] = Account(Batches(steps), admit.studies)
         self.steps_left += steps
         return [Admitted(admit.hospital, admit.studies, self.terms, self.paused)]

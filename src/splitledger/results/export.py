@@ -40,7 +40,7 @@ def export_warning(job: Job) -> str | None:
     """Tries the untrained network, so that nobody learns of it only after training."""
     if job.network.build == STAND_IN:
         return None
-    network = network_of(job, len(job.data.findings) or None)
+    network = network_of(job)
     try:
         _program(_untrained(network, b"made up"), network, {})
     except UnexportableError as error:
@@ -68,7 +68,7 @@ def as_weights(model: TrainedModel, trunk_part: bytes) -> bytes:
 def _untrained(network: BuiltNetwork, secret: bytes) -> nn.Module:
     common = build_network(network.choice, network.setting)
     own = build_network(network.choice, Setting(network.setting.findings, (network.seed, secret)))
-    return joined(own.bottom, common.trunk, common.head)
+    return joined(own.bottom, common)
 
 
 def _trained(model: TrainedModel, trunk_part: bytes) -> nn.Module:
@@ -134,6 +134,6 @@ def _about(model: TrainedModel) -> dict[str, object]:
         "input_shape": model.network.input_shape,
         "input": "float32, scans × input_shape; black is -2 and white 2; resized bilinearly with "
         "antialiasing. If it was trained from a Dataset, scaled as that was.",
-        "output": "scans × findings, each a probability",
+        "output": f"for each scan, {model.network.task.prediction}",
         "scan_noise": model.job.privacy.scan_noise,
     }

@@ -7,14 +7,12 @@ from pathlib import Path
 
 import numpy as np
 
-from splitledger.config.job import BATCH_STUDIES
 from splitledger.config.scans import Scans
 from splitledger.data import images, sources
 from splitledger.data.decoders import Decode, decoded
-from splitledger.data.images import Shape
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import privacy
-from splitledger.learning.studies import Floats
+from splitledger.learning.studies import Floats, Shape
 from splitledger.learning.tensors import decode, from_wire
 from splitledger.protocol.models import NonFiniteError
 from splitledger.results.model import TrainedModel
@@ -48,9 +46,9 @@ def in_dataset(function: str, model: TrainedModel) -> NewScans:
 async def predict(
     model: TrainedModel, scans: NewScans, in_parallel: bool
 ) -> AsyncIterator[tuple[str, list[float] | str]]:
-    """Yields each scan's name with the probability of each finding, or with why it is unread."""
+    """Yields each scan's name with its predictions, or with why it is unread."""
     results = zip(scans, decoded(list(scans.values()), in_parallel), strict=True)
-    while batch := list(itertools.islice(results, BATCH_STUDIES)):
+    while batch := list(itertools.islice(results, model.job.batch_size)):
         shape = model.network.input_shape
         readable = [np.broadcast_to(each, shape) for _, each in batch if not isinstance(each, str)]
         scores = iter(await _score(model, np.stack(readable)) if readable else [])
@@ -67,4 +65,4 @@ async def _score(model: TrainedModel, scans: Floats) -> list[list[float]]:
         features = from_wire(answer, network.feature_shape)
     except NonFiniteError:
         raise FatalError("The trunk's answer is not finite. Check the scans' scale.") from None
-    return network.head.infer(weights, features).sigmoid().tolist()
+    return network.task.predict(network.head.infer(weights, features)).tolist()

@@ -20,7 +20,7 @@ from typing import NoReturn, TypeVar
 import msgspec
 import numpy as np
 
-from splitledger.config.job import BATCH_STUDIES, Job
+from splitledger.config.job import Job
 from splitledger.errors import FatalError
 from splitledger.learning.trunk import Trunk
 from splitledger.process import PASS_NICENESS, dying_with_us
@@ -84,7 +84,7 @@ class ForkedTrunk(Trunk):
 
     def __init__(self, job: Job, start: bytes | None, forks: int) -> None:
         super().__init__(job, start)
-        pages = -(-BATCH_STUDIES * self.cut.activation_bytes // mmap.PAGESIZE)
+        pages = -(-job.batch_size * self.cut.activation_bytes // mmap.PAGESIZE)
         self._slot_bytes = pages * mmap.PAGESIZE
         self._choosing = threading.Lock()
         self._forks = [self._fork() for _ in range(forks)]

@@ -9,7 +9,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from splitledger.concurrency import Waits, race
-from splitledger.config.job import BATCH_STUDIES, Job, load_job
+from splitledger.config.job import Job, load_job
 from splitledger.config.node import NodeConfig
 from splitledger.errors import BadInputError, DrainedError
 from splitledger.identity.certificates import Certificate
@@ -32,7 +32,7 @@ log = logging.getLogger(__name__)
 
 def check_budget(job: Job, path: Path) -> None:
     """For a full batch, however small the sites are: a larger one may be admitted."""
-    needed_mib = math.ceil(Trunk(job).held_bytes(BATCH_STUDIES) / 2**20)
+    needed_mib = math.ceil(Trunk(job).held_bytes(job.batch_size) / 2**20)
     if needed_mib > job.trunk_memory_mib:
         raise BadInputError(
             f"{path}: `trunk_memory_mib` is {job.trunk_memory_mib}, too small for one step. "

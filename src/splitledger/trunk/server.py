@@ -5,7 +5,7 @@ import logging
 from dataclasses import dataclass
 
 from splitledger.concurrency import Waits, race
-from splitledger.config.job import BATCH_STUDIES, Job
+from splitledger.config.job import Job
 from splitledger.config.node import role_of
 from splitledger.config.timing import RETRY_SOON_S
 from splitledger.protocol import messages
@@ -109,7 +109,7 @@ class TrunkServer:
         self._snapshots = Snapshots(archive, reader, replicas, versions, parts)
 
         # Steps.
-        pass_bytes = model.held_bytes(BATCH_STUDIES)
+        pass_bytes = model.held_bytes(job.batch_size)
         limit_bytes = bytes_for_passes(job.trunk_memory_mib << 20, pass_bytes, weights_bytes)
         budget = Budget(limit_bytes, 0.5 if len(job.hospitals) > 1 else 1.0, job.in_flight)
         self._credits = min(credits, limit_bytes // pass_bytes + 1)  # one may be awaiting its vote

@@ -62,8 +62,9 @@ class Inspection:
             paused=state.paused,
             pruned=state.pruned,
             durable=self._archive.durable,
-            auroc_by_hospital={
-                name: account.score.auroc_thousandths / 1000
+            metric=state.metric,
+            score_by_hospital={
+                name: account.score.thousandths / 1000
                 for name, account in state.accounts.items()
                 if account.score
             },

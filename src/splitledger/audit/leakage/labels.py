@@ -32,8 +32,8 @@ from splitledger.learning.draws import Key
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.network.definition import Loss
-from splitledger.learning.scores import auroc
 from splitledger.learning.studies import Batch, Indices
+from splitledger.learning.tasks.findings import auroc
 from splitledger.learning.tensors import Tensors, decode, from_wire
 
 FROM_SCANS = ("scans", "scans_and_gradients")

@@ -20,7 +20,7 @@ from splitledger.audit.baseline import THREADS, central_job, check_hospital, moc
 from splitledger.audit.log import Log, read_facts
 from splitledger.audit.models import open_hospital, open_trunk, train_step
 from splitledger.config.folder import RunFolder, load_kit
-from splitledger.config.job import BATCH_STUDIES, Job, load_job
+from splitledger.config.job import Job, load_job
 from splitledger.config.node import role_of
 from splitledger.config.policy import Policy
 from splitledger.data.opening import open_studies
@@ -101,8 +101,8 @@ def rehearse(job: Job, name: str | None, steps: int) -> Victim:
     """Trains the job's network on one site's studies alone, for about `steps` at most."""
     check_hospital(job, name, "--hospital")
     name = name or min(job.hospitals, key=job.studies_of)
-    count = min(job.studies_of(name), steps * BATCH_STUDIES)
-    epochs = min(job.epochs, steps * BATCH_STUDIES // count)
+    count = min(job.studies_of(name), steps * job.batch_size)
+    epochs = min(job.epochs, steps * job.batch_size // count)
     alone = replace(central_job(replace(job, epochs=epochs), count), privacy=job.privacy)
     # Drawn from all, since a site's list may be sorted by finding.
     studies, drawn = open_studies(job, name), draws.permutation(job.studies_of(name), "rehearsal")

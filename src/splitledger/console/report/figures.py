@@ -33,7 +33,8 @@ def write_report(folder: RunFolder) -> Report:
         "saved_steps": log.state.saved,
         "refused_steps": log.state.refused,
         **_times(folder, log, logbook),
-        "auroc": scores.final_auroc(notes),
+        "metric": log.state.metric,
+        log.state.metric.lower(): scores.final_scores(notes),
         "label_epsilon": log.job.privacy.label_epsilon,
         **_steps(log),
         **_resources(folder, log.job, logbook),
@@ -51,7 +52,7 @@ def write_report(folder: RunFolder) -> Report:
             for each in logbook.fired
         ],
     }
-    scores.draw_curves(notes, folder.curves)
+    scores.draw_curves(log.state.metric, notes, folder.curves)
     write_durably(folder.report, json.dumps(report, indent=2).encode() + b"\n")
     return report
 
@@ -62,7 +63,7 @@ def summary(report: Report) -> list[str]:
         f"{report['wall_s']:.1f} s: {report['steps_per_s']:.1f} steps/s.",
         f"The longest gap at a healthy hospital was {report['longest_healthy_gap_s']:.1f} s.",
     ]
-    lines += describe(report["auroc"])
+    lines += describe(report["metric"], report[report["metric"].lower()])
     if report["retired"]:
         lines.append(f"It finished without {', '.join(report['retired'])}, now retired.")
     return lines

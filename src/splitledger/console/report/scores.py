@@ -30,36 +30,35 @@ def read_notes(folder: RunFolder, hospitals: list[str]) -> dict[str, list[Note]]
     return {name: list(read_lines(metrics_path(folder.state(name)), Note)) for name in hospitals}
 
 
-def final_auroc(notes: dict[str, list[Note]]) -> dict[str, Any]:
+def final_scores(notes: dict[str, list[Note]]) -> dict[str, Any]:
     finals = {name: n.scores for name in notes for n in notes[name] if n.final and n.scores}
     return summarise(finals)
 
 
-def draw_curves(notes: dict[str, list[Note]], path: Path) -> None:
+def draw_curves(metric: str, notes: dict[str, list[Note]], path: Path) -> None:
     from matplotlib.figure import Figure  # slow to import, and not needed until a run ends
 
     figure = Figure(figsize=(11, 4), layout="constrained")
-    losses, areas = figure.subplots(1, 2)
+    losses, held_out = figure.subplots(1, 2)
     for own in notes.values():
         losses.plot(*_mean_losses(own), color=_FAINT, linewidth=0.7)
     everyone = [note for own in notes.values() for note in own]
     losses.plot(*_mean_losses(everyone), color=_STRONG, linewidth=2, label="all hospitals")
     losses.set(title="Training loss at each hospital", xlabel="saved steps")
     losses.legend(frameon=False)
-    curves = [{n.epochs: n.scores.auroc for n in own if n.scores} for own in notes.values()]
+    curves = [{n.epochs: n.scores.mean for n in own if n.scores} for own in notes.values()]
     if all(len(curve) <= 1 for curve in curves):
-        for name, area in final_auroc(notes)["hospitals"].items():
-            areas.plot(int(name.rpartition("-")[2]), area, "o", color=_STRONG)
-        areas.set(title="Final held-out AUROC", xlabel="hospital")
+        for name, mean in final_scores(notes)["hospitals"].items():
+            held_out.plot(int(name.rpartition("-")[2]), mean, "o", color=_STRONG)
+        held_out.set(title=f"Final held-out {metric}", xlabel="hospital")
     else:
         for curve in filter(None, curves):  # a hospital may have been unable to score itself
-            areas.plot(*zip(*sorted(curve.items()), strict=True), ".-", color=_STRONG, alpha=0.5)
-        areas.set(title="Held-out AUROC at each hospital", xlabel="epochs")
-    if final_auroc(notes)["warnings"]:
-        areas.set_ylabel("few studies, or unlike findings: see report.json")
-    areas.axhline(0.5, color="grey", linestyle=":")
-    areas.locator_params(axis="x", integer=True, min_n_ticks=1)
-    for axes in (losses, areas):
+            held_out.plot(*zip(*sorted(curve.items()), strict=True), ".-", color=_STRONG, alpha=0.5)
+        held_out.set(title=f"Held-out {metric} at each hospital", xlabel="epochs")
+    if final_scores(notes)["warnings"]:
+        held_out.set_ylabel("few studies, or unlike findings: see report.json")
+    held_out.locator_params(axis="x", integer=True, min_n_ticks=1)
+    for axes in (losses, held_out):
         axes.spines[["top", "right"]].set_visible(False)
     figure.savefig(path, dpi=110)
 

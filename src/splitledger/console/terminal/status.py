@@ -23,10 +23,10 @@ def describe(
         yield f"history is pruned: the oldest version of the trunk is {newest.pruned:,}"
     for name, saved in newest.saved_by_hospital.items():
         retired = ", retired" if name in newest.retired else ""
-        auroc = newest.auroc_by_hospital.get(name)
-        score = "" if auroc is None else f", held-out AUROC {auroc:.3f}"
+        mean = newest.score_by_hospital.get(name)
+        score = "" if mean is None else f", held-out {newest.metric} {mean:.3f}"
         yield f"{name}: saved {saved:,} of {job.steps_of(name):,} steps{score}{retired}"
-    if newest.auroc_by_hospital:
+    if newest.score_by_hospital:
         yield "each score is over that site's own findings and studies, however few: only it knows"
     for name, place in newest.roster.places.items():
         stage = "" if place.stage == "serving" else f"{place.stage}, "

@@ -40,8 +40,9 @@ def _hospitals(overview: Overview, metrics: Metrics) -> None:
         if each.saved_at is not None:
             words = "When its last saved step was seen"
             metrics.gauge("hospital_saved_timestamp_seconds", words, each.saved_at, hospital=name)
-        if each.auroc is not None:
-            metrics.gauge("hospital_auroc", "The score that it shares", each.auroc, hospital=name)
+        if each.score is not None:
+            gauge = f"hospital_{overview.metric.lower()}"
+            metrics.gauge(gauge, "The score that it shares", each.score, hospital=name)
 
 
 def _servers(overview: Overview, metrics: Metrics) -> None:

@@ -44,7 +44,7 @@ class Hospital(msgspec.Struct):
     last_saved: str | None
     saved_at: float | None
     quiet_since: float
-    auroc: float | None
+    score: float | None
     cursor: tuple[int, int]
 
 
@@ -93,6 +93,7 @@ class Overview(msgspec.Struct):
     saved: int
     total: int
     steps_per_s: float
+    metric: str  # the name of the hospitals' scores
     budget_bytes: int
     patience_s: float
     hospitals: list[Hospital]
@@ -130,6 +131,7 @@ def _overview(job: Job, run: str, chronicle: Chronicle, look: Look) -> Overview:
         saved=state.saved,
         total=state.saved + state.steps_left,
         steps_per_s=_rate(chronicle.recent),
+        metric=state.metric,
         budget_bytes=job.trunk_memory_mib << 20,
         patience_s=patience_s,
         hospitals=[_hospital(name, chronicle, look, patience_s) for name in state.accounts],
@@ -214,6 +216,6 @@ def _hospital(name: str, chronicle: Chronicle, look: Look, patience_s: float) ->
         last_saved=activity.last_saved,
         saved_at=activity.saved_at,
         quiet_since=activity.quiet_since or look.time,
-        auroc=account.score.auroc_thousandths / 1000 if account.score else None,
+        score=account.score.thousandths / 1000 if account.score else None,
         cursor=(account.incarnation, account.sequence),
     )

@@ -119,7 +119,7 @@ function drawFigures() {
   const rate = isOver() ? mean : overview.steps_per_s;
   const left = isOver() ? "on average" : rate ? `about ${span((total - saved) / rate)} left` : "";
   const working = hospitals.filter((each) => !["done", "retired"].includes(each.health));
-  const scores = hospitals.map((each) => each.auroc).filter((each) => each !== null);
+  const scores = hospitals.map((each) => each.score).filter((each) => each !== null);
   const score = scores.reduce((sum, each) => sum + each, 0) / scores.length;
   const hasBad = working.some((each) => HEALTH[each.health][0] === "bad");
   fill("figures", [
@@ -129,12 +129,12 @@ function drawFigures() {
     working.length && outOf("Hospitals saving", working, (each) => each.health === "saving", hasBad ? "bad" : ""),
     !isOver() && outOf("Trunk servers ready", servers.filter(isServing), (each) => each.vitals?.ready, "wary"),
     !isOver() && outOf("Ledger members voting", members, (each) => ["leader", "follower"].includes(each.raft_role), "wary"),
-    scores.length && figure("Mean shared AUROC", score.toFixed(3), `from ${scores.length}, each over its own findings, however few their studies`),
+    scores.length && figure(`Mean shared ${overview.metric}`, score.toFixed(3), `from ${scores.length}, each over its own findings, however few their studies`),
   ].filter(Boolean));
 }
 
 function hospitalTile(hospital) {
-  const { name, health, saved, total, saved_at, last_saved, auroc, reason } = hospital;
+  const { name, health, saved, total, saved_at, last_saved, score, reason } = hospital;
   const [tone, word] = HEALTH[health];
   let when = saved_at ? `${span(overview.time - saved_at)} ago` : "";
   if (saved_at && overview.time - saved_at < 1) when = "just now";
@@ -143,7 +143,7 @@ function hospitalTile(hospital) {
     row(make("b", "", name), toned(tone, word)), bar(saved / total),
     row(small(`${count(saved)} / ${count(total)}`), small(when)),
     health === "refused" ? row(small(reason)) : null,
-    auroc === null ? null : row(small(`AUROC ${auroc.toFixed(3)}`)));
+    score === null ? null : row(small(`${overview.metric} ${score.toFixed(3)}`)));
   tile.title = `Last saved step: ${last_saved ?? "none"}. Refused: ${count(hospital.refused)}.`;
   tile.dataset.step = last_saved ?? `${name}/${hospital.cursor[0] || 1}/0`;
   return tile;

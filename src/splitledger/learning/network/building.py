@@ -9,6 +9,7 @@ asks for a common start. A trunk that knows a bottom can solve the activations f
 import contextlib
 import functools
 import math
+import re
 from collections.abc import Iterator
 
 import msgspec
@@ -27,6 +28,7 @@ from splitledger.learning.network.torch_draws import KeyedDraws
 from splitledger.learning.network.user_code import file_digest, load_function
 from splitledger.learning.products import reroute_products
 from splitledger.learning.studies import Floats
+from splitledger.learning.tasks.task import Task
 from splitledger.learning.tensors import from_wire, to_wire
 from splitledger.learning.wire import WIRES
 from splitledger.protocol.models import Cut
@@ -63,6 +65,10 @@ def build_network(choice: NetworkChoice, setting: Setting) -> SplitNetwork:
                 )
     if unknown := set(network.optimisers) - {"bottom", "trunk", "head"}:
         raise fault(choice, f"`optimisers` names {min(unknown)!r}. Use bottom, trunk or head.")
+    if not isinstance(network.task, Task):
+        raise fault(choice, f"`task` is {network.task!r}. Give a `Task`, such as `Findings()`.")
+    if not re.fullmatch(r"[A-Za-z]\w{0,30}", getattr(network.task, "metric", ""), re.ASCII):
+        raise fault(choice, 'the task has no `metric`. Name it in one word: `metric = "F1"`.')
     if len(network.input_shape) != 3:
         raise fault(choice, "`input_shape` is not of one scan. Give channels, height and width.")
     return network
@@ -75,7 +81,8 @@ class BuiltNetwork:
         self.choice, self.seed, self.setting = choice, seed, Setting(findings, (seed,))
         network = build_network(choice, self.setting)
         self.input_shape = tuple(network.input_shape)
-        self.loss, self.optimisers = network.loss, network.optimisers
+        self.task, self.optimisers = network.task, network.optimisers
+        self.loss = network.loss or network.task.loss
         self.bottom = Part("bottom", network.bottom)
         self.trunk = Part("trunk", network.trunk)
         self.head = Part("head", network.head)
@@ -85,7 +92,9 @@ class BuiltNetwork:
         features, kept = self._try(self.trunk, as_received(activations), "the bottom's output")
         logits, _ = self._try(self.head, as_received(features), "the trunk's output")
         self.logit_shape = tuple(logits.shape[1:])
-        self.findings = self.logit_shape[0]  # not the setting's, if the head is of a fixed size
+        # Not the setting's, if that is made up and the head is of a fixed size.
+        self.findings = findings if self.fits(findings) else self.logit_shape[0]
+        self.label_shape = self.task.label_shape(self.findings, self.input_shape)
         self.activation_shape = tuple(activations.shape[1:])
         self.feature_shape = tuple(features.shape[1:])
         self.wire = WIRES[choice.cut](self.activation_shape)
@@ -93,6 +102,9 @@ class BuiltNetwork:
         # Beside what autograd keeps, a layer's backward pass holds a gradient in and one out.
         self._inner_bytes = math.ceil((sum(kept) + 2 * max(kept, default=0)) / _TRIAL_STUDIES)
         self._weight_bytes = sum(weight.nbytes for weight in self.trunk.initial.values())
+
+    def fits(self, findings: int) -> bool:
+        return self.logit_shape == self.task.logit_shape(findings, self.input_shape)
 
     def held_bytes(self, studies: int) -> int:
         # The activations and their gradient are both alive in the last layer's backward pass.
@@ -157,12 +169,14 @@ class BuiltNetwork:
 
 def network_of(job: Job, findings: int | None = None) -> BuiltNetwork:
     """Raises `BadInputError` if the network cannot be built, or its parts do not fit together."""
+    findings = findings or len(job.data.findings)
     network = _built(msgspec.msgpack.encode(job.network), job.seed, findings or _MADE_UP_FINDINGS)
-    if network.logit_shape != (findings or network.findings,):
+    if not network.fits(findings := findings or network.findings):
+        wanted = _spelt(network.task.logit_shape(findings, network.input_shape))
         raise fault(
             job.network,
-            f"the head gives {_spelt(network.logit_shape)} values for each study, and not one "
-            "logit a finding. Give its last layer `setting.findings` outputs.",
+            f"the head gives {_spelt(network.logit_shape)} values for each study, but its task "
+            f"needs {wanted}. Give its last layer `setting.findings` outputs.",
         )
     return network
 

@@ -43,6 +43,8 @@ def check_network(job: Job, findings: int | None = None, node: str = "") -> None
     If `node` is a hospital, its own last batch is tried, and otherwise the shortest of any.
     """
     network = network_of(job, findings)
+    if job.privacy.label_epsilon is not None:
+        network.task.protection(job.privacy.label_epsilon)
     if job.network.build == STAND_IN:
         return  # the tests have checked it, and a node should start quickly
     _check_files(job.network)
@@ -136,21 +138,19 @@ def _check_optimiser(network: BuiltNetwork, part: Part) -> None:
 
 
 def _check_loss(network: BuiltNetwork, logits: Tensor) -> None:
-    labels = torch.tensor(draws.uniform(tuple(logits.shape), "made-up labels")).round()
+    labels = torch.tensor(draws.uniform((len(logits), *network.label_shape), "labels")).round()
 
     def loss() -> Tensors:
         value = network.loss(logits, labels)
         return {"loss": value, "gradient": torch.autograd.grad(value, logits)[0]}
 
-    fix = (
-        f"It must make one number of logits and labels, here both {len(logits)}×{network.findings}."
-    )
+    fix = f"It must make one number of logits {[*logits.shape]} and labels {[*labels.shape]}."
     _check_repeats(network, "the loss", fix, loss)
 
 
 def _check_missing_labels(network: BuiltNetwork, logits: Tensor) -> None:
     """Only a warning, since an alliance may have every label. Each hospital tries its own."""
-    labels = np.zeros(logits.shape, np.float32)
+    labels = np.zeros((len(logits), *network.label_shape), np.float32)
     labels[0, 0] = np.nan
     if not loss_takes(network, labels):
         log.warning(
@@ -160,7 +160,7 @@ def _check_missing_labels(network: BuiltNetwork, logits: Tensor) -> None:
 
 
 def loss_takes(network: BuiltNetwork, labels: Floats) -> bool:
-    logits = torch.full(labels.shape, 0.5, requires_grad=True)
+    logits = torch.full((len(labels), *network.logit_shape), 0.5, requires_grad=True)
     try:
         value = network.loss(logits, torch.tensor(labels))
         return bool((value + torch.autograd.grad(value, logits)[0]).isfinite().all())

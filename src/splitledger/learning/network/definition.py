@@ -14,6 +14,8 @@ if TYPE_CHECKING:
     from torch import Tensor, nn
     from torch.optim import Optimizer
 
+    from splitledger.learning.tasks.task import Task
+
 PartName = Literal["bottom", "trunk", "head"]
 Loss = Callable[["Tensor", "Tensor"], "Tensor"]  # of logits and labels
 OptimiserFactory = Callable[[list["nn.Parameter"]], "Optimizer"]
@@ -29,15 +31,22 @@ def loss_of_known_labels(logits: Tensor, labels: Tensor) -> Tensor:
     return binary_cross_entropy_with_logits(logits[known], labels[known])
 
 
+def _findings() -> Task:
+    from splitledger.learning.tasks.findings import Findings
+
+    return Findings()
+
+
 @dataclass(frozen=True, kw_only=True)
 class SplitNetwork:
-    """Three plain modules, such that `head(trunk(bottom(scans)))` is one logit a finding."""
+    """Three plain modules, such that `head(trunk(bottom(scans)))` gives the task's logits."""
 
     bottom: nn.Module
     trunk: nn.Module
     head: nn.Module
     input_shape: tuple[int, int, int]  # of one scan: channels, height, width
-    loss: Loss = loss_of_known_labels
+    task: Task = field(default_factory=_findings)
+    loss: Loss | None = None  # in place of the task's own
     # A part that is left out follows the job's `[training]` table.
     optimisers: Mapping[PartName, OptimiserFactory] = field(default_factory=dict)
 
@@ -46,7 +55,7 @@ class SplitNetwork:
 class Setting:
     """What a network is built for. Meanwhile torch's own random numbers are keyed by `key`."""
 
-    findings: int  # made up at a trunk server, which is not told, and keeps only the trunk
+    findings: int  # made up at a trunk server if the job names none: it keeps only the trunk
     key: tuple[int | bytes, ...] = field(default=(0,), repr=False)  # may hold a hospital's secret
 
     @property

@@ -21,8 +21,8 @@ if TYPE_CHECKING:
 def load_model(path: str | os.PathLike[str], build: str | Callable[..., SplitNetwork]) -> nn.Module:
     """Loads what `splitledger export --out NAME.safetensors` wrote, with the job's own function.
 
-    That is given itself or as `module:function`. The result takes scans, and gives the
-    probability of each finding.
+    That is given itself or as `module:function`. The result takes scans, and gives the task's
+    predictions.
     """
     from safetensors import safe_open
     from safetensors.torch import load_file
@@ -41,17 +41,19 @@ def restored(
     setting = Setting(len(about["findings"]), (about["seed"],))
     with KeyedDraws("initial weights", *setting.key):
         network = build(setting, **about["options"])
-    model = joined(network.bottom, network.trunk, network.head)
+    model = joined(network.bottom, network)
     if differing := tensors_of(model).keys() ^ tensors.keys():
         raise ValueError(f"Only one of them has {min(differing)}. Use {about['build']} as it was.")
     fill(model, tensors)
     return model
 
 
-def joined(bottom: nn.Module, trunk: nn.Module, head: nn.Module) -> nn.Module:
+def joined(bottom: nn.Module, rest: SplitNetwork) -> nn.Module:
     from torch import nn
 
-    parts = OrderedDict(bottom=bottom, trunk=trunk, head=head, sigmoid=nn.Sigmoid())
+    from splitledger.learning.tasks.task import Predicting
+
+    parts = OrderedDict(bottom=bottom, trunk=rest.trunk, head=rest.head, task=Predicting(rest.task))
     return nn.Sequential(parts).eval().requires_grad_(False)
 
 

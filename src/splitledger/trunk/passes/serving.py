@@ -17,7 +17,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from splitledger.concurrency import both, now_s
-from splitledger.config.job import batch_size
+from splitledger.config.job import studies_in
 from splitledger.config.timing import ANSWER_S, KEEPALIVE_S, LONGEST_ASK_S
 from splitledger.protocol.entries import Save
 from splitledger.protocol.lease import Lease
@@ -116,8 +116,8 @@ class Passes:
         return credit.result() if credit.done() else None
 
     async def _compute_and_propose(self, channel: Channel, ask: Ask) -> None:
-        step, hospital = ask.step, channel.peer
-        studies = batch_size(self._log.state.accounts[hospital].studies, step.batch)
+        step, hospital, state = ask.step, channel.peer, self._log.state
+        studies = studies_in(step.batch, state.accounts[hospital].studies, state.batch_size)
         async with contextlib.AsyncExitStack() as memory:
             admitting = self._admission.admit(channel, self._model.held_bytes(studies))
             granted = await memory.enter_async_context(admitting)
@@ -174,6 +174,8 @@ class Passes:
         """It needs no credit, since it makes nothing stale."""
         if channel.peer in self._log.state.retired:
             raise DeclinedError("fenced")
+        if request.studies > self._log.state.batch_size:
+            raise DeclinedError("forbidden")
         await self._require_caught_up(lambda: self._log.state.version >= request.version)
         async with self._shares.remaking[channel.peer]:
             served = await self._versions.served_at(request.version)

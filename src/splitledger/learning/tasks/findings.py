@@ -1,0 +1,71 @@
+"""Any number of findings, each present or absent: one logit for each, scored by AUROC."""
+
+from collections.abc import Sequence
+
+import numpy as np
+from torch import Tensor
+from torch.nn.functional import logsigmoid
+
+from splitledger.learning import privacy
+from splitledger.learning.network.definition import Loss, loss_of_known_labels
+from splitledger.learning.studies import Batch, Floats
+from splitledger.learning.tasks.task import Task
+from splitledger.protocol.models import Measure
+
+
+class Findings(Task):
+    """A label is 1 where the finding is present and 0 where it is absent."""
+
+    metric = "AUROC"
+    prediction = "each finding's probability"
+
+    def loss(self, logits: Tensor, labels: Tensor) -> Tensor:
+        return loss_of_known_labels(logits, labels)
+
+    def predict(self, logits: Tensor) -> Tensor:
+        return logits.sigmoid()
+
+    def measure(
+        self, predictions: Floats, labels: Floats, findings: Sequence[str]
+    ) -> dict[str, Measure]:
+        return {
+            finding: Measure(auroc(values, truth), counted(truth))
+            for finding, values, truth in zip(findings, predictions.T, labels.T, strict=True)
+        }
+
+    def protection(self, epsilon: float) -> str:
+        return f"Labels are protected, with epsilon {epsilon:g} for each finding."
+
+    def answers(
+        self, batch: Batch, findings: Sequence[str], epsilon: float, secret: bytes
+    ) -> Floats:
+        """A missing label stays missing, and that it is missing is not hidden."""
+        said = privacy.randomised(batch.scans, batch.labels > 0.5, findings, 2, epsilon, secret)
+        return np.where(np.isnan(batch.labels), np.nan, said).astype(np.float32)
+
+    def loss_of_answers(self, loss: Loss, epsilon: float) -> Loss:
+        def by_likelihood(logits: Tensor, answers: Tensor) -> Tensor:
+            """With the log odds that the answer is yes, which lie within ±ε."""
+            shift = logsigmoid(epsilon - logits) - logsigmoid(epsilon + logits)
+            return loss(logits + shift, answers)
+
+        # Only of this task's own loss is it known that a logit is the log odds of one finding.
+        is_own = loss in (self.loss, loss_of_known_labels)
+        return by_likelihood if is_own else privacy.stretched(loss, 2, epsilon)
+
+
+def counted(labels: Floats) -> dict[str, int]:
+    return {"positives": int((labels > 0.5).sum()), "negatives": int((labels <= 0.5).sum())}
+
+
+def auroc(values: Floats, labels: Floats) -> float | None:
+    """The chance that a positive outranks a negative, ties counting half. None without both.
+
+    A missing label (NaN) is neither.
+    """
+    positives, negatives = values[labels > 0.5], np.sort(values[labels <= 0.5])
+    if not len(positives) or not len(negatives):
+        return None
+    below = np.searchsorted(negatives, positives, "left").sum()
+    not_above = np.searchsorted(negatives, positives, "right").sum()
+    return float((below + not_above) / (2 * len(positives) * len(negatives)))

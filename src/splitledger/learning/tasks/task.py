@@ -1,0 +1,80 @@
+"""What every task says of its labels, its loss, its metrics and its outputs.
+
+A task is given to `SplitNetwork`, so it is part of the code that a hospital approves. It holds no
+state: any number of threads call it, and replay must get the same bits from it.
+
+The job's `data.findings` names what a task tells apart or measures. Labels are float32, with NaN
+for what is unknown. *Logits* are what the head gives, and *predictions* are what a person reads.
+"""
+
+import abc
+from collections.abc import Sequence
+from typing import ClassVar
+
+from torch import Tensor, nn
+
+from splitledger.errors import BadInputError
+from splitledger.learning.network.definition import Loss
+from splitledger.learning.studies import Batch, Floats, Shape
+from splitledger.protocol.models import Measure
+
+
+class Task(abc.ABC):
+    """A task of your own needs `metric`, `loss` and `measure`: see docs/tasks.md."""
+
+    # Of the number that `measure` gives for each finding. Its lower case is a key of report.json.
+    metric: ClassVar[str]
+    higher_is_better: ClassVar[bool] = True
+    prediction: ClassVar[str] = "a number for each finding"  # what `predict` gives, in words
+
+    def label_shape(self, findings: int, input_shape: Shape) -> Shape:
+        """Of one study's label."""
+        return (findings,)
+
+    def logit_shape(self, findings: int, input_shape: Shape) -> Shape:
+        """Of what the head must give for one study."""
+        return (findings,)
+
+    @abc.abstractmethod
+    def loss(self, logits: Tensor, labels: Tensor) -> Tensor:
+        """One number for a batch."""
+
+    def predict(self, logits: Tensor) -> Tensor:
+        """For a batch. It is also the last layer of an exported model."""
+        return logits
+
+    @abc.abstractmethod
+    def measure(
+        self, predictions: Floats, labels: Floats, findings: Sequence[str]
+    ) -> dict[str, Measure]:
+        """How good the predictions for a hospital's held-out studies are, by finding."""
+
+    # Label protection. A task that leaves these three alone refuses it.
+
+    def protection(self, epsilon: float) -> str:
+        """What `privacy.label_epsilon` covers, in a sentence."""
+        raise BadInputError(
+            f"`privacy.label_epsilon` would promise nothing, as the task {type(self).__name__} "
+            "has no way to protect its labels. Remove the key, or see docs/tasks.md."
+        )
+
+    def answers(
+        self, batch: Batch, findings: Sequence[str], epsilon: float, secret: bytes
+    ) -> Floats:
+        """The noisy labels that are trained on. A study must get the same ones every time."""
+        raise NotImplementedError
+
+    def loss_of_answers(self, loss: Loss, epsilon: float) -> Loss:
+        """What is trained on in place of `loss`, which is for true labels."""
+        return loss
+
+
+class Predicting(nn.Module):
+    """A task's `predict`, as a layer."""
+
+    def __init__(self, task: Task) -> None:
+        super().__init__()
+        self._task = task
+
+    def forward(self, logits: Tensor) -> Tensor:
+        return self._task.predict(logits)
