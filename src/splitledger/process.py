@@ -44,6 +44,13 @@ def waiting_path(state: Path) -> Path:
     return state / "waiting"
 
 
+def waiting_for(state: Path) -> str:
+    """What that file says, if anything."""
+    with contextlib.suppress(OSError):
+        return waiting_path(state).read_text(errors="replace").strip()
+    return ""
+
+
 async def live_in(state: Path, node: Callable[[Waits], Coroutine[Any, Any, None]]) -> None:
     """Runs a node in its state folder. If the machine or the records fail it, it starts again."""
     waits = Waits()

@@ -1,5 +1,6 @@
 """The commands that change a live run: who is in it, whether it trains, and what it keeps."""
 
+import asyncio
 from typing import Annotated
 
 import typer
@@ -8,6 +9,7 @@ from splitledger.cli.arguments import LiveRun
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.node import role_of
 from splitledger.errors import BadInputError
+from splitledger.learning import numerics
 
 app = typer.Typer()
 Server = Annotated[str, typer.Argument(metavar="SERVER")]
@@ -102,21 +104,30 @@ def drain(
 
 
 @app.command(rich_help_panel=_PANEL)
-def replace(root: LiveRun, member: Annotated[str, typer.Argument(metavar="MEMBER")]) -> None:
-    """Give a ledger member's place to the new machine that the alliance file names for it."""
-    from splitledger.operations import orders
+def recover(
+    root: LiveRun,
+    without: Annotated[
+        list[str] | None,
+        typer.Option(
+            metavar="SERVER",
+            help="Do not wait for this trunk server. Steps that only it knows of are lost.",
+        ),
+    ] = None,
+) -> None:
+    """Replace a ledger that is spoilt or has lost too many disks, from the trunk servers' logs."""
+    numerics.pin()
+    from splitledger.cluster.launcher import recover_run
+    from splitledger.operations.recovery import recover_ledger
 
     folder = RunFolder(root)
-    if folder.is_on_one_machine:
-        raise BadInputError(
-            f"{root} is a run on one machine, where a member has nowhere to move. To replace one, "
-            "delete its state folder and kill it: `run` starts it again."
+    recovery = recover_run if folder.is_on_one_machine else recover_ledger
+    if status := asyncio.run(recovery(folder, without or [])):
+        print(
+            f"The ledger is recovered, with {status.saved:,} saved steps. Its generation "
+            f"{status.generation.number} goes on from position {status.generation.start:,}."
         )
-    members = folder.node(OPERATOR).members
-    if member not in members:
-        raise BadInputError(f"{member} is not a ledger member. Name one of {', '.join(members)}.")
-    orders.give(folder, orders.move, member, members[member])
-    print(f"{member} is now at {members[member].client}. Start its kit there.")
+    else:
+        print("The ledger works, and every trunk server follows it. Nothing has changed.")
 
 
 @app.command(rich_help_panel=_PANEL)

@@ -2,9 +2,7 @@
 
 import asyncio
 import contextlib
-import functools
 import gc
-import importlib
 import logging
 from collections.abc import Iterator
 from pathlib import Path
@@ -67,11 +65,7 @@ def trunk(kit: Kit, form: Format = "text") -> None:
     with _started("trunk", kit, form) as config:
         numerics.pin()
         with _lasting_objects():
-            from splitledger.trunk.starting import answer_members_during
-
-            load = functools.partial(importlib.import_module, "splitledger.trunk.process")
-            asyncio.run(answer_members_during(load, config))
-        from splitledger.trunk.process import run_server
+            from splitledger.trunk.process import run_server
 
         with asyncio.Runner(loop_factory=WakefulLoop) as runner:  # for the leases
             runner.run(run_server(config))

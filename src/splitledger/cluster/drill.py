@@ -30,6 +30,7 @@ from splitledger.config.node import role_of
 from splitledger.errors import FatalError
 from splitledger.identity.credentials import Credentials
 from splitledger.ledger.gateway import Gateway, MemberError, open_session
+from splitledger.ledger.member.rules import QUORUM
 from splitledger.operations.operator import Operator
 from splitledger.protocol.steps import digest
 
@@ -163,10 +164,10 @@ class Drill:
         with self._logbook.outage(node.name, restarts=True):
             node.vanish()
             left = [role_of(name) for name, each in self._nodes.items() if not each.is_gone]
-            if left.count("trunk") < 1 or left.count("ledger") < 2:
+            if left.count("trunk") < 1 or left.count("ledger") < QUORUM:
                 raise FatalError(
                     f"With {node.name} gone for good, the run can never finish: it needs a trunk "
-                    "server and two ledger members. Let fewer of them `vanish`."
+                    "server and three ledger members. Let fewer of them `vanish`."
                 )
             if role_of(node.name) != "ledger":
                 await self._last(retired_after_s)

@@ -22,13 +22,20 @@ from splitledger.cluster.new_nodes import grown, set_up
 from splitledger.cluster.preparation import prepared, write_node_files
 from splitledger.cluster.processes import Command, NodeProcess, node_command
 from splitledger.cluster.progress import Progress
-from splitledger.concurrency import Signal, first_cause, stop
+from splitledger.concurrency import Signal, every, first_cause, race, stop
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Job
+from splitledger.errors import FatalError
 from splitledger.operations.operator import Operator
+from splitledger.operations.recovery import recover_ledger
+from splitledger.process import waiting_for
+from splitledger.protocol.generations import AWAITED_RECOVERY
 from splitledger.protocol.messages import Status
 
 log = logging.getLogger(__name__)
+
+_RECOVERY_NOTICE_S = 5.0  # a node that has just started may not have heard of a recovery yet
+_START_S = 120.0  # for every trunk server to answer
 
 
 @contextlib.asynccontextmanager
@@ -36,15 +43,27 @@ async def launch(
     job_file: Path, root: Path, command: Command = node_command
 ) -> AsyncIterator["Cluster"]:
     """A run that is over starts no node. A node that stops with an error raises it in the block."""
-    folder = RunFolder(root)
+    with _set_up(job_file, RunFolder(root), command) as cluster:
+        async with contextlib.nullcontext() if cluster.logbook.is_over else cluster.running():
+            yield cluster
+
+
+async def recover_run(folder: RunFolder, without: list[str]) -> Status | None:
+    """`splitledger recover`, for a run on this machine that has stopped."""
+    with _set_up(folder.job_file, folder, node_command) as cluster:
+        if cluster.logbook.is_over:
+            raise FatalError(f"The run in {folder.root} has finished, and needs no ledger.")
+        return await cluster.recover(without)
+
+
+@contextlib.contextmanager
+def _set_up(job_file: Path, folder: RunFolder, command: Command) -> Iterator["Cluster"]:
     allow_many_sockets()
     with prepared(job_file, folder) as (job, logbook), Links(job, folder) as links:
         if not logbook.is_over:
             write_node_files(job, logbook.run, folder, links)
         with contextlib.closing(Operator(folder.node(OPERATOR))) as operator:
-            cluster = Cluster(job, folder, logbook, links, operator, command)
-            async with contextlib.nullcontext() if logbook.is_over else cluster.running():
-                yield cluster
+            yield Cluster(job, folder, logbook, links, operator, command)
 
 
 class Cluster:
@@ -92,6 +111,7 @@ class Cluster:
             self._tell_relays_of_members(),
             self._start_new_nodes(),
             self._note_pauses(),
+            self._stop_if_beyond_repair(),
         ]
         try:
             async with asyncio.TaskGroup() as group:
@@ -134,7 +154,7 @@ class Cluster:
         self.changed.notify()
 
     async def _start_new_nodes(self) -> None:
-        """Those that an operator lets in, once the entry that does so is final."""
+        """Those that an operator lets in."""
 
         def has_grown(status: Status | None) -> bool:
             return status is not None and grown(self.job, status) != self.job
@@ -142,7 +162,7 @@ class Cluster:
         async with asyncio.TaskGroup() as group:
             while True:
                 await self.changed.until(lambda: has_grown(self.progress.newest))
-                status = await self.operator.until_final(has_grown)
+                status = await self.operator.until(has_grown)
                 self.job = grown(self.job, status)
                 set_up(self.job, status, self.folder, self.logbook, self._links)
                 for name in [name for name in self.job.nodes if name not in self.nodes]:
@@ -154,6 +174,34 @@ class Cluster:
     def _node(self, name: str) -> NodeProcess:
         cores = cores_for(name, self.job)
         return NodeProcess(name, self.folder, self.logbook, self._command, self.changed, cores)
+
+    async def _stop_if_beyond_repair(self) -> None:
+        """A node would wait for `splitledger recover`, but whoever called us may be a script."""
+        before: set[tuple[str, str]] = set()
+        while True:
+            await asyncio.sleep(_RECOVERY_NOTICE_S)
+            living = (name for name, node in self.nodes.items() if node.pid and not node.is_paused)
+            said = {(name, waiting_for(self.folder.state(name))) for name in living}
+            for name, words in sorted(said & before):
+                if AWAITED_RECOVERY in words:
+                    raise FatalError(
+                        f"More disks were lost than the run can survive by itself: {name} waits "
+                        f"for {words}. Give that command {self.folder.root}, and then run again."
+                    )
+            before = said
+
+    async def recover(self, without: list[str]) -> Status | None:
+        """Runs the trunk servers and the members alone, until they have a ledger."""
+        self._links.start_relays()
+        core = (self.nodes[name].run() for name in (*self.job.servers, *self.job.members))
+
+        async def keep_running() -> None:
+            await every([*core, self._links.watch_relays(), self._tell_relays_of_members()])
+
+        status = await race(keep_running(), recover_ledger(self.folder, without, _START_S))
+        self.logbook.seen = None
+        self.logbook.save(self.folder)
+        return status
 
     async def _note_pauses(self) -> None:
         """So that the report does not take a pause for a gap at a healthy hospital."""

@@ -58,7 +58,7 @@ class Logbook(msgspec.Struct):
     usage: dict[str, Usage] = {}
     admitted: tuple[int, ...] = ()  # with the next, the nodes that it has set up since the start
     added_servers: int = 0
-    replicated: tuple[int, bytes] | None = None  # if every node forgets, only we can notice
+    seen: tuple[int, bytes] | None = None  # of the log. If every node forgets, only we can notice.
     completed: float | None = None  # when the final snapshot was first seen to be complete
     is_over: bool = False  # and every node has caught up with that
 

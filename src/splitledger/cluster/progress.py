@@ -49,17 +49,17 @@ class Progress:
         await asyncio.gather(*map(self.watch, self._servers))
 
     async def watch(self, server: NodeProcess) -> None:
-        """Each question names the last final entry that we saw, so a lost log is noticed."""
+        """Each question names the last entry that we saw, so a lost log is noticed."""
         if server not in self._servers:
             self._servers.append(server)
         while True:
             await self._changed.until(lambda: server.pid and not server.is_paused)
             pid = server.pid
-            status = await self._operator.inspect(server.name, seen := self._logbook.replicated)
+            status = await self._operator.inspect(server.name, seen := self._logbook.seen)
             self._answers[server.name] = pid, status
             if status:
-                if seen == self._logbook.replicated and status.replicated[0] > (seen or [0])[0]:
-                    self._logbook.replicated = status.replicated
+                if seen == self._logbook.seen and status.durable > (seen or [0])[0]:
+                    self._logbook.seen = status.durable, status.chain_hash
                 self._note(server, status)
             await asyncio.sleep(_FRESH_S * len(self._servers) * random.uniform(0.5, 1.5))
 

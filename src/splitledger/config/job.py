@@ -20,8 +20,7 @@ from splitledger.config.training import Training
 from splitledger.errors import BadInputError
 
 USUAL_BATCH_SIZE = 32
-MEMBERS = ("ledger-0", "ledger-1", "ledger-2")
-LEDGER_MEMBERS = len(MEMBERS)
+MEMBERS = ("ledger-0", "ledger-1", "ledger-2", "ledger-3")
 
 Count = Annotated[int, Meta(ge=1, le=10**9)]
 BatchSize = Annotated[int, Meta(ge=1, le=4096)]
@@ -181,12 +180,12 @@ def studies_in(batch: int, studies: int, batch_size: int) -> int:
 
 
 def check_members(table: str, names: Iterable[str]) -> None:
-    """Any two members may bootstrap a ledger, so with a fourth there could be two at once."""
+    """Any three members may bootstrap a ledger, so with a fifth that could miss a commit."""
     for name in names:
         if name not in MEMBERS:
             raise ValueError(
-                f"`{table}.{name}`: the ledger has exactly three members, {', '.join(MEMBERS)}. "
-                "Remove it. To move one to another host, use `splitledger replace`."
+                f"`{table}.{name}`: the ledger has exactly four members, {', '.join(MEMBERS)}. "
+                "Remove it. To move a member to another machine, point its host name there."
             )
 
 

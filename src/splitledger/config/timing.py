@@ -58,14 +58,13 @@ REPAIR_S = 0.5
 SCRUB_S = 3600.0
 
 # A server and the ledger.
-FLUSH_S = 0.5  # the longest that an entry goes unwritten on a server that does not sync at once
+FLUSH_S = 0.5  # the longest that a server leaves an entry unwritten, if nobody waits for it
 QUIET_LOG_S = 0.75  # when the log is quiet this long, a server writes to it to prove that it can
 HEDGE_S = 0.4  # a write that is not answered by then goes to the next member as well
 GIVE_UP_S = 5.0  # on a call to etcd
 WATCH_STUCK_S = 0.5  # how long a watch may keep us waiting for a position that exists
 WATCH_QUIET_S = 1.5  # how long a watch may be silent before we find out whether the log is
 TRIM_EVERY_S = 5.0
-INTRODUCE_EVERY_S = 2.0  # an added server that has lost the ledger tells the others where it is
 
 # The ledger's members.
 MEMBER_RETRY_S = 0.2
@@ -74,14 +73,11 @@ MEMBER_WRITE_S = 1.5
 MEMBER_PATIENCE_S = 4.0  # with an etcd that does not commit. It grows with each that is given up.
 LONGEST_MEMBER_PATIENCE_S = 32.0
 LOG_TRANSFER_S = 20.0
-HIGH_WATER_MARK_S = 3.0
 BOOTSTRAP_APART_S = 2.0  # a member leaves the bootstrap this long to each whose name comes earlier
 ETCDS_APART_S = 0.15  # those of a new cluster start one after another
-REVOKING_APART_S = 8.0  # members start afresh one after another, so that two are always voting
-LOCATE_S = 15.0
-LOCATE_EVERY_S = 5.0
-STRAYS_EVERY_S = 1.0
-ALL_UNREADY_S = 10.0  # servers are asked for their positions only once none has been ready so long
+REVOKING_APART_S = 8.0  # members start afresh one after another, so that three are always voting
+LOCATE_EVERY_S = 5.0  # a member asks for the addresses of added servers
+NOTE_REACHED_EVERY_S = 5.0
 
 # An operator.
 ORDER_PATIENCE_S = 60.0

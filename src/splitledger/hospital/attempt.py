@@ -73,7 +73,7 @@ class Attempts:
             await its_turn.wait()
             await self._through_trunk(attempt, *begun)
             del begun
-            # Its server has read a decision, but the ledger may drop one that is not replicated.
+            # Its server says that the step is decided, but only the feed is believed.
             await self._changed.until(lambda: attempt.is_decided, self._job.lease_s)
             reason: Reason = "server-lost"
         except LinkError as error:

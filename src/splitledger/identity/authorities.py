@@ -7,6 +7,7 @@ ledger, and whose certificates are no good for a server.
     core.pem, edge.pem          public, and in every kit
     core-key.pem, edge-key.pem  needed only to sign
     core.crl, edge.crl          the certificates that each has revoked
+    generation                  the ledger's, once `recover` has begun a new one
     issued/NAME.N.pem           every certificate ever signed, so that it can be revoked
 """
 
@@ -16,11 +17,11 @@ import secrets
 from collections.abc import Iterable
 from pathlib import Path
 
-import msgspec
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID
+from msgspec.structs import replace
 
 from splitledger.config.node import role_of
 from splitledger.errors import BadInputError
@@ -32,6 +33,8 @@ from splitledger.identity.credentials import (
     read_key,
     write_private,
 )
+from splitledger.identity.revocations import SignedGeneration, sign_generation
+from splitledger.protocol.generations import Generation
 from splitledger.protocol.messages import Revoked
 
 VALID_DAYS = 825
@@ -66,6 +69,8 @@ class Authorities:
         write_private(credentials.edge_authority, self._certificate("edge").pem)
         write_private(credentials.core_revoked, (lists := self.revoked()).core)
         write_private(credentials.edge_revoked, lists.edge)
+        if lists.generation:
+            write_private(credentials.generation, lists.generation)
 
     def issue(
         self, name: str, folder: Path, hosts: Iterable[str] = (), days: float = VALID_DAYS
@@ -108,7 +113,22 @@ class Authorities:
             write_private(path, longer)
 
     def revoked(self) -> Revoked:
-        return Revoked(*((self._folder / f"{kind}.crl").read_bytes() for kind in ("core", "edge")))
+        core, edge = ((self._folder / f"{kind}.crl").read_bytes() for kind in ("core", "edge"))
+        return Revoked(core, edge, self._signed_generation().content)
+
+    @property
+    def generation(self) -> Generation:
+        return self._signed_generation().generation
+
+    def declare(self, generation: Generation) -> Revoked:
+        """Returns the news for the nodes. A beginning is noted first, so no number recurs."""
+        signed = sign_generation(generation, read_key(self._folder / "core-key.pem"))
+        if not generation.is_ending:
+            write_private(self._signed_generation().path, signed)
+        return replace(self.revoked(), generation=signed)
+
+    def _signed_generation(self) -> SignedGeneration:
+        return SignedGeneration(self._folder / "core.pem", self._folder / "generation")
 
     def holders(self) -> list[str]:
         names = {path.name.split(".")[0] for path in (self._folder / "issued").glob("*.pem")}
@@ -116,7 +136,8 @@ class Authorities:
 
     def in_force(self) -> dict[str, list[Certificate]]:
         """Each holder's certificates that are not revoked, though they may have expired."""
-        lists = map(x509.load_der_x509_crl, msgspec.structs.astuple(self.revoked()))
+        signed = self.revoked()
+        lists = map(x509.load_der_x509_crl, (signed.core, signed.edge))
         revoked = {entry.serial_number for each in lists for entry in each}
         return {
             name: [each for each in self.issued(name) if each.serial not in revoked]

@@ -70,6 +70,11 @@ class Credentials:
         return self.folder / "edge.crl"
 
     @property
+    def generation(self) -> Path:
+        """The ledger's, once the operator has recovered it."""
+        return self.folder / "generation"
+
+    @property
     def secret_file(self) -> Path:
         return self.folder / "secret"
 

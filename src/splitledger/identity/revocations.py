@@ -6,26 +6,37 @@ operator hands a new list to the trunk servers, and every node keeps asking one 
 for theirs. That needs neither the ledger nor any one server, which may be the very one revoked.
 
 The lists lie with the credentials, so a node that has lost its disk does not forget them.
+
+The ledger's generation revokes every earlier ledger. It is signed, spread and kept in the same way.
 """
 
 import asyncio
+import contextlib
 import logging
 import ssl
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+import msgspec
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives import hashes
+from cryptography.hazmat.primitives.asymmetric import ec
 
+from splitledger.concurrency import Signal
 from splitledger.config.node import role_of
 from splitledger.config.timing import REVOCATIONS_DELAY_S
 from splitledger.errors import BadInputError
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials, peer_certificate, write_private
+from splitledger.protocol.generations import FIRST_GENERATION, Generation
 from splitledger.protocol.messages import AskRevoked, Revoked
 from splitledger.protocol.ports import Channel, DeclinedError
 
 log = logging.getLogger(__name__)
+
+_ECDSA = ec.ECDSA(hashes.SHA256())
 
 
 class RevokedList:
@@ -33,7 +44,7 @@ class RevokedList:
 
     def __init__(self, authority: Path, path: Path) -> None:
         self._authority = Certificate.read(authority)
-        self._path = path
+        self.path = path
         self.content = b""
         self.serials: set[int] = set()
         if not (path.is_file() and self.take(path.read_bytes())):
@@ -57,11 +68,43 @@ class RevokedList:
             self.content, self.serials = content, serials
         return is_news
 
-    def save(self) -> None:
+
+class SignedGeneration:
+    """The latest generation of the ledger that the core authority has signed."""
+
+    def __init__(self, authority: Path, path: Path) -> None:
+        self._authority = Certificate.read(authority)
+        self.path = path
+        self.content = b""
+        self.generation = FIRST_GENERATION
+        with contextlib.suppress(FileNotFoundError):
+            self.take(path.read_bytes())
+
+    def take(self, content: bytes) -> bool:
+        """Adopts one if the authority signed it and it is later. Returns whether it did."""
+        if content == self.content:
+            return False
         try:
-            write_private(self._path, self.content)
-        except OSError as error:
-            log.warning("cannot write %s, so a restart will forget it: %s", self._path, error)
+            signed, signature = msgspec.msgpack.decode(content, type=tuple[bytes, bytes])
+            self._authority.key.verify(signature, signed, _ECDSA)
+            generation = msgspec.msgpack.decode(signed, type=Generation)
+        except (msgspec.DecodeError, InvalidSignature):
+            return False
+        if is_news := generation.rank > self.generation.rank:
+            self.content, self.generation = content, generation
+        return is_news
+
+
+def sign_generation(generation: Generation, key: ec.EllipticCurvePrivateKey) -> bytes:
+    signed = msgspec.msgpack.encode(generation)
+    return msgspec.msgpack.encode((signed, key.sign(signed, _ECDSA)))
+
+
+def _save(own: RevokedList | SignedGeneration) -> None:
+    try:
+        write_private(own.path, own.content)
+    except OSError as error:
+        log.warning("cannot write %s, so a restart will forget it: %s", own.path, error)
 
 
 class Revocations:
@@ -70,22 +113,36 @@ class Revocations:
     def __init__(self, credentials: Credentials, on_news: Callable[[], None]) -> None:
         self.core = RevokedList(credentials.core_authority, credentials.core_revoked)
         self.edge = RevokedList(credentials.edge_authority, credentials.edge_revoked)
+        self._signed = SignedGeneration(credentials.core_authority, credentials.generation)
         self._on_news = on_news
+        self._saved = Signal()
         self._saving = asyncio.Lock()
 
     @property
     def lists(self) -> Revoked:
-        return Revoked(self.core.content, self.edge.content)
+        return Revoked(self.core.content, self.edge.content, self._signed.content)
+
+    @property
+    def generation(self) -> Generation:
+        return self._signed.generation
+
+    async def until_later_than(self, number: int, is_ending: bool) -> None:
+        """Waits for news of the ledger's generation."""
+        await self._saved.until(lambda: self.generation.rank > (number, is_ending))
 
     def include(self, certificate: Certificate) -> bool:
         return certificate.serial in self.core.serials or certificate.serial in self.edge.serials
 
     async def take(self, lists: Revoked) -> None:
-        for own, content in ((self.core, lists.core), (self.edge, lists.edge)):
+        offered = (self.core, lists.core), (self.edge, lists.edge), (self._signed, lists.generation)
+        for own, content in offered:
             if own.take(content):
                 self._on_news()
-                async with self._saving:
-                    await asyncio.to_thread(own.save)
+                try:
+                    async with self._saving:
+                        await asyncio.to_thread(_save, own)
+                finally:
+                    self._saved.notify()
 
     async def answer(self, channel: Channel, opening: AskRevoked | Revoked) -> None:
         """Anyone may ask a trunk server for its lists, and an operator may bring new ones."""

@@ -12,19 +12,22 @@ import asyncio
 import contextlib
 import functools
 import ssl
-from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterable, Mapping
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
 from typing import NamedTuple
 
 import aiohttp
 
 from splitledger.config.timing import GIVE_UP_S, HEDGE_S, RETRY_S, WATCH_QUIET_S, WATCH_STUCK_S
-from splitledger.errors import FatalError
 from splitledger.ledger import layout
 from splitledger.ledger.gateway import Changes, Gateway, Header, MemberError, Watch, open_session
 from splitledger.ledger.layout import Bootstrap
-from splitledger.protocol.entries import Move
 from splitledger.protocol.messages import RaftRole
-from splitledger.protocol.ports import DamagedError, LedgerUnavailableError, TrimmedError
+from splitledger.protocol.ports import (
+    DamagedError,
+    LedgerBehindError,
+    LedgerUnavailableError,
+    TrimmedError,
+)
 
 
 class _Written(NamedTuple):
@@ -40,14 +43,13 @@ Write = Callable[[Gateway], Awaitable[Header]]
 
 
 class EtcdLedger:
-    """`protocol.ports.Ledger`. `addresses` are those of the members."""
+    """`protocol.ports.Ledger`. It uses only a cluster of that `generation`."""
 
-    def __init__(self, addresses: list[str], tls: ssl.SSLContext) -> None:
-        self.retired: frozenset[str] | None = None
+    def __init__(self, addresses: list[str], tls: ssl.SSLContext, generation: int = 0) -> None:
         self._addresses = list(addresses)  # in the order in which we try them
         self._tls = tls
+        self._generation = generation
         self._bootstraps: dict[int, Bootstrap] = {}  # by cluster ID
-        self._fences = 0  # how often `fence` has been called
         self._highest = 0  # the furthest position that a write has shown to exist
 
     async def append(self, proposal: bytes) -> int:
@@ -57,25 +59,14 @@ class EtcdLedger:
 
     async def follow(self, after: int) -> AsyncIterator[list[bytes]]:
         """Yields consecutive entries from `after` + 1, until it raises."""
-        fences = self._fences
         source = await self._write(Gateway.probe)
         if source.position < after:
-            raise FatalError(
-                f"The ledger ends at position {source.position}, but this server has seen "
-                f"{after}. More ledger disks were lost at once than the run can survive."
-            )
+            raise LedgerBehindError(source.position, after)
         self._highest = source.position
         try:
             async with contextlib.aclosing(self._entries(source, after)) as batches:
                 async for entries in batches:
-                    if fences != self._fences:
-                        raise LedgerUnavailableError("the ledger was fenced")
-                    if entries:
-                        yield entries
-        except TrimmedError:
-            if fences != self._fences:
-                raise LedgerUnavailableError("the ledger was fenced") from None
-            raise
+                    yield entries
         except (MemberError, DamagedError, TimeoutError) as error:
             # That member is tried last next time.
             self._addresses.sort(key=lambda address: address == source.member.address)
@@ -92,15 +83,9 @@ class EtcdLedger:
             if "has been compacted" not in str(error):
                 raise LedgerUnavailableError(f"could not trim: {error}") from error
 
-    async def raft_roles(self, moves: Mapping[str, Move]) -> dict[str, RaftRole]:
+    async def raft_roles(self) -> dict[str, RaftRole]:
         """Whether each member that answers is the leader, a follower and so on, by its name."""
-        addresses = list(self._addresses)
-        answers = await asyncio.gather(*map(self._raft_role_at, addresses))
-        return dict(
-            answer
-            for address, answer in zip(addresses, answers, strict=True)
-            if answer and (answer[0] not in moves or moves[answer[0]].client == address)
-        )
+        return dict(filter(None, await asyncio.gather(*map(self._raft_role_at, self._addresses))))
 
     async def _raft_role_at(self, address: str) -> tuple[str, RaftRole] | None:
         member = Gateway(self._session, address)
@@ -117,13 +102,6 @@ class EtcdLedger:
                     return peer.name, "leader"
                 return peer.name, "learner" if peer.learner else "follower"
         return None
-
-    def learn(self, addresses: Iterable[str]) -> None:
-        self._addresses += [address for address in addresses if address not in self._addresses]
-
-    def fence(self) -> None:
-        """Nothing that is received or on its way now will ever be yielded."""
-        self._fences += 1
 
     async def close(self) -> None:
         await self._session.close()
@@ -164,13 +142,14 @@ class EtcdLedger:
         try:
             header = await write(member)
             if header.cluster_id not in self._bootstraps:
-                value = await member.read_constant(layout.BOOTSTRAP_KEY, header.cluster_id)
-                self._bootstraps[header.cluster_id] = layout.read_bootstrap(value)
-        except (MemberError, DamagedError) as error:
+                self._bootstraps[header.cluster_id] = await member.bootstrap_of(header.cluster_id)
+        except MemberError as error:
             return str(error)
         if header.revision < layout.BOOTSTRAP_REVISION:
             return "the ledger is being bootstrapped"
         bootstrap = self._bootstraps[header.cluster_id]
+        if bootstrap.generation != self._generation:
+            return f"{member.address}: its cluster is of another generation"
         return _Written(
             member, header.cluster_id, bootstrap, bootstrap.position_at(header.revision)
         )
@@ -179,10 +158,8 @@ class EtcdLedger:
         """The member that has answered is tried first next time."""
         self._addresses.sort(key=lambda address: address != written.member.address)
         self._highest = max(self._highest, written.position)
-        self.retired = frozenset((*(self.retired or ()), *written.bootstrap.retired))
 
     async def _entries(self, source: _Written, position: int) -> AsyncGenerator[list[bytes], None]:
-        """Like `follow`. While it waits it yields empty lists, so that a fence is noticed."""
         member, cluster_id, bootstrap, _ = source
         if position < bootstrap.trimmed:
             raise TrimmedError(through=bootstrap.trimmed)
@@ -200,7 +177,8 @@ class EtcdLedger:
                 changes, waited_s = await _read_briefly(watch)
                 entries = _consecutive(changes, source, position)
                 position += len(entries)
-                yield entries
+                if entries:
+                    yield entries
                 timer.note(waited_s, position, self._highest)
                 if timer.overdue_s > WATCH_STUCK_S:
                     raise MemberError(f"{member.address}: stuck at position {position}")
@@ -249,6 +227,8 @@ def _consecutive(changes: list[Changes], source: _Written, after: int) -> list[b
             raise MemberError(f"{source.member.address}: the watch was cancelled")
         for event in change.events:
             if source.bootstrap.position_at(event.kv.mod_revision) != after + len(entries) + 1:
-                raise MemberError(f"{source.member.address}: the watch skipped an entry")
+                raise MemberError(
+                    f"{source.member.address}: a stray write lies between two entries"
+                )
             entries.append(layout.strip_checksum(event.kv.value))
     return entries

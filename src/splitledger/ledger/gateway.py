@@ -13,7 +13,15 @@ import aiohttp
 import msgspec
 from msgspec import Struct
 
-from splitledger.ledger.layout import BOOTSTRAP_KEY, BOOTSTRAP_REVISION, LOG_KEY, PROBE_KEY
+from splitledger.ledger.layout import (
+    BOOTSTRAP_KEY,
+    BOOTSTRAP_REVISION,
+    LOG_KEY,
+    PROBE_KEY,
+    Bootstrap,
+    read_bootstrap,
+)
+from splitledger.protocol.ports import DamagedError
 
 Reply = TypeVar("Reply")
 
@@ -30,7 +38,6 @@ class Header(Struct):
 
 class KeyValue(Struct):
     mod_revision: int
-    key: bytes = b""
     value: bytes = b""
 
 
@@ -46,7 +53,7 @@ class Changes(Struct):
 
 
 class Peer(Struct, rename={"id": "ID", "urls": "peerURLs", "learner": "isLearner"}):
-    """One etcd's identity in its cluster. A member takes a new one at every start."""
+    """A seat: one etcd's identity in its cluster. A member takes a new one at every start."""
 
     id: int
     urls: list[str]
@@ -57,7 +64,6 @@ class Peer(Struct, rename={"id": "ID", "urls": "peerURLs", "learner": "isLearner
 class Status(Struct):
     header: Header
     leader: int = 0
-    errors: list[str] = []  # its alarms among them
 
 
 class _Done(Struct):
@@ -70,6 +76,11 @@ class _Range(Struct):
 
 
 class _Peers(Struct):
+    members: list[Peer]
+
+
+class _Added(Struct):
+    member: Peer
     members: list[Peer]
 
 
@@ -104,10 +115,14 @@ class Gateway:
         }
         await self._call("kv/txn", request, _Done)
 
-    async def read_constant(self, key: bytes, cluster_id: int | None = None) -> bytes:
+    async def bootstrap_of(self, cluster_id: int) -> Bootstrap:
+        with _as_member_error(self.address):
+            return read_bootstrap(await self.read_constant(BOOTSTRAP_KEY, cluster_id))
+
+    async def read_constant(self, key: bytes, cluster_id: int) -> bytes:
         """Reads a key that never changes within a cluster, and so cannot be stale."""
         reply = await self._call("kv/range", {"key": key, "serializable": True}, _Range)
-        if cluster_id not in (None, reply.header.cluster_id) or not reply.kvs:
+        if cluster_id != reply.header.cluster_id or not reply.kvs:
             raise MemberError(f"{self.address}: the ledger is being bootstrapped")
         if reply.kvs[0].mod_revision != BOOTSTRAP_REVISION:
             raise MemberError(f"{self.address}: a stray write has changed {key!r}")
@@ -125,18 +140,23 @@ class Gateway:
     async def remove(self, peer_id: int) -> None:
         await self._call("cluster/member/remove", {"ID": str(peer_id)}, _Done)
 
-    async def add_learner(self, url: str) -> list[Peer]:
+    async def readdress(self, peer_id: int, url: str) -> list[Peer]:
+        request = {"ID": str(peer_id), "peerURLs": [url]}
+        return (await self._call("cluster/member/update", request, _Peers)).members
+
+    async def add_learner(self, url: str) -> tuple[int, list[Peer]]:
+        """Returns the learner's ID, and all the seats."""
         request = {"peerURLs": [url], "isLearner": True}
-        return (await self._call("cluster/member/add", request, _Peers)).members
+        added = await self._call("cluster/member/add", request, _Added)
+        return added.member.id, added.members
 
     async def promote(self, peer_id: int) -> None:
         await self._call("cluster/member/promote", {"ID": str(peer_id)}, _Done)
 
     @contextlib.asynccontextmanager
-    async def watch(self, revision: int, every_key: bool = False) -> AsyncIterator["Watch"]:
-        """The changes to the log, or to every key, from `revision` on."""
-        keys = {"key": b"\0", "range_end": b"\0"} if every_key else {"key": LOG_KEY}
-        request = {"create_request": {**keys, "start_revision": revision}}
+    async def watch(self, revision: int) -> AsyncIterator["Watch"]:
+        """The changes to the log from `revision` on."""
+        request = {"create_request": {"key": LOG_KEY, "start_revision": revision}}
         with _as_member_error(self.address):
             response = await self._post("watch", request)
         try:
@@ -177,5 +197,5 @@ class Watch:
 def _as_member_error(address: str) -> Iterator[None]:
     try:
         yield
-    except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+    except (aiohttp.ClientError, OSError, msgspec.DecodeError, DamagedError) as error:
         raise MemberError(f"{address}: {str(error) or type(error).__name__}") from error

@@ -4,7 +4,7 @@ An etcd cluster lives only as long as it keeps a quorum. Its successor is bootst
 as it stood (see member/supervisor.py). A cluster's first write, revision 2, is a transaction of
 three keys:
 
-    bootstrap  which clusters came before, where this one takes over, and who was not asked
+    bootstrap  which cluster this is, and where it takes over
     carried    the entries that its predecessor had not yet trimmed
     log        nothing yet
 
@@ -26,10 +26,10 @@ _CHECKSUM_BYTES = 8
 
 
 class Bootstrap(msgspec.Struct, frozen=True):
-    lineage: tuple[str, ...]  # the tokens of the clusters that held this log, this one last
+    generation: int  # see `protocol/generations.py`
+    epoch: int  # higher than that of any earlier cluster of the generation that had a leader
     trimmed: int  # entries up to here were left behind
     position: int  # entries up to here were carried over
-    retired: tuple[str, ...] = ()  # servers that had no say, and may hold entries that were dropped
 
     def position_at(self, revision: int) -> int:
         return self.position + revision - BOOTSTRAP_REVISION

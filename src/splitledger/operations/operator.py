@@ -58,7 +58,8 @@ class Operator:
         await self.network.trust.revocations.take(lists)
 
         async def hand(server: str) -> bool:
-            if (held := await self.ask(server, lists, Revoked)) not in (None, lists):
+            held = await self.ask(server, lists, Revoked)
+            if held and (held.core, held.edge) != (lists.core, lists.edge):
                 raise FatalError(
                     f"{server} knows of revocations that this folder does not: is it an old copy? "
                     "Put that server's core.crl and edge.crl in authorities/, and revoke again."
@@ -132,11 +133,9 @@ class Operator:
                 return max(ready, key=lambda status: status.position)
             await asyncio.sleep(RETRY_S)
 
-    async def until_final(self, condition: Callable[[Status], bool]) -> Status:
-        """A status that meets the condition, once no loss of a disk could undo the log so far."""
-        _, status = await self._until(condition)
-        await self._until(lambda now: now.replicated[0] >= status.position and condition(now))
-        return status
+    async def until(self, condition: Callable[[Status], bool]) -> Status:
+        """The first status of a ready server that meets the condition."""
+        return (await self._until(condition))[1]
 
     async def _until(self, condition: Callable[[Status], bool]) -> tuple[str, Status]:
         """The first server that is ready and meets the condition, and what it said."""
@@ -153,7 +152,7 @@ class Operator:
     async def snapshot(self) -> int:
         """Marks a snapshot, and returns its number. Once all is trained, that is the final one."""
         async with self._marking:
-            _, status = await self._until(lambda status: len(status.snapshots) >= self._marked)
+            status = await self.until(lambda status: len(status.snapshots) >= self._marked)
             number = len(status.snapshots)
             if number and status.snapshots[-1].final:
                 return number - 1
@@ -162,25 +161,11 @@ class Operator:
             return number
 
     async def snapshot_numbered(self, number: int) -> Snapshot:
-        """As it stands now. It is complete only if no loss of a disk could undo that."""
-        _, status = await self._until(lambda now: len(now.snapshots) > number)
-        if status.snapshots[number].complete:
-            position = status.position
-            _, status = await self._until(
-                lambda now: len(now.snapshots) > number and now.replicated[0] >= position
-            )
-        return status.snapshots[number]
+        """As it stands now."""
+        return (await self.until(lambda now: len(now.snapshots) > number)).snapshots[number]
 
     async def retire(self, node: str) -> None:
-        """Servers that are not ready are told too: the ledger may be waiting for `node`."""
-
-        async def keep_telling(server: str) -> Status:
-            while True:
-                await asyncio.sleep(1)
-                await self.ask(server, Propose(Retire(node)), Done)
-
-        landing = self.propose(Retire(node), lambda status: node in status.retired)
-        await race(landing, *map(keep_telling, self.network.servers))
+        await self.propose(Retire(node), lambda status: node in status.retired)
 
     async def propose(self, entry: Order, is_settled: Callable[[Status], bool]) -> Status:
         """A timeout means unknown, so this asks again until the log shows how it ended."""
@@ -192,4 +177,4 @@ class Operator:
                     await self.ask(server, Propose(entry), Done)
                 await asyncio.sleep(RETRY_S)
 
-        return await race(self.until_final(is_settled), insist())
+        return await race(self.until(is_settled), insist())

@@ -1,6 +1,6 @@
 """The orders that change a live run.
 
-Each checks that it can take effect, proposes its log entry, and waits until that is final.
+Each checks that it can take effect, proposes its log entry, and waits until the log has it.
 `give` runs one from a command, within a time limit.
 
 Every order but `snapshot` may be given again after it was cut short, or has succeeded, and then
@@ -13,11 +13,10 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar, TypeVarTuple
 
 from splitledger.config.folder import OPERATOR, RunFolder
-from splitledger.config.node import Member
 from splitledger.config.timing import ORDER_PATIENCE_S, RETRY_S
 from splitledger.errors import BadInputError, FatalError
 from splitledger.operations.operator import Operator
-from splitledger.protocol.entries import Add, Admit, Drain, Move, Pause, Prune, Resume, last_move
+from splitledger.protocol.entries import Add, Admit, Drain, Pause, Prune, Resume
 from splitledger.protocol.messages import Status
 from splitledger.protocol.roster import FEWEST_STAYING
 from splitledger.protocol.snapshots import Snapshot
@@ -94,7 +93,6 @@ async def admit(operator: Operator, hospital: str, studies: int) -> None:
 
 
 async def retire(operator: Operator, node: str) -> None:
-    """It needs no server that is ready, since the servers may be waiting for this very node."""
     statuses = await operator.survey()
     if not any(status for server, status in statuses.items() if server != node):
         raise FatalError(f"No trunk server but {node} answers, so it is still needed.")
@@ -140,7 +138,7 @@ async def drain(operator: Operator, server: str) -> None:
 
 
 async def until_drained(operator: Operator, server: str, wait_s: float) -> None:
-    leaving = operator.until_final(lambda now: now.roster.stage_of(server) != "draining")
+    leaving = operator.until(lambda now: now.roster.stage_of(server) != "draining")
     try:
         after = await asyncio.wait_for(leaving, wait_s)
     except TimeoutError:
@@ -150,43 +148,6 @@ async def until_drained(operator: Operator, server: str, wait_s: float) -> None:
         ) from None
     if after.roster.stage_of(server) == "serving":
         raise FatalError(f"{server} serves again, as too few others are left. Add one first.")
-
-
-async def move(operator: Operator, member: str, to: Member) -> None:
-    """Returns once every server has it on disk, so that no later bootstrap can miss it."""
-    before, statuses = await operator.newest(), await operator.survey()
-    servers = before.roster.at("added", "serving", "draining")
-    if silent := [name for name in servers if not statuses.get(name)]:
-        raise FatalError(
-            f"The ledger will be bootstrapped anew, for which it must hear {', '.join(silent)}. "
-            "Start or retire every trunk server that is down."
-        )
-    entry, last = before.moves.get(member), last_move(before.moves)
-    if entry is None or (entry.client, entry.peer) != (to.client, to.peer):
-        if last and last.member != member:
-            await _require_voting(operator, last, statuses)
-        entry = Move(member, (last.generation if last else 0) + 1, to.client, to.peer)
-    after = await operator.propose(
-        entry, lambda now: any(each.generation >= entry.generation for each in now.moves.values())
-    )
-    if after.moves.get(member) != entry:
-        raise FatalError("Another `replace` has just taken effect. Give this one again.")
-    for server in servers:
-        while not ((now := await operator.inspect(server)) and now.durable >= after.position):
-            await asyncio.sleep(RETRY_S)
-
-
-async def _require_voting(
-    operator: Operator, last: Move, statuses: dict[str, Status | None]
-) -> None:
-    """Or the two members that are replaced could go on as a ledger of their own."""
-    aware = {name: its for name, its in statuses.items() if its and last in its.moves.values()}
-    roles = await operator.raft_roles({**aware}) or {}
-    if roles.get(last.member) not in ("leader", "follower"):
-        raise FatalError(
-            f"{last.member} was replaced last, and does not vote at {last.client}. "
-            "Start its kit there, wait until its log says `voting`, and give this again."
-        )
 
 
 def snapshot_to_prune_to(status: Status, number: int | None) -> int:

@@ -9,9 +9,8 @@
 2. *All agree on whether it happened.* The ledger puts proposals in one order, and every reader
    decides them with the same pure function (`state.py`). A `Save` counts only if it was seen in the
    log before its lease ran out (`lease.py`).
-3. *A saved step is not lost.* Nobody is told of a decision, and nothing is deleted because of it,
-   until it is *replicated*: on two servers' disks (`trunk/log/archive.py`). A ledger that starts
-   afresh must hold all such entries (`ledger/member/rules.py`).
+3. *A saved step is not lost.* An entry that the ledger has committed is final
+   (`ledger/member/rules.py`), so every server's log, from any time, is a prefix of the one log.
 4. *It is applied once, and in full.* Weights follow from the log alone: a hospital's from its saved
    steps in order (`hospital/node.py`), and the trunk's from rounds of them (`rounds.py`). A node
    that has lost its own computes them again.
@@ -19,7 +18,7 @@
 The other files:
 
     the words     steps.py, entries.py (in the log), messages.py (between nodes), release.py
-    the state     accounts.py (a hospital), roster.py (the servers), snapshots.py
+    the state     accounts.py (a hospital), roster.py (the servers), snapshots.py, generations.py
     who may       signatures.py, rights.py; and who does what among the servers, duties.py
     the outside   ports.py (network and disks), models.py (arithmetic), points.py (for tests)
 """

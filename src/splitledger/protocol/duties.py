@@ -4,24 +4,18 @@ The log names one server as *coordinator* (`Elect`). It schedules steps, commits
 and aggregates rounds. All other duties follow from the *line*: the servers that are ready, in the
 order of their numbers, beginning with the coordinator.
 
-    coordinator, next, next,   ...   , last but one, last
-    '--- sync the log at once ---'     '--- partial aggregators ---'
+    coordinator, next,   ...   , last but one, last
+                                 '--- partial aggregators ---'
 """
 
 import math
 
-LOG_SYNCERS = 3  # any two make an entry replicated, so one that is slow delays nothing
 _UNBURDENED_SERVERS = 16  # among so many, the coordinator has no time left for passes
 
 
 def line_of(coordinator: str, ready: list[str]) -> list[str]:
     first = ready.index(coordinator) if coordinator in ready else 0
     return ready[first:] + ready[:first]
-
-
-def syncs_at_once(server: str, line: list[str]) -> bool:
-    """The others write the log a batch at a time, and nobody waits for them."""
-    return server in line[:LOG_SYNCERS]
 
 
 def partial_aggregator_of(server: str, line: list[str]) -> str:

@@ -2,7 +2,7 @@
 
 An *entry* is only a proposal. The ledger puts entries in order and never looks inside them; any
 may be stale, or there twice. `state.py` reads them in that order and turns the ones that count into
-*facts*. A fact is final once its entry is replicated (`trunk/log/archive.py`).
+*facts*. A fact is final as soon as it is read.
 """
 
 from typing import Annotated
@@ -240,15 +240,6 @@ class Leave(Tagged, frozen=True):
     since: Number
 
 
-class Move(Tagged, frozen=True):
-    """A ledger member is replaced by one at another address."""
-
-    member: str
-    generation: Number  # 1 for the run's first replacement, of whichever member
-    client: Address
-    peer: Address
-
-
 class Pause(Tagged, frozen=True):
     """Hospitals that hear of this submit no more steps. Those that are open go on."""
 
@@ -266,7 +257,7 @@ class Prune(Tagged, frozen=True):
 
 
 # What only an operator may propose.
-Order = Mark | Retire | Admit | Add | Drain | Move | Pause | Resume | Prune
+Order = Mark | Retire | Admit | Add | Drain | Pause | Resume | Prune
 Entry = (
     Begin
     | Join
@@ -345,9 +336,9 @@ class Paused(Tagged, frozen=True):
 
 
 class Rearranged(Tagged, frozen=True):
-    """A change among the servers or the members, or in what they keep. No hospital is told."""
+    """A change among the servers, or in what they keep. No hospital is told."""
 
-    entry: Add | Enlist | Drain | Leave | Elect | Move | Prune
+    entry: Add | Enlist | Drain | Leave | Elect | Prune
 
 
 Fact = (
@@ -363,10 +354,6 @@ Fact = (
     | Paused
     | Rearranged
 )
-
-
-def last_move(moves: dict[str, Move]) -> Move | None:
-    return max(moves.values(), key=lambda move: move.generation, default=None)
 
 
 def concerned(fact: Fact) -> list[str] | None:

@@ -27,7 +27,6 @@ from splitledger.protocol.entries import (
     Begin,
     Fact,
     Join,
-    Move,
     Order,
     Part,
     Refuse,
@@ -37,6 +36,7 @@ from splitledger.protocol.entries import (
     Seal,
     Tagged,
 )
+from splitledger.protocol.generations import Generation
 from splitledger.protocol.roster import Roster
 from splitledger.protocol.snapshots import Snapshot
 from splitledger.protocol.steps import (
@@ -155,7 +155,7 @@ class AskSnapshots(Tagged, frozen=True):
 
 
 class Snapshots(Tagged, frozen=True):
-    """As far as the log is replicated, and naming no other hospital."""
+    """It names no other hospital."""
 
     terms: Begin | None
     snapshots: list[Snapshot]
@@ -168,6 +168,7 @@ class Attach(Tagged, frozen=True):
     """Opens the coordinator's link to a server. From then on, either end speaks at any time."""
 
     term: Number
+    generation: Number = 0
 
 
 class Health(msgspec.Struct, frozen=True, array_like=True):
@@ -187,7 +188,6 @@ class Report(Tagged, frozen=True):
     """From a server to the coordinator."""
 
     health: Health
-    chain_hash: bytes  # at `health.durable`
     credits: Number  # how many steps it can run at once
     waiting: list[Request]
     running: list[Request]
@@ -204,9 +204,9 @@ class Heartbeat(Tagged, frozen=True):
 
     is_fit: bool  # or else it asks to be replaced
     servers: dict[str, Health]  # those that are live
-    replicated: tuple[Number, bytes]  # the log is on two disks this far, and has this chain hash
+    position: Number  # how far the coordinator has read the log
+    chain_hash: bytes  # at `position`
     addresses: dict[str, str]  # of the servers that were added to the run
-    members: tuple[str, ...]  # the addresses of ledger members that have moved
 
 
 class PreVote(Tagged, frozen=True):
@@ -215,12 +215,6 @@ class PreVote(Tagged, frozen=True):
 
 class PreVoted(Tagged, frozen=True):
     agrees: bool
-
-
-class Introduce(Tagged, frozen=True):
-    """From an added server that has lost the ledger, to the others. Answered with `Done`."""
-
-    addresses: dict[str, Address]  # of the servers that were added to the run
 
 
 class Store(Tagged, frozen=True):
@@ -261,36 +255,18 @@ class FetchLog(Tagged, frozen=True):
 class Log(Tagged, frozen=True):
     entries: list[bytes]
     chain_hash: bytes  # at the last of them
+    generation: Number = 0
 
 
 # From a ledger member to a trunk server.
 
 
-class AskHighWaterMark(Tagged, frozen=True):
-    marks: tuple[int, ...]  # positions at which the member wants to know the chain hash
-
-
-class HighWaterMark(Tagged, frozen=True):
-    """The server has seen no entry past `position`, and will heed none that was on its way."""
-
-    position: int
-    chain_hashes: dict[int, bytes]  # at `position`, and at each mark before it
-    retired_servers: tuple[str, ...]
-    addresses: dict[str, str] = {}  # of the servers that were added: they must be heard too
-    moves: dict[str, Move] = {}
-    durable: int = 0  # how much of the log is on its disk
-    retiring: tuple[str, ...] = ()  # the servers that an operator is asking it to retire just now
-    moved_at: int = 0  # the position of the last of `moves`
-
-
 class Locate(Tagged, frozen=True):
-    """Answered only by a server that has read all that the log held when it was asked."""
+    """Answered with `Located`."""
 
 
 class Located(Tagged, frozen=True):
-    addresses: dict[str, str]
-    moves: dict[str, Move]
-    durable: int = 0  # how much of the log is on its disk
+    addresses: dict[str, Address]  # of the servers that were added to the run
 
 
 # From anyone to a trunk server. Its transport answers these: see `identity/revocations.py`.
@@ -305,6 +281,7 @@ class Revoked(Tagged, frozen=True):
 
     core: bytes
     edge: bytes
+    generation: bytes = b""  # of the ledger, signed likewise, unless it is still the first
 
 
 # From anyone's `preflight` to a trunk server.
@@ -341,7 +318,7 @@ class Inventory(Tagged, frozen=True):
 
 class Status(Tagged, frozen=True):
     position: int
-    replicated: tuple[int, bytes]  # a position that is final, and its chain hash
+    generation: Generation
     ready: bool
     saved: int
     refused: int
@@ -350,17 +327,17 @@ class Status(Tagged, frozen=True):
     saved_by_hospital: dict[str, int]
     snapshots: list[Snapshot]
     retired: list[str]
-    finished: bool  # the final snapshot is complete, and replicated
+    finished: bool  # the final snapshot is complete
     settled: bool  # finished, and this server has the log, and its replicas and snapshots
     held_bytes: int
     peak_held_bytes: int
     studies_by_hospital: dict[str, int]
     roster: Roster
-    moves: dict[str, Move]
     pauses: int  # that are over
     paused: bool
     pruned: int  # the oldest version that is still served
     durable: int  # how much of the log is on this server's disk
+    chain_hash: bytes  # at `durable`
     metric: str
     score_by_hospital: dict[str, float]  # of those that share it
 
@@ -371,7 +348,7 @@ class Examine(Tagged, frozen=True):
 
 class Vitals(msgspec.Struct, frozen=True):
     position: Number
-    replicated: Number
+    durable: Number
     ready: bool
     load: Annotated[float, msgspec.Meta(ge=0, le=1e9)]  # steps running or waiting, for each credit
     held_bytes: int
@@ -416,7 +393,6 @@ Message = (
     | Heartbeat
     | PreVote
     | PreVoted
-    | Introduce
     | Store
     | Fetch
     | AddUp
@@ -425,8 +401,6 @@ Message = (
     | Version
     | FetchLog
     | Log
-    | AskHighWaterMark
-    | HighWaterMark
     | Locate
     | Located
     | AskRevoked

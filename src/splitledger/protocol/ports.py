@@ -8,7 +8,6 @@ from collections.abc import (
     AsyncIterator,
     Awaitable,
     Callable,
-    Iterable,
     Iterator,
     Mapping,
     Sequence,
@@ -18,7 +17,6 @@ from typing import Literal, NamedTuple, Protocol, TypeVar, TypeVarTuple
 
 import msgspec
 
-from splitledger.protocol.entries import Move
 from splitledger.protocol.messages import Message, RaftRole
 from splitledger.protocol.models import Buffer, NonFiniteError, Scores
 from splitledger.protocol.steps import Blob, Reason
@@ -50,6 +48,13 @@ def declined_if_non_finite() -> Iterator[None]:
 
 class LedgerUnavailableError(Exception):
     """Nothing is known: an entry may or may not have landed, and may land yet."""
+
+
+class LedgerBehindError(Exception):
+    """The ledger lacks entries that it had committed, which is beyond the fault model."""
+
+    def __init__(self, position: int, read: int) -> None:
+        super().__init__(f"the ledger ends at position {position}, and this server has read {read}")
 
 
 class TrimmedError(Exception):
@@ -110,28 +115,18 @@ class Network(Protocol):
 
 
 class Ledger(Protocol):
-    """An ordered log of opaque entries, numbered from 1 without gaps."""
-
-    @property
-    def retired(self) -> frozenset[str] | None:
-        """The servers that a bootstrap went without. None until the ledger has answered."""
+    """An ordered log of opaque entries, numbered from 1 without gaps. Every entry is final."""
 
     async def append(self, proposal: bytes) -> int:
         """Returns its position, or raises `LedgerUnavailableError`."""
 
     def follow(self, after: int) -> AsyncIterator[list[bytes]]:
-        """Yields consecutive entries until it raises `LedgerUnavailableError` or `TrimmedError`."""
+        """Yields consecutive entries until it raises one of the three errors above."""
 
     async def trim(self, through: int) -> None: ...
 
-    async def raft_roles(self, moves: Mapping[str, Move]) -> dict[str, RaftRole]:
+    async def raft_roles(self) -> dict[str, RaftRole]:
         """Of the members that answer. It is for people to read, and nothing is decided by it."""
-
-    def learn(self, addresses: Iterable[str]) -> None:
-        """Of members that have taken the place of others."""
-
-    def fence(self) -> None:
-        """Nothing that was received or on its way before this call is yielded after it."""
 
 
 Row = tuple[str, int, bytes]  # table, key, value

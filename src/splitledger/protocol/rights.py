@@ -5,7 +5,6 @@ from splitledger.protocol.entries import Join, Order, Part, Refuse, Score
 from splitledger.protocol.messages import (
     AddUp,
     Ask,
-    AskHighWaterMark,
     AskSnapshots,
     Attach,
     Examine,
@@ -14,7 +13,6 @@ from splitledger.protocol.messages import (
     FetchVersion,
     Follow,
     Inspect,
-    Introduce,
     Inventory,
     Locate,
     LookAround,
@@ -29,8 +27,8 @@ from splitledger.protocol.messages import (
 
 _OPENINGS: dict[str, tuple[type[Message], ...]] = {
     "hospital": (Ask, Recompute, Follow, Propose, AskSnapshots),
-    "trunk": (Attach, PreVote, Introduce, Store, Fetch, AddUp, Version, FetchVersion, FetchLog),
-    "ledger": (AskHighWaterMark, Locate, FetchLog),
+    "trunk": (Attach, PreVote, Store, Fetch, AddUp, Version, FetchVersion, FetchLog),
+    "ledger": (Locate,),
     "operator": (Inspect, Inventory, Examine, LookAround, Propose, FetchLog, Fetch),
 }
 

@@ -4,10 +4,9 @@
     -------> "added" -------> "serving" --------> "draining" --------> "drained"
     operator          itself            operator               itself
 
-A ledger member that bootstraps a cluster must hear every server that may have replicated an entry,
-and it learns of a new one from the others. So a server counts for nothing until it *enlists*, which
-it does only when the entry that added it is on two disks that counted before. Likewise it *leaves*
-only when all that it holds is on servers that stay. `Retire` removes one at any stage.
+A server counts for nothing until it *enlists*, so one that is added and never started holds nothing
+up. It *leaves* only when all that it holds is on servers that stay. `Retire` removes one at any
+stage.
 """
 
 from typing import Literal
@@ -63,7 +62,7 @@ class Roster(msgspec.Struct):
         return self.places[server].stage if server in self.places else None
 
     def counts(self, server: str) -> bool:
-        """Whether it may replicate the log, hold replicas and run steps."""
+        """Whether it may hold replicas and run steps."""
         return self.stage_of(server) in ("serving", "draining")
 
     def first_for(self, number: int) -> int:

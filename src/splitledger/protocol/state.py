@@ -48,7 +48,6 @@ from splitledger.protocol.entries import (
     Leave,
     Mark,
     Marked,
-    Move,
     Part,
     Pause,
     Paused,
@@ -65,7 +64,6 @@ from splitledger.protocol.entries import (
     Score,
     Seal,
     decode_entry,
-    last_move,
 )
 from splitledger.protocol.roster import Place, Roster
 from splitledger.protocol.rounds import (
@@ -102,8 +100,6 @@ class State(msgspec.Struct):
     usual_norms: list[float] = []  # those of the accounts, in order, so that a step sorts nothing
     snapshots: list[Snapshot] = []
     retired: list[str] = []  # hospitals and servers, the drained among them
-    moves: dict[str, Move] = {}  # the latest of each ledger member that has been replaced
-    moved_at: int = 0  # the position of the last of those
     pauses: int = 0  # that are over
     paused: bool = False
     pruned: int = 0  # versions before this one are no longer served
@@ -151,8 +147,6 @@ class State(msgspec.Struct):
                 return self._rearrange(entry)
             case Elect():
                 return self._elect(entry)
-            case Move():
-                return self._move(entry)
             case Pause() | Resume():
                 return self._pause(entry)
             case Prune():
@@ -281,8 +275,7 @@ class State(msgspec.Struct):
         return dict.fromkeys([*prepared, *(saved.save for saved in self.unapplied)])
 
     def _close_round(self, entry: Round) -> list[Fact]:
-        """A retired server may have added up steps that the ledger has since dropped."""
-        if entry.version != self.version + 1 or entry.aggregator in self.retired:
+        if entry.version != self.version + 1:
             return []
         if not self.applied < entry.steps <= min(self.saved, self.marker_after(self.applied)):
             return []
@@ -425,14 +418,6 @@ class State(msgspec.Struct):
             return []
         self.coordinator, self.term = elect.server, elect.term
         return [Rearranged(elect)]
-
-    def _move(self, move: Move) -> list[Fact]:
-        """All members' moves are numbered together, so each knew of the one before."""
-        last = last_move(self.moves)
-        if move.generation != (last.generation if last else 0) + 1:
-            return []
-        self.moves[move.member], self.moved_at = move, self.position
-        return [Rearranged(move)]
 
     def _pause(self, entry: Pause | Resume) -> list[Fact]:
         if isinstance(entry, Pause) and (entry.number, False) == (self.pauses, self.paused):

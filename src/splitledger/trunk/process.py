@@ -22,10 +22,11 @@ from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in
 from splitledger.protocol.steps import digest
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles
+from splitledger.storage.ownership import own_records
+from splitledger.transport.network import TlsNetwork
 from splitledger.transport.upkeep import keep_up
 from splitledger.trunk.forks import MOST_THREADS, ForkedTrunk
 from splitledger.trunk.server import ServerPorts, TrunkServer
-from splitledger.trunk.starting import opened
 
 log = logging.getLogger(__name__)
 
@@ -57,20 +58,32 @@ async def run_server(config: NodeConfig) -> None:
     rounds = ThreadWorkers(2, "rounds")
     log.info("starting in run %s, on %s", config.run, config.listen)
 
-    async def serve(waits: Waits) -> None:
+    # Not its name: any server of the run can use another's log and replicas.
+    owner = f"a trunk server of run {config.run}"
+
+    async def serve_a_generation(network: TlsNetwork, waits: Waits) -> None:
+        revocations = network.trust.revocations
+        generation, tls = revocations.generation, revocations.guard(credentials.client_context())
         async with contextlib.AsyncExitStack() as stack:
-            records, network = await stack.enter_async_context(opened(config, waits))
-            ledger = EtcdLedger(
-                members, network.trust.revocations.guard(credentials.client_context())
-            )
+            records = await stack.enter_async_context(own_records(state, owner, waits))
+            ledger = EtcdLedger(members, tls, generation.number)
             stack.push_async_callback(ledger.close)
             files = stack.enter_context(contextlib.closing(BlobFiles(state)))
             blobs, parts = BlobStore(files), PartFiles(state, waits)
-            ports = ServerPorts(network, ledger, records, blobs, parts, passes, rounds, waits)
+            ports = ServerPorts(
+                network, ledger, records, blobs, parts, passes, rounds, waits, generation
+            )
             credits = config.credits or 2 * config.threads
             server = TrunkServer(config.name, config.run, job, terms, model, credits, ports)
             network.trust.has_left = lambda name: name in server.archive.state.retired
-            await race(server.run(), keep_up(network, waits))
+            later = revocations.until_later_than(*generation.rank)
+            await race(server.run(), keep_up(network, waits), later)
+
+    async def serve(waits: Waits) -> None:
+        with contextlib.closing(TlsNetwork(credentials, config.servers, config.listen)) as network:
+            while True:
+                await serve_a_generation(network, waits)
+                log.warning("starts again, as the operator is recovering the ledger")
 
     try:
         await live_in(state, serve)

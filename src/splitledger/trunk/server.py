@@ -12,6 +12,7 @@ from splitledger.protocol import messages
 from splitledger.protocol.budget import Budget, bytes_for_passes
 from splitledger.protocol.duties import credits_of
 from splitledger.protocol.entries import Begin, Retire
+from splitledger.protocol.generations import FIRST_GENERATION, Generation
 from splitledger.protocol.messages import Done, Message, Propose
 from splitledger.protocol.models import TrunkModel
 from splitledger.protocol.ports import (
@@ -36,7 +37,6 @@ from splitledger.trunk.coordination.coordinator import Coordinator
 from splitledger.trunk.coordination.election import Election
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.feeds import Feeds
-from splitledger.trunk.log.high_water_mark import HighWaterMarks
 from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.membership.lifecycle import Lifecycle
 from splitledger.trunk.membership.peers import Peers
@@ -62,6 +62,7 @@ class ServerPorts:
     passes: Workers
     rounds: Workers  # apart from `passes`, so that the next version never queues behind a step
     waits: Waits
+    generation: Generation = FIRST_GENERATION  # of the ledger
 
 
 class TrunkServer:
@@ -82,11 +83,12 @@ class TrunkServer:
         self._tasks = asyncio.TaskGroup()
 
         # The log, and the other nodes. Each part is given only parts that are made before it.
-        self.archive = archive = Archive(job, run, ports.records)
+        self.archive = archive = Archive(job, run, ports.records, ports.generation)
         self._state = state = archive.state
         self._peers = peers = Peers(name, state.roster, network)
-        self._reader = reader = LogReader(terms, archive, peers, ledger, network, waits)
-        self._high_water_marks = HighWaterMarks(archive, peers, reader, ledger, network)
+        self._reader = reader = LogReader(
+            terms, archive, peers, ledger, network, waits, ports.generation
+        )
         self._attendance = Attendance(state)
         self._attachment = attachment = Attachment(
             archive, reader, peers, self._attendance, self._credits_to_offer
@@ -145,14 +147,13 @@ class TrunkServer:
             await race(
                 self._network.serve(self._answer),
                 self._reader.run(),
-                self.archive.keep_writing(written=self._attachment.report_soon),
+                self.archive.keep_writing(),
                 self._versions.run(renewed=self._attachment.report_credits),
                 self._admission.run(),
                 self._aggregator.watch(),
                 self._snapshots.keep_holding(),
                 self._repair.run(),
                 self._lifecycle.run(),
-                self._high_water_marks.keep_introducing(),
                 self._election.run(),
                 self._coordinate_when_elected(),
             )
@@ -194,7 +195,10 @@ class TrunkServer:
         )
 
     async def _answer(self, channel: Channel, opening: Message) -> None:
-        if not may_open(channel.peer, opening) or self._is_retired(channel.peer):
+        if (
+            not may_open(channel.peer, opening)
+            or self._state.roster.stage_of(channel.peer) == "retired"
+        ):
             raise DeclinedError("forbidden")
         if role_of(channel.peer) == "hospital" and not isinstance(opening, messages.Probe):
             await self._shares.conversations.take(channel.peer)
@@ -203,7 +207,8 @@ class TrunkServer:
             case messages.Ask():
                 await self._passes.train(channel, opening)
             case messages.Recompute():
-                await self._recompute(channel, opening)
+                with self._attendance.recomputing(channel):
+                    await self._passes.recompute(channel, opening)
             case messages.Follow():
                 is_newcomer = not self._attendance.is_here(channel.peer)
                 self._attendance.came(channel.peer)
@@ -216,9 +221,6 @@ class TrunkServer:
                 await self._attachment.answer(channel, opening)
             case messages.PreVote():
                 await channel.send(self._election.answer())
-            case messages.Introduce():
-                self._peers.learn(opening.addresses)
-                await channel.send(Done())
             case messages.Store() | messages.Fetch() | messages.Inventory():
                 await self._replicas.answer(channel, opening)
             case messages.AddUp():
@@ -227,10 +229,8 @@ class TrunkServer:
                 await self._versions.answer(channel, opening)
             case messages.FetchLog():
                 await self._reader.send_log(channel, opening)
-            case messages.AskHighWaterMark():
-                await channel.send(self._high_water_marks.answer(opening))
             case messages.Locate():
-                await channel.send(await self._high_water_marks.locate())
+                await channel.send(messages.Located(self._state.roster.addresses))
             case messages.Probe():
                 await self._probes.answer(channel, opening)
             case messages.Inspect():
@@ -239,23 +239,7 @@ class TrunkServer:
                 vitals = self._inspection.vitals(self._attendance.lately_here())
                 await channel.send(messages.Examined(vitals))
             case messages.LookAround():
-                await channel.send(
-                    messages.Surroundings(await self._ledger.raft_roles(self._state.moves))
-                )
-
-    def _is_retired(self, server: str) -> bool:
-        """Of a server, and for good, since it stops when it is told."""
-        place = self._state.roster.places.get(server)
-        return bool(place and place.stage == "retired" and place.since <= self.archive.replicated)
-
-    async def _recompute(self, channel: Channel, request: messages.Recompute) -> None:
-        try:
-            with self._attendance.recomputing(channel):
-                await self._passes.recompute(channel, request)
-        except DeclinedError as declined:
-            if declined.reason in ("fenced", "pruned"):  # at which a hospital stops
-                await self._feeds.until_replicated(self._state.position)
-            raise
+                await channel.send(messages.Surroundings(await self._ledger.raft_roles()))
 
     async def _require_admitted(self, hospital: str) -> None:
         """It may have been admitted by an entry that this server has yet to read."""
@@ -267,15 +251,9 @@ class TrunkServer:
                 raise DeclinedError("forbidden" if has_read_all else "not-ready")
 
     async def _propose_for(self, channel: Channel, request: Propose) -> None:
-        entry, state = request.entry, self.archive.state
+        entry = request.entry
         if not may_propose(channel.peer, entry):
             raise DeclinedError("forbidden")
-        if isinstance(entry, Retire):
-            if entry.node not in state.accounts and entry.node not in state.roster.places:
-                raise DeclinedError("not-found")
-            if entry.node in state.roster.places and not self._reader.ready:
-                await self._high_water_marks.pass_on_retirement(channel, entry.node)
-                raise DeclinedError("not-ready")  # the operator asks again, if it is still there
         if self._reader.ready and role_of(channel.peer) == "hospital":
             await self._shares.entries.take(channel.peer)
         if not self._reader.ready or not await self._reader.propose(entry):

@@ -24,7 +24,7 @@ class Inspection:
     def vitals(self, hospitals: list[str]) -> Vitals:
         return Vitals(
             position=self._archive.state.position,
-            replicated=self._archive.replicated,
+            durable=self._archive.durable,
             ready=self._reader.ready,
             load=self._load(),
             held_bytes=self._budget.held_bytes,
@@ -38,11 +38,11 @@ class Inspection:
         was_ready = self._reader.ready  # and so able to tell that a log ends too soon
         if request.seen and await self._reader.contradicts(*request.seen):
             raise DeclinedError("forked")
-        finished = state.finished and await self._archive.until_replicated(state.position, ANSWER_S)
+        finished = state.finished
         is_written = finished and await self._archive.until_durable(state.position, ANSWER_S)
         return Status(
             position=state.position,
-            replicated=(self._archive.replicated, chain_hash_at(self._archive.replicated)),
+            generation=self._archive.generation,
             ready=was_ready and self._reader.ready,
             saved=state.saved,
             refused=state.refused,
@@ -57,11 +57,11 @@ class Inspection:
             peak_held_bytes=self._budget.peak_bytes,
             studies_by_hospital={name: each.studies for name, each in state.accounts.items()},
             roster=state.roster,
-            moves=state.moves,
             pauses=state.pauses,
             paused=state.paused,
             pruned=state.pruned,
             durable=self._archive.durable,
+            chain_hash=chain_hash_at(self._archive.durable),
             metric=state.metric,
             score_by_hospital={
                 name: account.score.thousandths / 1000

@@ -57,7 +57,7 @@ class TrunkServers(contextlib.ExitStack):
         while unasked := [name for name in self._network.servers if name not in asked]:
             asked.update(unasked)
             await asyncio.gather(*map(self._inspect, unasked))
-        final = {name: status.replicated for name, status in self.statuses.items()}
+        final = {name: (its.durable, its.chain_hash) for name, its in self.statuses.items()}
         length = max((position for position, _ in final.values()), default=0)
         rows: list[Logged] = []
         for server in sorted(final, key=final.__getitem__, reverse=True):

@@ -1,13 +1,12 @@
 """What `splitledger status` prints, and what other commands say in the same words."""
 
 import collections
-import contextlib
 from collections.abc import Iterator
 
 from splitledger.cluster.new_nodes import grown
 from splitledger.config.folder import RunFolder
 from splitledger.console.certificates import certificate_warnings
-from splitledger.process import waiting_path
+from splitledger.process import waiting_for
 from splitledger.protocol.messages import RaftRole, Status
 from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.snapshots import Snapshot
@@ -40,8 +39,7 @@ def describe(
             yield f"{name}: {stage}{state}, at position {status.position:,}, holds {held}"
     for name in job.members:
         raft_role = "unknown" if raft_roles is None else raft_roles.get(name, "does not answer")
-        move = newest.moves.get(name)
-        yield f"{name}: {raft_role}{f', replaced, now at {move.client}' if move else ''}"
+        yield f"{name}: {raft_role}"
     for number, snapshot in enumerate(newest.snapshots):
         yield describe_snapshot(number, snapshot)
     yield from describe_waits(folder, job.nodes)
@@ -57,9 +55,8 @@ def describe_waits(folder: RunFolder, names: list[str]) -> Iterator[str]:
     """What these nodes say that they wait for, with those that say the same on one line."""
     waiting = collections.defaultdict(list)
     for name in names:
-        with contextlib.suppress(OSError):
-            if words := waiting_path(folder.state(name)).read_text(errors="replace").strip():
-                waiting[words].append(name)
+        if words := waiting_for(folder.state(name)):
+            waiting[words].append(name)
     for words, nodes in waiting.items():
         yield f"{some_of(nodes)}: waiting for {words}"
 

@@ -15,7 +15,6 @@ from splitledger.protocol.entries import (
     Fact,
     Joined,
     Marked,
-    Move,
     Paused,
     Prune,
     Rearranged,
@@ -214,13 +213,11 @@ def _describe(fact: Fact) -> str | None:
             return f"{hospital} was admitted"
         case Paused(paused=paused):
             return "the run was paused" if paused else "the run was resumed"
-        case Rearranged(entry=Move(member=member, client=address)):
-            return f"{member} was replaced, by one at {address}"
         case Rearranged(entry=Prune(snapshot=number)):
             return f"history was pruned to snapshot {number}"
         case Rearranged(entry=Elect(server=server)):
             return f"{server} was elected coordinator"
-        case Rearranged(entry=entry) if not isinstance(entry, Move | Prune):
+        case Rearranged(entry=entry) if not isinstance(entry, Prune):
             verbs = {"Add": "was added", "Enlist": "began to serve", "Drain": "began to drain"}
             return f"{entry.server} {verbs.get(type(entry).__name__, 'was drained')}"
     return None

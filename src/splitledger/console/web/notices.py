@@ -60,7 +60,7 @@ def _servers(overview: Overview, has_begun: bool) -> Iterator[Notice]:
 def _ledger(overview: Overview) -> Iterator[Notice]:
     """Never urgent in itself: if the ledger stops, no server is ready, and that is."""
     if names := [member.name for member in overview.members if member.trouble]:
-        fix = "The other two carry on. If it is gone for good, `splitledger replace` it."
+        fix = "The ledger needs three of its four members. Start it again, or replace its machine."
         if len(names) > 1:
             fix = "It needs two. If this outlasts an election, see that they are running."
         yield Notice(False, f"{_are(names)} not voting", fix)

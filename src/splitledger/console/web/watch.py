@@ -1,8 +1,7 @@
 """Watches a run as an operator can: it reads the log through any server, and asks each how it is.
 
-Each server is asked on its own, so that none holds up a look. The log is taken only as far as it
-is replicated, so nothing that is shown is ever taken back. Of several processes in one folder, the
-one with the lock watches, and the others show what it stores until it is their turn.
+Each server is asked on its own, so that none holds up a look. Of several processes in one folder,
+the one with the lock watches, and the others show what it stores until it is their turn.
 """
 
 import asyncio
@@ -164,9 +163,9 @@ class Watch:
         return None
 
     async def _read_log(self) -> None:
-        """From the server that has the most of it replicated or, if that fails, from the next."""
+        """From the server that has the most of it on disk or, if that fails, from the next."""
         state, date = self._chronicle.state, self._date(time.time())
-        final = {name: vitals.replicated for name, vitals in self._vitals.items()}
+        final = {name: vitals.durable for name, vitals in self._vitals.items()}
         for server in sorted(final, key=final.__getitem__, reverse=True)[:_TRIES]:
             while state.position < final[server]:
                 page = await self._ask(server, FetchLog(state.position), messages.Log)

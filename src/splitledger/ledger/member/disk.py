@@ -1,9 +1,13 @@
 """What a member's disk holds of the log, read without starting etcd on it.
 
 Each etcd process gets a fresh folder. The earlier ones are kept until it has caught up, and are
-only ever read: they are the evidence from which the ledger is bootstrapped again. One is deleted
-only if a later copy is seen to supersede it. Any other is moved to `set-aside/`, for people to look
-at.
+only ever read: they are the evidence from which the ledger is bootstrapped again. A damaged one is
+then moved to `set-aside/`, for people to look at. What an earlier generation has left is never
+read or removed.
+
+One note lies beside the member's credentials, where the loss of the state folder leaves it: how far
+the log had come. If every state folder were emptied or put back at once, the nodes would otherwise
+agree with each other, and quietly train the lost steps again.
 """
 
 import contextlib
@@ -13,9 +17,7 @@ import secrets
 import shutil
 from pathlib import Path
 
-import msgspec
-from msgspec.structs import replace
-
+from splitledger.config.node import NodeConfig
 from splitledger.ledger import layout
 from splitledger.ledger.layout import BOOTSTRAP_KEY, CARRIED_KEY, LOG_KEY, PROBE_KEY
 from splitledger.ledger.member.formats import (
@@ -25,10 +27,15 @@ from splitledger.ledger.member.formats import (
     read_buckets,
     read_wal_tail,
 )
-from splitledger.ledger.member.rules import UNREADABLE, Copy
+from splitledger.ledger.member.rules import Copy, Found
 from splitledger.protocol.ports import DamagedError
-from splitledger.protocol.steps import digest
-from splitledger.storage.files import make_folder, sync_folder, write_durably
+from splitledger.storage.files import (
+    make_folder,
+    read_line,
+    sync_folder,
+    with_checksum,
+    write_durably,
+)
 
 log = logging.getLogger(__name__)
 
@@ -48,80 +55,76 @@ _COMPARED = 500  # Raft indexes
 class Disk:
     """Every method may raise `OSError`, which shows nothing about what the disk holds."""
 
-    def __init__(self, state_dir: Path, address: str) -> None:
-        self._state_dir = state_dir
-        # A folder's name tells where it was made, as a successor may be given the old one's disk.
-        self._prefix = f"etcd-{digest(address.encode()).hex()[:8]}-"
-        self._read: dict[Path, Copy | None] = {}  # no etcd will write to these folders again
+    def __init__(self, config: NodeConfig, generation: int) -> None:
+        self._state_dir = Path(config.state)
+        self._prefix = f"etcd-{generation}-"
+        self._epoch_path = self._state_dir / f"epoch-{generation}"
+        self._reached_path = Path(config.credentials) / f"reached-{config.run}-{generation}"
+        self._ranks: dict[Path, tuple[int, ...]] = {}  # of the folders that were last read whole
+        self._damaged: set[Path] = set()
 
-    def read_copies(self) -> list[Copy]:
-        """The copies of the log on it, without those that another one supersedes."""
-        self._read = {folder: self._copy_in(folder) for folder in self._folders()}
-        return list(self._needed().values())
+    def read(self) -> Found:
+        """Only while no etcd runs."""
+        copies: dict[Path, Copy | None] = {}
+        for folder in self._folders():
+            try:
+                copies[folder] = read_copy(folder)
+            except DamagedError as error:
+                log.warning("%s cannot be read, and counts as lost: %s", folder, error)
+                self._damaged.add(folder)
+        self._ranks = {folder: copy.rank if copy else () for folder, copy in copies.items()}
+        best = max(filter(None, copies.values()), key=lambda copy: copy.rank, default=None)
+        epoch = max(_number_in(self._epoch_path), best.epoch if best else 0)
+        remembers = best is not None or (epoch > 0 and not self._damaged)
+        return Found(best, epoch, remembers, _number_in(self._reached_path))
+
+    def note_epoch(self, epoch: int) -> None:
+        write_durably(self._epoch_path, with_checksum(b"%d" % epoch))
+
+    def note_reached(self, position: int) -> None:
+        try:
+            if position > _number_in(self._reached_path):
+                write_durably(self._reached_path, with_checksum(b"%d" % position))
+        except OSError as error:
+            log.warning("cannot note how far the log has come: %s", error)
 
     def fresh_folder(self) -> Path:
-        needed = self._needed()
-        if needless := self._read.keys() - needed.keys():  # or failed starts would fill the disk
-            for folder in needed:
-                _sync_tree(folder)
-            for folder in needless:
-                self._delete(folder)
+        """It first deletes all but the most recent copy, or failed starts would fill the disk."""
+        ranked = sorted(self._ranks, key=self._ranks.__getitem__)
+        for folder in ranked[-1:]:
+            _sync_tree(folder)
+        for folder in ranked[:-1]:
+            self._delete(folder)
         folder = self._state_dir / f"{self._prefix}{secrets.token_hex(4)}"
         for level in (folder, folder / "member", folder / "member" / "snap"):
             make_folder(level).chmod(0o700)  # etcd would make them too, but not sync their names
         return folder
 
-    def clear_for(self, current: Path, bootstrapped: Copy) -> None:
-        """The etcd in `current` votes and has caught up, in a cluster begun with `bootstrapped`."""
+    def clear_for(self, current: Path) -> None:
+        """The etcd in `current` votes, and has caught up."""
         if earlier := [folder for folder in self._folders() if folder != current]:
             _sync_tree(current)
         for folder in earlier:
-            copy = self._copy_in(folder)
-            if copy and copy.lineage != bootstrapped.lineage and not _is_within(copy, bootstrapped):
-                self._set_aside(folder, copy)
+            if folder in self._damaged:
+                folder.rename(make_folder(self._state_dir / "set-aside") / folder.name)
+                self._damaged.remove(folder)
             self._delete(folder)
-
-    def _copy_in(self, folder: Path) -> Copy | None:
-        if folder not in self._read:
-            try:
-                copy, is_own = read_copy(folder), folder.name.startswith(self._prefix)
-                self._read[folder] = copy and replace(copy, is_from_elsewhere=not is_own)
-            except DamagedError as error:
-                log.warning("%s cannot be read, and counts as lost: %s", folder, error)
-                self._read[folder] = UNREADABLE
-        return self._read[folder]
-
-    def _needed(self) -> dict[Path, Copy]:
-        copies = {folder: copy for folder, copy in self._read.items() if copy}
-        needed: dict[Path, Copy] = {}
-        for folder, copy in sorted(copies.items(), key=lambda item: item[1].rank, reverse=True):
-            if not any(_is_within(copy, other) for other in needed.values()):
-                needed[folder] = copy
-        return needed
-
-    def _set_aside(self, folder: Path, copy: Copy) -> None:
-        """Of a readable one only the entries are kept: they are far smaller than etcd's files."""
-        place = make_folder(self._state_dir / "set-aside") / folder.name
-        log.warning("%s may hold entries that the ledger lacks: keeping it as %s", folder, place)
-        if copy.is_readable:
-            write_durably(place, msgspec.msgpack.encode(copy))
-        else:
-            folder.rename(place)
 
     def _delete(self, folder: Path) -> None:
         """It first loses its name, or a part of it might later be taken for a damaged copy."""
         with contextlib.suppress(FileNotFoundError):
             folder.rename(folder.with_name(f"deleted-{folder.name}"))
-        del self._read[folder]
+        self._ranks.pop(folder, None)
         for remains in files_in(self._state_dir, "deleted-*"):
             shutil.rmtree(remains, ignore_errors=True)
 
     def _folders(self) -> list[Path]:
-        return files_in(self._state_dir, "etcd-*")
+        return files_in(self._state_dir, f"{self._prefix}*")
 
 
-def _is_within(copy: Copy, other: Copy) -> bool:
-    return copy.is_readable and other.supersedes(copy)
+def _number_in(path: Path) -> int:
+    """0 if the file is missing or damaged."""
+    return int(read_line(path) or 0)
 
 
 def _sync_tree(folder: Path) -> None:
@@ -228,7 +231,7 @@ class _Store:
         if trimmed == bootstrap.position:
             entries = layout.read_carried(self.constants.get(CARRIED_KEY, b"")) + entries
             trimmed = bootstrap.trimmed
-        return Copy(bootstrap.lineage, term, trimmed, entries, retired=bootstrap.retired)
+        return Copy(bootstrap.epoch, term, trimmed, entries)
 
 
 def _newest_store(folder: Path) -> _Store:

@@ -11,6 +11,7 @@ from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
+from splitledger.config.job import MEMBERS
 from splitledger.config.node import NodeConfig, split_address
 from splitledger.config.timing import timing
 from splitledger.errors import BadInputError
@@ -42,7 +43,7 @@ _TUNING = {
 class Cluster(NamedTuple):
     """The cluster that a fresh etcd is to be part of."""
 
-    members: list[str]
+    seats: dict[str, str]  # the URL of each, by a name
     token: str | None  # None if it exists already
 
 
@@ -67,8 +68,8 @@ def find_etcd() -> Path:
 
 def listen_addresses(config: NodeConfig) -> tuple[str, str]:
     """For clients and for peers, as numbers: etcd will not listen on a name."""
-    if config.name not in config.members:
-        raise BadInputError(f"The node file's `members` lacks {config.name} itself. Add it.")
+    if missing := [name for name in MEMBERS if name not in config.members]:
+        raise BadInputError(f"The node file's `members` lacks {missing[0]}. Add it.")
     me = config.members[config.name]
     numeric = []
     for address in (config.listen or me.client, config.listen_peer or me.peer):
@@ -80,10 +81,6 @@ def listen_addresses(config: NodeConfig) -> tuple[str, str]:
                 f"Cannot listen on {address}: {error}. Set `listen` and `listen_peer`."
             ) from None
     return numeric[0], numeric[1]
-
-
-def peer_url(config: NodeConfig, member: str) -> str:
-    return f"https://{config.members[member].peer}"
 
 
 def flags(config: NodeConfig, folder: Path, cluster: Cluster) -> dict[str, object]:
@@ -102,8 +99,8 @@ def flags(config: NodeConfig, folder: Path, cluster: Cluster) -> dict[str, objec
         "listen-client-urls": f"https://{listen_client}",
         "listen-peer-urls": f"https://{listen_peer}",
         "advertise-client-urls": f"https://{config.members[config.name].client}",
-        "initial-advertise-peer-urls": peer_url(config, config.name),
-        "initial-cluster": ",".join(f"{name}={peer_url(config, name)}" for name in cluster.members),
+        "initial-advertise-peer-urls": cluster.seats[config.name],
+        "initial-cluster": ",".join(f"{name}={url}" for name, url in cluster.seats.items()),
         "initial-cluster-state": "new" if cluster.token else "existing",
         "initial-cluster-token": cluster.token or "joining",
         **tls,

@@ -1,15 +1,18 @@
 """A ledger member: it waits for a way in, runs one etcd for as long as that is of use, and again.
 
 An etcd is given up when it exits, or when it has failed to commit for a while and could be replaced
-by one that would: another member is waiting, is running to no effect, or commits without it. Giving
-one up is always safe. It is also how we are rid of a stray write (strays.py), and how we end the
-connections of a node that has been revoked, which etcd checks for only when one is made.
+by one that would. Giving one up is always safe. It is also how we end the connections of a node
+that has been revoked, which etcd checks for only when one is made.
+
+A member takes no part in the run's log, and asks the trunk servers nothing about it. It hears from
+them only what the operator has signed: the revoked certificates, and the ledger's generation.
 """
 
 import asyncio
 import contextlib
+import functools
+import itertools
 import logging
-import ssl
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
@@ -20,26 +23,33 @@ from splitledger.concurrency import Waits, race, stop
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import (
     ETCDS_APART_S,
+    LOCATE_EVERY_S,
     LONGEST_MEMBER_PATIENCE_S,
     LOOK_S,
     MEMBER_PATIENCE_S,
     MEMBER_RETRY_S,
+    NOTE_REACHED_EVERY_S,
     REVOKING_APART_S,
 )
 from splitledger.identity.credentials import Credentials
 from splitledger.ledger import layout
 from splitledger.ledger.gateway import Gateway, MemberError, open_session
-from splitledger.ledger.member import etcd
+from splitledger.ledger.member import etcd, seats
 from splitledger.ledger.member.disk import Disk
-from splitledger.ledger.member.recovery_endpoint import Invitation, RecoveryEndpoint
-from splitledger.ledger.member.rules import Copy
-from splitledger.ledger.member.strays import Strays
-from splitledger.ledger.member.supervisor import Admission, Supervisor
-from splitledger.ledger.member.whereabouts import Whereabouts
+from splitledger.ledger.member.recovery_endpoint import (
+    Invitation,
+    RecoveryEndpoint,
+    RecoveryEndpoints,
+)
+from splitledger.ledger.member.rules import QUORUM, Found
+from splitledger.ledger.member.seats import Admission
+from splitledger.ledger.member.supervisor import Supervisor
 from splitledger.process import ThreadWorkers, say_waiting, waiting_path
-from splitledger.protocol.ports import DamagedError
+from splitledger.protocol.messages import Locate, Located
+from splitledger.protocol.ports import LinkError
 from splitledger.storage.files import exclusive
 from splitledger.transport.network import TlsNetwork
+from splitledger.transport.trust import Trust
 from splitledger.transport.upkeep import keep_up
 
 log = logging.getLogger(__name__)
@@ -51,47 +61,65 @@ _CATCH_UP_TURNS = 4  # a member that only lags behind its own cluster gets this 
 async def run_member(config: NodeConfig) -> None:
     credentials = Credentials(Path(config.credentials))
     network = TlsNetwork(credentials, config.servers)
-    others_tls = network.trust.revocations.guard(credentials.client_context())
+    revocations = network.trust.revocations
+    others_tls = revocations.guard(credentials.client_context())
     own_tls = credentials.client_context()
     own_tls.check_hostname = False  # we dial our own etcd where it listens, not as others know it
     with exclusive(Path(config.state)), contextlib.closing(network):
         async with open_session(others_tls) as to_others, open_session(own_tls) as to_own:
-            await race(_Member(config, network, to_others, to_own).run(), keep_up(network, Waits()))
+            while True:
+                await race(
+                    _Member(config, network.trust, to_others, to_own).run(),
+                    revocations.until_later_than(revocations.generation.number, is_ending=True),
+                    keep_up(network, Waits()),
+                    _keep_locating(network),
+                )
+                log.warning("starts afresh, as the operator has recovered the ledger")
+
+
+async def _keep_locating(network: TlsNetwork) -> None:
+    """So that it still hears of revocations when the servers in its file have all left the run."""
+    for turn in itertools.count():
+        await asyncio.sleep(LOCATE_EVERY_S)
+        with contextlib.suppress(LinkError):
+            async with network.dial(network.servers[turn % len(network.servers)]) as channel:
+                await channel.send(Locate())
+                network.learn((await channel.receive(Located)).addresses)
 
 
 class _Member:
+    """Of one generation."""
+
     def __init__(
         self,
         config: NodeConfig,
-        network: TlsNetwork,
+        trust: Trust,
         to_others: aiohttp.ClientSession,
         to_own: aiohttp.ClientSession,
     ) -> None:
-        self._whereabouts = Whereabouts(config, network)
-        self._network = network
+        self._config, self._trust = config, trust
+        self._generation = generation = trust.revocations.generation
         self._program = etcd.find_etcd()
         listen_client, self._listen_peer = etcd.listen_addresses(config)
         self._own = Gateway(to_own, listen_client.replace("0.0.0.0:", "127.0.0.1:"))
-        self._disk = Disk(Path(config.state), config.members[config.name].peer)
+        self._others = {
+            name: Gateway(to_others, member.client)
+            for name, member in config.members.items()
+            if name != config.name
+        }
+        self._endpoints = RecoveryEndpoints(config.members, generation.number, to_others)
+        self._disk = Disk(config, generation.number)
         self._at_disk = ThreadWorkers(1, "disk")  # so no clearing overlaps the next etcd's start
-        self._supervisor = Supervisor(self._whereabouts, to_others, network, self._say_waiting)
-        self._strays = Strays(self._own, self._supervisor, self._whereabouts, network)
+        self._supervisor = Supervisor(
+            config, generation, self._others, self._endpoints, self._read_disk, self._say_waiting
+        )
         self._waiting_on: str | None = None
         self._patience_s = MEMBER_PATIENCE_S
         self._failed_to_start = False  # its last etcd failed by itself, before it could vote
 
-    @property
-    def _config(self) -> NodeConfig:
-        return self._whereabouts.config
-
     async def run(self) -> None:
-        await race(self._live(), self._whereabouts.run())
-
-    async def _live(self) -> None:
-        credentials = Credentials(Path(self._config.credentials))
-        tls = self._network.trust.revocations.guard(credentials.server_context())
         while True:
-            way_in = await self._wait_at_supervisor(tls)
+            way_in = await self._wait_at_supervisor()
             self._failed_to_start = False
             try:
                 why = await self._serve(way_in)
@@ -104,35 +132,43 @@ class _Member:
             # On a very slow disk or link, impatience would start it over and over for ever.
             self._patience_s = min(self._patience_s * 1.5, LONGEST_MEMBER_PATIENCE_S)
 
-    async def _wait_at_supervisor(self, tls: ssl.SSLContext) -> Invitation | Admission:
-        """A disk that cannot be read just now is not lost, so no bootstrap goes without it."""
+    async def _wait_at_supervisor(self) -> Invitation | Admission:
+        async def wait() -> Invitation | Admission:
+            credentials = Credentials(Path(self._config.credentials))
+            tls = self._trust.revocations.guard(credentials.server_context())
+            wary_s = 2 * self._patience_s if self._failed_to_start else 0
+            endpoint = RecoveryEndpoint(self._config.name, self._generation.number, wary_s)
+            async with endpoint.open(self._listen_peer, tls):
+                return await self._supervisor.way_in(endpoint)
+
+        return await self._outlast_errors(wait)
+
+    async def _read_disk(self) -> Found:
+        """A disk that cannot be read just now is not lost, so it must not pass for an empty one."""
+        return await self._outlast_errors(lambda: self._at_disk.run(self._disk.read))
+
+    async def _outlast_errors(self, call: Callable[[], Awaitable[T]]) -> T:
         while True:
             try:
-                copies = await self._at_disk.run(self._disk.read_copies)
-                wary_s = 2 * self._patience_s if self._failed_to_start else 0
-                endpoint = RecoveryEndpoint(
-                    self._config.name, copies, self._whereabouts.progress.reached, wary_s
-                )
-                async with endpoint.open(self._listen_peer, tls):
-                    return await self._supervisor.way_in(endpoint)
+                return await call()
             except OSError as error:
                 self._say_waiting(f"an error to pass ({error})")
             await asyncio.sleep(MEMBER_RETRY_S)
-            if admission := await self._supervisor.try_to_join(within_s=MEMBER_PATIENCE_S):
-                return admission
 
     async def _serve(self, way_in: Invitation | Admission) -> str:
         """Runs one etcd, and returns why it was given up."""
         if isinstance(way_in, Invitation):
-            cluster = etcd.Cluster(sorted(way_in.nonces), way_in.bootstrap.lineage[-1])
-            position, members = way_in.bootstrap.position, ", ".join(cluster.members)
-            log.info("bootstrapping the ledger at position %d with %s", position, members)
+            urls = {name: seats.url_of(member) for name, member in self._config.members.items()}
+            cluster, hosts = etcd.Cluster(urls, way_in.token), sorted(way_in.nonces)
+            position = way_in.bootstrap.position
+            log.info("bootstrapping the ledger at position %d with %s", position, ", ".join(hosts))
             self._say_waiting("the new cluster to elect its leader")
+            await self._at_disk.run(self._disk.note_epoch, way_in.bootstrap.epoch)
             # A new etcd listens, asks the others if they know it, and only then answers. Any two
             # that start together wait for each other until they time out, a second later.
-            await asyncio.sleep(ETCDS_APART_S * cluster.members.index(self._config.name))
+            await asyncio.sleep(ETCDS_APART_S * hosts[::-1].index(self._config.name))
         else:
-            cluster = etcd.Cluster(way_in.members, token=None)
+            cluster = etcd.Cluster(way_in.seats, token=None)
             log.info("joining the ledger as a learner")
             self._say_waiting("its etcd to catch up with the others")
         folder = await self._at_disk.run(self._disk.fresh_folder)
@@ -144,11 +180,12 @@ class _Member:
                 return f"it exited with status {status}"
 
             settling = asyncio.create_task(self._settle(way_in, folder))
+            noting = asyncio.create_task(self._keep_noting())
             try:
-                troubles = self._until_useless(way_in, settling), self._strays.until_spoilt()
-                return await race(exited(), *troubles, self._until_revoking())
+                useless = self._until_useless(way_in, settling)
+                return await race(exited(), useless, self._until_revoking())
             finally:
-                await stop(settling)
+                await stop(settling, noting)
 
     async def _settle(self, way_in: Invitation | Admission, folder: Path) -> None:
         """Makes the new etcd a voter that holds the log, and only then clears the old ones."""
@@ -156,78 +193,81 @@ class _Member:
             values = layout.bootstrap_values(way_in.bootstrap, way_in.carried)
             await self._insist(lambda: self._own.bootstrap(values))
         else:
-            await race(*(self._be_promoted(other, way_in) for other in self._supervisor.others))
+            await self._insist(self._own.status)  # etcd would promote a learner yet to start
+            promote = functools.partial(seats.be_promoted, self._config.name, way_in)
+            others = self._others.values()
+            await race(*(self._insist(functools.partial(promote, other)) for other in others))
         # etcd may answer a write just before it is in the local log, but not the write after it.
         await self._insist(self._own.probe)
         await self._insist(self._own.probe)
-        with contextlib.suppress(OSError, DamagedError):  # they stay until the next etcd settles
-            bootstrapped = await self._insist(self._as_bootstrapped)
-            await self._at_disk.run(self._disk.clear_for, folder, bootstrapped)
+        with contextlib.suppress(OSError):  # they stay until the next etcd settles
+            await self._at_disk.run(self._disk.clear_for, folder)
         log.info("voting")
         self._patience_s = MEMBER_PATIENCE_S
         self._say_waiting(None)
 
-    async def _as_bootstrapped(self) -> Copy:
-        bootstrap = layout.read_bootstrap(await self._own.read_constant(layout.BOOTSTRAP_KEY))
-        carried = layout.read_carried(await self._own.read_constant(layout.CARRIED_KEY))
-        return Copy(bootstrap.lineage, 0, bootstrap.trimmed, carried)
-
-    async def _be_promoted(self, through: Gateway, admission: Admission) -> None:
-        async def promote() -> None:
-            await self._own.status()  # etcd would promote a learner that has yet to start
-            peers = await through.peers()
-            if not any(peer.id == admission.peer_id and not peer.learner for peer in peers):
-                await through.promote(admission.peer_id)
-
-        await self._insist(promote)
+    async def _keep_noting(self) -> None:
+        """How far the log has come, so that the loss of every state folder at once is noticed."""
+        while True:
+            header = await self._insist(self._own.probe)
+            with contextlib.suppress(MemberError):
+                bootstrap = await self._own.bootstrap_of(header.cluster_id)
+                position = bootstrap.position_at(header.revision)
+                await self._at_disk.run(self._disk.note_reached, position)
+            await asyncio.sleep(NOTE_REACHED_EVERY_S)
 
     async def _until_useless(
         self, way_in: Invitation | Admission, settling: asyncio.Task[None]
     ) -> str:
         """Probes our etcd until one of the reasons to give it up holds, and returns that."""
         turns_behind = 0  # in a row, in which another member committed and ours did not
-        turns_apart = 0  # in a row, in which nobody committed although another member was running
+        turns_apart = 0  # in a row, in which nobody committed although a quorum was running
         while True:
-            # Thrice, because a write that went to a leader as it died is never answered.
-            for _ in range(3):
-                if committed := await self._briefly(self._own.probe):
-                    break
-            if settling.done():
-                self._say_waiting(None if committed else "a second ledger member")
-            if committed and await self._has_wrong_members():
-                return (
-                    "its cluster has a member that has been replaced, or a stray change of members"
-                )
-            if committed:
+            if await self._commits():
+                if settling.done():
+                    self._say_waiting(None)
+                peers = await self._briefly(self._own.peers)
+                if peers and not seats.are_in_order(peers, self._config.members):
+                    return "its cluster has other members than this node's file names"
                 turns_behind = turns_apart = 0
                 await asyncio.sleep(LOOK_S)
                 continue
-            own, theirs, nonces = await asyncio.gather(
-                self._briefly(self._own.status),
-                self._others_cluster(),
-                self._supervisor.endpoints.nonces(),
+            waiting = await self._waiting()
+            if len(waiting) >= QUORUM - 1:
+                return f"it cannot commit, as {' and '.join(waiting)} are waiting"
+            own, running, theirs = await asyncio.gather(
+                self._briefly(self._own.status), self._clusters_running(), self._others_cluster()
             )
+            if settling.done():
+                self._say_waiting(f"more ledger members, as the ledger needs {QUORUM}")
             turns_behind = turns_behind + 1 if theirs else 0
             if theirs and own and theirs != own.header.cluster_id:
                 return "the others have bootstrapped a new cluster"
             if turns_behind >= _CATCH_UP_TURNS:
                 return "it cannot keep up with the others"
-            if nonces and not theirs:
-                return f"it cannot commit, and {min(nonces)} is waiting"
-            # Two that are there could found a new cluster. Only two voters of one may yet agree.
-            running = set() if theirs else await self._clusters_running()
-            turns_apart = turns_apart + 1 if running else 0
+            # Three that are there could bootstrap. Only three voters of one cluster may yet agree.
+            is_futile = not theirs and 1 + len(waiting) + len(running) >= QUORUM
+            turns_apart = turns_apart + 1 if is_futile else 0
             is_learner = isinstance(way_in, Admission) and not settling.done()
-            may_agree = not is_learner and (not own or own.header.cluster_id in running)
+            fellows = running.count(own.header.cluster_id) if own else len(running)
+            may_agree = not is_learner and 1 + fellows >= QUORUM
             if turns_apart >= (_CATCH_UP_TURNS if may_agree else 1):
-                return "it cannot commit, although another member is running"
+                return "it cannot commit, although enough members are there for a new cluster"
+
+    async def _commits(self) -> bool:
+        """Thrice, because a write that went to a leader as it died is never answered."""
+        for _ in range(3):
+            if await self._briefly(self._own.probe):
+                return True
+            if len(await self._waiting()) >= QUORUM - 1:
+                break
+        return False
 
     async def _until_revoking(self) -> str:
         """Waits until a server or a member is revoked, and then for this member's turn."""
-        trust = self._network.trust
-        known = len(trust.revocations.core.serials)
-        while len(trust.revocations.core.serials) == known:
-            if trust.is_revoked:  # the others would go on dialling it, and counting its vote
+        known = len(self._trust.revocations.core.serials)
+        while len(self._trust.revocations.core.serials) == known:
+            if self._trust.is_revoked:  # the others would go on dialling it, and counting its vote
                 return "its own certificate has been revoked"
             await asyncio.sleep(LOOK_S)
         await asyncio.sleep(
@@ -235,28 +275,20 @@ class _Member:
         )
         return "a certificate has been revoked, whose holder may be connected to it"
 
-    async def _has_wrong_members(self) -> bool:
-        """Then we give our etcd up, and the ledger is bootstrapped anew.
+    async def _waiting(self) -> list[str]:
+        return list(await self._endpoints.nonces(list(self._others)))
 
-        A stranger may only be asleep, so striking it off could leave one member to commit alone.
-        """
-        if not (peers := await self._briefly(self._own.peers)):
-            return False
-        return (
-            bool(self._supervisor.strangers(peers)) or sum(not peer.learner for peer in peers) < 2
-        )
-
-    async def _clusters_running(self) -> set[int]:
-        """Those in which another member runs an etcd, whether or not that commits."""
+    async def _clusters_running(self) -> list[int]:
+        """The cluster of each other member that runs an etcd, whether or not that commits."""
         statuses = await asyncio.gather(
-            *(self._briefly(other.status) for other in self._supervisor.others)
+            *(self._briefly(other.status) for other in self._others.values())
         )
-        return {status.header.cluster_id for status in statuses if status}
+        return [status.header.cluster_id for status in statuses if status]
 
     async def _others_cluster(self) -> int | None:
         """The cluster in which another member commits, if any does."""
         headers = await asyncio.gather(
-            *(self._briefly(other.probe) for other in self._supervisor.others)
+            *(self._briefly(other.probe) for other in self._others.values())
         )
         return next((header.cluster_id for header in headers if header), None)
 
@@ -272,14 +304,11 @@ class _Member:
         """Tries for a third of our patience. None means that it did not succeed."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(self._patience_s / 3):
-                while True:
-                    with contextlib.suppress(MemberError):
-                        return await call()
-                    await asyncio.sleep(MEMBER_RETRY_S)
+                return await self._insist(call)
         return None
 
     def _say_waiting(self, on: str | None) -> None:
-        if on and (obstacle := self._network.trust.certificate_obstacle):
+        if on and (obstacle := self._trust.certificate_obstacle):
             on = obstacle
         if on == self._waiting_on:
             return

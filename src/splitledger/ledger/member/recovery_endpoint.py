@@ -1,9 +1,9 @@
 """How members that have no etcd running talk to each other.
 
 A waiting member keeps a *recovery endpoint* on the port that its etcd would use for peers, so an
-answer from it shows that no etcd is running there. Each wait has a random *nonce*. The same nonce
-in two answers shows that none ran in between, and an invitation is good only for the nonce it
-names.
+answer from it shows that no etcd is running there. Each wait has a random *nonce*. An invitation
+is good only for the nonce that it names, so whoever accepts has run no etcd since it showed its
+disk. A member answers only those of its own generation.
 """
 
 import asyncio
@@ -13,7 +13,8 @@ import io
 import secrets
 import socket
 import ssl
-from collections.abc import AsyncIterator, Sized
+from collections.abc import AsyncIterator, Mapping, Sized
+from dataclasses import dataclass
 from typing import TypeVar
 
 import aiohttp
@@ -21,14 +22,12 @@ import msgspec
 from aiohttp import web
 
 from splitledger.concurrency import now_s
-from splitledger.config.node import role_of, split_address
+from splitledger.config.node import Member, role_of, split_address
 from splitledger.config.timing import LOG_TRANSFER_S, MEMBER_ANSWER_S
 from splitledger.errors import BadInputError
 from splitledger.identity.credentials import peer_certificate
 from splitledger.ledger.layout import Bootstrap
-from splitledger.ledger.member.rules import Copy
-from splitledger.ledger.member.whereabouts import Whereabouts
-from splitledger.protocol.entries import Move
+from splitledger.ledger.member.rules import QUORUM, Found
 
 Reply = TypeVar("Reply")
 
@@ -36,45 +35,40 @@ _BAD_ADDRESS = (errno.EADDRINUSE, errno.EADDRNOTAVAIL, errno.EACCES)
 
 
 class Invitation(msgspec.Struct, frozen=True):
-    """One waiting member asks another to bootstrap a cluster with it, from this copy of the log."""
+    """One waiting member asks others to bootstrap a cluster with it, from this copy of the log."""
 
     nonces: dict[str, str]  # by member
+    token: str  # from which etcd derives the IDs of the cluster and its seats
     bootstrap: Bootstrap
     carried: list[bytes]
-    moves: dict[str, Move] = {}  # so that all look for each other in the same places
 
 
 class RecoveryEndpoint:
-    """This member's own, for one wait. `copies` are what its disk holds of the log.
+    """This member's own, for one wait.
 
-    It accepts no log that ends before the position `reached`. For `wary_s` it takes no part in
-    bootstrapping a cluster of two: see `may_bootstrap_with`.
+    For `wary_s` it bootstraps only with all the other members: see `may_bootstrap_with`.
     """
 
-    def __init__(self, name: str, copies: list[Copy], reached: int, wary_s: float) -> None:
+    def __init__(self, name: str, generation: int, wary_s: float) -> None:
         self.nonce = secrets.token_hex(8)
-        self.copies = copies
+        self.found: Found | None = None  # until it has read its disk, and may take part
         self.invitation: asyncio.Future[Invitation] = asyncio.get_running_loop().create_future()
         self._name = name
-        self._reached = reached
+        self._generation = generation
         self._wary_until_s = now_s() + wary_s
 
     def may_bootstrap_with(self, members: Sized) -> bool:
-        """Not with only one other member, if our last etcd has just failed to start.
+        """Not in a cluster that would need us, if our last etcd has just failed to start.
 
-        A cluster of two needs both. We would draw the other two into such failing clusters by
-        turns, and they would never be free to bootstrap one with each other.
+        We would draw the other three into such failing clusters by turns, and they would never be
+        free to bootstrap one with each other.
         """
-        return len(members) > 2 or now_s() >= self._wary_until_s
+        return len(members) > QUORUM or now_s() >= self._wary_until_s
 
     def accept(self, invitation: Invitation) -> bool:
         """One invitation at most: accepting it ends the wait."""
-        if self.invitation.done() or invitation.nonces.get(self._name) != self.nonce:
-            return False
-        if (
-            not self.may_bootstrap_with(invitation.nonces)
-            or invitation.bootstrap.position < self._reached
-        ):
+        is_for_us = invitation.nonces.get(self._name) == self.nonce
+        if self.invitation.done() or not (is_for_us and self.may_bootstrap_with(invitation.nonces)):
             return False
         self.invitation.set_result(invitation)
         return True
@@ -82,7 +76,7 @@ class RecoveryEndpoint:
     @contextlib.asynccontextmanager
     async def open(self, address: str, tls: ssl.SSLContext) -> AsyncIterator[None]:
         application = web.Application(client_max_size=1 << 30)
-        application.router.add_post("/supervisor/{question}", self._answer)
+        application.router.add_post(f"/supervisor/{self._generation}/{{question}}", self._answer)
         runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.2)
         await runner.setup()
         try:
@@ -112,8 +106,8 @@ class RecoveryEndpoint:
         match request.match_info["question"]:
             case "nonce":
                 reply = self.nonce
-            case "copies" if msgspec.msgpack.decode(body) == self.nonce:
-                reply = self.copies
+            case "disk" if self.found and msgspec.msgpack.decode(body) == self.nonce:
+                reply = self.found
             case "invitation":
                 reply = self.accept(msgspec.msgpack.decode(body, type=Invitation))
             case _:
@@ -121,24 +115,22 @@ class RecoveryEndpoint:
         return web.Response(body=msgspec.msgpack.encode(reply))
 
 
+@dataclass
 class RecoveryEndpoints:
-    """The other members' recovery endpoints. One that is closed or out of reach answers None."""
+    """The members' recovery endpoints. One that is closed or out of reach answers None."""
 
-    def __init__(self, whereabouts: Whereabouts, session: aiohttp.ClientSession) -> None:
-        self._session = session
-        self._whereabouts = whereabouts
+    _members: Mapping[str, Member]
+    _generation: int
+    _session: aiohttp.ClientSession
 
-    async def nonces(self) -> dict[str, str]:
-        """Of the members that are waiting."""
-        others = self._whereabouts.others
-        nonces = await asyncio.gather(*map(self.nonce, others))
-        return {name: nonce for name, nonce in zip(others, nonces, strict=True) if nonce}
+    async def nonces(self, members: list[str]) -> dict[str, str]:
+        """Of those among `members` that are waiting."""
+        asking = (self._ask(member, "nonce", None, str, MEMBER_ANSWER_S) for member in members)
+        nonces = await asyncio.gather(*asking)
+        return {name: nonce for name, nonce in zip(members, nonces, strict=True) if nonce}
 
-    async def nonce(self, member: str) -> str | None:
-        return await self._ask(member, "nonce", None, str, MEMBER_ANSWER_S)
-
-    async def copies(self, member: str, nonce: str) -> list[Copy] | None:
-        return await self._ask(member, "copies", nonce, list[Copy], LOG_TRANSFER_S)
+    async def disk(self, member: str, nonce: str) -> Found | None:
+        return await self._ask(member, "disk", nonce, Found, LOG_TRANSFER_S)
 
     async def invite(self, member: str, invitation: Invitation) -> bool | None:
         return await self._ask(member, "invitation", invitation, bool, LOG_TRANSFER_S)
@@ -146,7 +138,7 @@ class RecoveryEndpoints:
     async def _ask(
         self, member: str, question: str, body: object, kind: type[Reply], within_s: float
     ) -> Reply | None:
-        url = f"https://{self._whereabouts.others[member].peer}/supervisor/{question}"
+        url = f"https://{self._members[member].peer}/supervisor/{self._generation}/{question}"
         data = aiohttp.BytesIOPayload(io.BytesIO(msgspec.msgpack.encode(body)))
         timeout = aiohttp.ClientTimeout(
             total=within_s, sock_read=max(within_s / 5, MEMBER_ANSWER_S)

@@ -76,8 +76,6 @@ class Aggregator:
 
     async def run(self) -> None:
         self._elected_s = now_s()
-        # A `Round` only counts its steps, so one made from a dropped `Seal` would pass for true.
-        await self._log.until_replicated(self._log.found)
         while True:
             self._built_on = self._proposed = self._state.newest
             await race(self._lead(), self._log.until(self._is_overtaken))

@@ -50,8 +50,6 @@ class Snapshots:
 
     async def _file(self, number: int, snapshot: Snapshot) -> None:
         assert snapshot.version is not None
-        # A `Part` names no round, so it must be true of every log in which it could land.
-        await self._log.until_replicated(self._log.state.position)
         trunk = await self._versions.state_at(snapshot.version)
         await self._replicas.keep_for_good(
             Blob("state", str(snapshot.version), digest(trunk)), trunk

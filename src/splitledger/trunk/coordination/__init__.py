@@ -1,7 +1,6 @@
 """The coordinator, and every server's link to it. `protocol/duties.py` says what it is for.
 
-It decides no step. With none, or with two, steps are only slower. Safety rests on it in one way: it
-adds up the servers' reports to say how much of the log is replicated (`Coordinator._note_durable`).
+It decides no step. With none, or with two, steps are only slower.
 
 coordinator.py  its end of the links: heartbeats, credits and group commits
 attachment.py   a server's end of its link

@@ -15,7 +15,7 @@ from dataclasses import dataclass
 
 from splitledger.concurrency import Signal, now_s, race
 from splitledger.config.timing import GRACE_S, HEARTBEAT_S, timing
-from splitledger.protocol.duties import syncs_at_once
+from splitledger.errors import FatalError
 from splitledger.protocol.entries import Save, Seal
 from splitledger.protocol.messages import Attach, Credits, Health, Heartbeat, Report, Request
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError
@@ -44,7 +44,7 @@ class Attachment:
         self._requests: dict[int, Request] = {}
         self._answers: dict[int, asyncio.Future[str]] = {}  # by ticket: where the step may start
         self._entries: dict[Save | Seal, None] = {}
-        self._to_read = 0, 0.0  # a position that a heartbeat called replicated, and when
+        self._to_read: tuple[Heartbeat, float] | None = None  # one that was ahead of us, and when
         self._offered = 0
         self._has_news = False
         self._news = Signal()
@@ -62,8 +62,8 @@ class Attachment:
     @property
     def is_in_touch(self) -> bool:
         """With the ledger and a coordinator. It outlasts an election, so that hospitals stay."""
-        position, since_s = self._to_read
-        lags = self._archive.state.position < position and now_s() - since_s > GRACE_S
+        is_behind = self._to_read and self._archive.state.position < self._to_read[0].position
+        lags = self._to_read and is_behind and now_s() - self._to_read[1] > GRACE_S
         return self._reader.ready and not lags and now_s() < self._in_touch_until_s
 
     @property
@@ -100,9 +100,10 @@ class Attachment:
     async def answer(self, channel: Channel, attach: Attach) -> None:
         async def listen() -> None:
             while isinstance(message := await channel.receive_any(), Heartbeat | Credits):
-                self._require_in_the_run(channel.peer)
                 self.take(channel.peer, message)
 
+        if attach.generation != self._archive.generation.number:
+            raise DeclinedError("not-ready")
         await race(self.report_to(channel.peer, attach.term, channel.post), listen())
         raise LinkError(f"{channel.peer} does not keep to the protocol")
 
@@ -115,7 +116,6 @@ class Attachment:
         self._term, self._link = term, (link := object())
         try:
             while self._link is link:
-                self._require_in_the_run(coordinator)
                 post(self._report())
                 await self._news.until(lambda: self._has_news, HEARTBEAT_S)
             raise DeclinedError("fenced")
@@ -125,27 +125,33 @@ class Attachment:
                 if coordinator == self._peers.name:  # and its successor has not dialled it yet
                     self._lose_touch_soon()
 
-    def _require_in_the_run(self, coordinator: str) -> None:
-        if coordinator in self._archive.state.retired:  # its log may be another
-            raise DeclinedError("fenced")
-
     def take(self, coordinator: str, message: Heartbeat | Credits) -> None:
         if isinstance(message, Credits):
             for ticket, server in message.servers.items():
                 if (answer := self._answers.get(ticket)) and not answer.done():
                     answer.set_result(server)
             return
-        name, archive = self._peers.name, self._archive
-        archive.note_replicated(coordinator, *message.replicated)
-        if name not in message.servers:  # its reports are late, or lost, or of another log
+        self._compare_logs(coordinator, message)
+        if self._peers.name not in message.servers:  # its reports are late, or lost
             self._lose_touch_soon()
         else:
             self._in_touch_until_s = now_s() + timing().out_of_touch_s
             self._led_s = now_s() if message.is_fit else -math.inf
-            if archive.state.position >= self._to_read[0]:
-                self._to_read = message.replicated[0], now_s()
             self._peers.note(coordinator, message)
-            archive.syncs_at_once = syncs_at_once(name, self._peers.line)
+
+    def _compare_logs(self, coordinator: str, heartbeat: Heartbeat) -> None:
+        """Two logs can differ only beyond the fault model. This is where that is noticed."""
+        archive = self._archive
+        due, _ = self._to_read = self._to_read or (heartbeat, now_s())
+        if archive.state.position < due.position:
+            return
+        if archive.chain_hash_at(due.position) != due.chain_hash:
+            raise FatalError(
+                f"{coordinator} and this server have read different logs by position "
+                f"{due.position}, so the ledger has lost more disks than it can survive. Keep this "
+                'server\'s state folder, and see "Recover the ledger" in the runbook.'
+            )
+        self._to_read = None if due is heartbeat else (heartbeat, now_s())
 
     def _lose_touch_soon(self) -> None:
         """Silence may be an election, but now the fault seems to be here."""
@@ -155,8 +161,7 @@ class Attachment:
     def _report(self) -> Report:
         archive, ready = self._archive, self._reader.ready
         entries, self._entries, self._has_news = list(self._entries), {}, False
-        is_vouched_for = archive.replicated >= archive.found  # or it may serve a dropped version
-        waiting, running, self._offered = [], [], self._credits() if ready and is_vouched_for else 0
+        waiting, running, self._offered = [], [], self._credits() if ready else 0
         for ticket, request in self._requests.items():
             if not (answer := self._answers[ticket]).done():
                 waiting.append(request)
@@ -164,7 +169,6 @@ class Attachment:
                 running.append(request)
         return Report(
             Health(archive.durable, ready),
-            archive.chain_hash_at(archive.durable),
             credits=self._offered,
             waiting=waiting,
             running=running,

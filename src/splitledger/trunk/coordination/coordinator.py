@@ -4,7 +4,7 @@ It dials every server, hears their reports, and makes three things of them:
 
 - **credits,** by `protocol/scheduler.py`;
 - **group commits,** because every write to the ledger wakes every server;
-- **heartbeats,** which say who is live, and how much of the log is *replicated*: on two disks.
+- **heartbeats,** which say who is live, and how much of the log each has.
 
 It keeps nothing that the servers' next reports would not tell a successor.
 """
@@ -31,9 +31,8 @@ from splitledger.protocol.ports import LinkError, Network
 from splitledger.protocol.scheduler import Scheduler
 from splitledger.trunk.coordination.attachment import Attachment
 from splitledger.trunk.coordination.attendance import Attendance
-from splitledger.trunk.log.archive import Agreement, Archive, DifferentLogsError
+from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.reader import LogReader
-from splitledger.trunk.membership.peers import stop_if_retired
 
 log = logging.getLogger(__name__)
 
@@ -56,12 +55,9 @@ class Coordinator:
         self._scheduler = Scheduler(state.in_flight, state.staleness_steps)
         self._posts: dict[str, Callable[[Heartbeat | Credits], None]] = {}
         self._heard: dict[str, Report] = {}  # the last from each live server
-        self._on_disk: dict[str, Agreement] = {}  # how much of this log each of them has
-        self._differing: set[str] = set()  # those that have been seen with another log
         self._silences: collections.Counter[str] = collections.Counter()  # in looks
         self._committing_since_s = math.inf
         self._entries: dict[Save | Seal, None] = {}
-        self._replicated = 0
         self._reports = 0  # how many have come
         self._reported = Signal()
 
@@ -105,41 +101,21 @@ class Coordinator:
         while server not in self._state.retired:
             try:
                 async with self._network.dial(server) as channel:
-                    await channel.send(Attach(self._term))
+                    await channel.send(Attach(self._term, self._archive.generation.number))
                     self._posts[server] = channel.post
                     while True:
                         self._hear(server, await channel.receive(Report))
             except LinkError as error:
-                stop_if_retired(error)
                 self._posts.pop(server, None)
                 self._lose(server, str(error))
             await asyncio.sleep(HEARTBEAT_S)
 
     def _hear(self, server: str, report: Report) -> None:
-        """A server with another log is not live, and stops at a heartbeat that shows it so."""
-        try:
-            self._take(server, report)
-        except DifferentLogsError as error:
-            if error.server not in self._differing:
-                log.warning("%s", error)
-            self._differing.add(error.server)
-            others = set(self._state.roster.at("serving", "draining")) - {self._name}
-            if others <= self._differing and self._replicated < self._archive.found:
-                raise  # nobody is left who could vouch for this one
-            self._lose(error.server, "it has read another log")
-
-    def _take(self, server: str, report: Report) -> None:
-        if server in self._state.retired:  # its log may be another
+        if server in self._state.retired:
             raise LinkError("it has left the run")
-        if server not in self._heard or report.health.durable < self._on_disk[server].position:
-            self._on_disk[server] = Agreement(self._archive)
-        if report.health.durable > self._replicated or server not in self._heard:
-            self._on_disk[server].hear(server, report.health.durable, report.chain_hash)
         if server not in self._heard and server != self._name:
             log.info("%s is live", server)
         self._heard[server], self._silences[server] = report, 0
-        if report.health.durable > self._replicated:
-            self._note_durable()
         self._scheduler.note(server, report, now_s())
         self._attendance.seen(report.hospitals)
         own = (each for each in report.entries if isinstance(each, Seal) or each.server == server)
@@ -153,9 +129,8 @@ class Coordinator:
         self._scheduler.forget(server)
 
     def _post(self, server: str, message: Heartbeat | Credits) -> None:
-        """A retired server is not to think itself in touch."""
         try:
-            if server not in self._state.retired and (post := self._posts.get(server)):
+            if post := self._posts.get(server):
                 post(message)
         except LinkError as error:  # which has ended that link, so that it is made anew
             self._lose(server, str(error))
@@ -207,44 +182,22 @@ class Coordinator:
                     self._lose(server, f"it has not reported for {timing().failover_s} s")
 
     async def _beat(self) -> None:
-        """To all now and then, and at once to a server that has news for a hospital."""
         counting = self._state.roster.at("serving", "draining")
         await self._reported.until(lambda: self._heard.keys() >= set(counting), HEARTBEAT_S / 2)
-        news_at, replicated, all_at_s = self._archive.news_at, 0, now_s()
         while True:
-            if now_s() >= all_at_s:
-                due, all_at_s = list(self._posts), now_s() + HEARTBEAT_S
-            else:
-                due = [
-                    server
-                    for server, report in self._heard.items()
-                    if any(news_at.get(hospital, 0) > replicated for hospital in report.hospitals)
-                ]
             heartbeat = self._heartbeat()
-            for server in due:
+            for server in list(self._posts):
                 self._post(server, heartbeat)
-            replicated = heartbeat.replicated[0]
-            await self._until_replicated_past(replicated, all_at_s - now_s())
-
-    async def _until_replicated_past(self, position: int, within_s: float) -> None:
-        await self._reported.until(lambda: self._replicated > position, within_s)
+            await asyncio.sleep(HEARTBEAT_S)
 
     def _heartbeat(self) -> Heartbeat:
-        state, heard, replicated = self._state, self._heard, self._replicated
+        state, heard = self._state, self._heard
         commits = now_s() - self._committing_since_s < timing().failover_s
         live = filter(heard.__contains__, state.roster.places if self.hears_others else ())
         return Heartbeat(
             is_fit=self._reader.ready and commits and self._closes_rounds(),
             servers={name: heard[name].health for name in live},
-            replicated=(replicated, self._archive.chain_hash_at(replicated)),
+            position=state.position,
+            chain_hash=state.chain_hash,
             addresses=state.roster.addresses,
-            members=tuple(move.client for move in state.moves.values()),
         )
-
-    def _note_durable(self) -> None:
-        """The log is replicated as far as two servers have it, or one if the run has no other."""
-        durable = dict.fromkeys(self._state.roster.at("serving", "draining"), 0)
-        for server in filter(self._heard.__contains__, durable):
-            self._on_disk[server].check()
-            durable[server] = self._on_disk[server].position
-        self._replicated = max(self._replicated, min(sorted(durable.values())[-2:], default=0))

@@ -6,6 +6,7 @@ cut off unseats nobody.
 """
 
 import asyncio
+import contextlib
 import logging
 from dataclasses import dataclass
 
@@ -17,7 +18,7 @@ from splitledger.protocol.ports import LinkError, Network
 from splitledger.protocol.state import State
 from splitledger.trunk.coordination.attachment import Attachment
 from splitledger.trunk.log.reader import LogReader
-from splitledger.trunk.membership.peers import Peers, stop_if_retired
+from splitledger.trunk.membership.peers import Peers
 
 log = logging.getLogger(__name__)
 
@@ -58,15 +59,12 @@ class Election:
         """Most of those that answer, or that answer soon after the first."""
         self._network.learn(self._state.roster.addresses)  # no heartbeat may have told them yet
         others, answers = self._peers.ring(self._peers.name)[1:], list[bool]()
-        errors: list[LinkError] = []
 
         async def ask(server: str) -> None:
-            try:
+            with contextlib.suppress(LinkError):
                 async with self._network.dial(server) as channel:
                     await channel.send(PreVote())
                     answers.append((await channel.receive(PreVoted)).agrees)
-            except LinkError as error:
-                errors.append(error)
 
         asking = {asyncio.create_task(ask(server)) for server in others}
         try:
@@ -76,6 +74,4 @@ class Election:
                 await asyncio.wait(asking, timeout=RETRY_S)
         finally:
             await stop(*asking)
-        for error in errors:
-            stop_if_retired(error)
         return not others or 2 * sum(answers) > len(answers)

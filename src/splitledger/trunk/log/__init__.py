@@ -1,7 +1,6 @@
 """The log, at one server.
 
-reader.py           reads it from the ledger, and proposes entries
-archive.py          feeds it to `protocol/state.py`, which decides, and keeps it on disk
-feeds.py            tells a hospital what was decided
-high_water_mark.py  tells a ledger member how far it had come
+reader.py   reads it from the ledger, and proposes entries
+archive.py  feeds it to `protocol/state.py`, which decides, and keeps it on disk
+feeds.py    tells a hospital what was decided
 """

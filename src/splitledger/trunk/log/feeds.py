@@ -2,7 +2,10 @@
 
 A hospital's *feed* is the facts that concern it, numbered. It asks for those after the last that it
 has, and the answer is held back until there is one. This is the only way in which it learns the
-outcome of a step: in log order, and only once that is replicated.
+outcome of a step: in log order.
+
+A server tells only what is on its own disk. So the servers' logs alone account for all that any
+hospital has heard, which is what `verify` checks and `recover` keeps.
 """
 
 from collections.abc import Awaitable, Callable
@@ -33,7 +36,7 @@ class Feeds:
         await archive.until(lambda: lengths[hospital] > follow.heard, held_s)
         await self._require_same_log(hospital, follow)
         if items := archive.feed(hospital, follow.heard, _NEWS_ITEMS):
-            await self.until_replicated(items[-1].position)
+            await self._until_written(items[-1].position)
         return News(
             items=items,
             more=lengths[hospital] > follow.heard + len(items),
@@ -46,11 +49,11 @@ class Feeds:
         if not self._reader.ready:
             raise DeclinedError("not-ready")
         told = Snapshots(state.terms, [each.as_told_to(hospital) for each in state.snapshots])
-        await self.until_replicated(state.position)
+        await self._until_written(state.position)
         return told
 
-    async def until_replicated(self, position: int) -> None:
-        while not await self._archive.until_replicated(position, KEEPALIVE_S):
+    async def _until_written(self, position: int) -> None:
+        while not await self._archive.until_durable(position, KEEPALIVE_S):
             if not self._is_in_touch():
                 raise DeclinedError("not-ready")
 

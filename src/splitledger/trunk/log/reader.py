@@ -5,11 +5,15 @@ server is therefore *ready* only once it has read back an entry of its own, and 
 quiet it writes empty entries to learn that the ledger is still there.
 
 The ledger keeps only the end of the log. A server that is further behind copies from the others.
+
+If the ledger has lost entries, or its generation is ending, the server stops reading and proposing.
+It stays up, because `splitledger recover` needs its log.
 """
 
 import asyncio
 import contextlib
 import functools
+import logging
 import math
 from dataclasses import dataclass
 
@@ -24,11 +28,14 @@ from splitledger.config.timing import (
 )
 from splitledger.errors import DrainedError, FatalError
 from splitledger.protocol.entries import NO_OP, Begin, Entry, encode
+from splitledger.protocol.generations import AWAITED_RECOVERY, FIRST_GENERATION, Generation
 from splitledger.protocol.messages import FetchLog, Log
 from splitledger.protocol.points import Point, reach
 from splitledger.protocol.ports import (
     Channel,
+    DeclinedError,
     Ledger,
+    LedgerBehindError,
     LedgerUnavailableError,
     LinkError,
     Network,
@@ -36,12 +43,17 @@ from splitledger.protocol.ports import (
 )
 from splitledger.protocol.steps import next_chain_hash
 from splitledger.trunk.log.archive import Archive
-from splitledger.trunk.membership.peers import Peers, stop_if_retired
+from splitledger.trunk.membership.peers import Peers
+
+log = logging.getLogger(__name__)
 
 MAX_UNWRITTEN = 5000  # entries held in memory for a slow disk
 TRIM_ENTRIES = 1000  # the ledger keeps this many that are archived, for servers just behind
 _PAGE_ENTRIES = 500
 _PAGE_BYTES = 1 << 19
+_RECOVER = "use `splitledger recover`"
+_IF_SPOILT = f"(if its members all vote and this lasts, {_RECOVER})"
+_RETIRED = "This server has been retired from the run."
 
 
 @dataclass
@@ -52,22 +64,35 @@ class LogReader:
     _ledger: Ledger
     _network: Network
     _waits: Waits
+    _generation: Generation = FIRST_GENERATION  # the ledger's
 
     def __post_init__(self) -> None:
         self._state = self._archive.state
         self._heard_s = -math.inf  # from the ledger
         self._caught_up = False
-        self._copy_through = 0  # what the ledger has left to be copied from other servers
+        self._halted: asyncio.Future[str] = asyncio.get_running_loop().create_future()  # and why
+        if self._generation.is_ending or self._generation != self._archive.generation:
+            self._halt("an earlier `recover` has not finished")
 
     async def run(self) -> None:
-        self._ledger.learn(move.client for move in self._state.moves.values())
-        await race(self._follow(), self._stay_in_touch())
+        async def until_halted() -> None:
+            await asyncio.shield(self._halted)
+
+        if not self._halted.done():
+            await race(self._follow(), self._stay_in_touch(), until_halted())
+        with self._waits.on(f"{AWAITED_RECOVERY}, because {self._halted.result()}"):
+            await asyncio.Event().wait()
+
+    def _halt(self, why: str) -> None:
+        if not self._halted.done():
+            self._halted.set_result(why)
 
     @property
     def ready(self) -> bool:
         """Caught up since it started, hearing from the ledger, and getting it onto its disk."""
         return (
             self._caught_up
+            and not self._halted.done()
             and self._state.roster.counts(self._peers.name)
             and now_s() - self._heard_s < timing().out_of_touch_s
             and self._archive.disk_stall_s < timing().silence_s
@@ -87,17 +112,14 @@ class LogReader:
     async def append(self, entry: Entry | None) -> int | None:
         """The entry's position, if the ledger has said."""
         known = self._state.position
-        try:
-            position = await self._ledger.append(encode(entry) if entry else NO_OP)
-        except LedgerUnavailableError:
-            await asyncio.sleep(RETRY_S)
-            return None
-        if position <= known:
-            raise FatalError(
-                f"The ledger is at position {position}, but this server has read {known} entries. "
-                "More of its disks were lost than it can survive: start a new run from a snapshot."
-            )
-        return position
+        if not self._halted.done():
+            with contextlib.suppress(LedgerUnavailableError):
+                position = await self._ledger.append(encode(entry) if entry else NO_OP)
+                if position > known:
+                    return position
+                self._halt(str(LedgerBehindError(position, known)))
+        await asyncio.sleep(RETRY_S)
+        return None
 
     async def read_to_the_end(self) -> bool:
         """Returns whether this server has now read all that the log held when this was called."""
@@ -125,26 +147,23 @@ class LogReader:
             if (size_bytes := size_bytes + len(entry)) >= _PAGE_BYTES:
                 break
         chain_hash = self._archive.chain_hash_at(request.after + len(entries)) if entries else b""
-        await channel.send(Log(entries, chain_hash))
+        await channel.send(Log(entries, chain_hash, self._archive.generation.number))
 
     async def _follow(self) -> None:
-        await self._until_named()
-        while True:
+        problem = ""
+        while not self._halted.done():
             try:
                 async for entries in self._ledger.follow(self._state.position):
-                    self._heard_s = now_s()
+                    self._heard_s, problem = now_s(), ""
                     await self._take(entries)
-            except LedgerUnavailableError:
+            except LedgerUnavailableError as error:
+                if not problem:
+                    log.info("cannot follow the ledger: %s", problem := str(error))
                 await asyncio.sleep(RETRY_SOON_S)
             except TrimmedError as trimmed:
                 await self._copy_from_peers(trimmed.through)
-
-    async def _until_named(self) -> None:
-        """No bootstrap asks a server that nobody knows of, so it must not read ahead of others."""
-        with self._waits.on("the other trunk servers to have it in their log (`add-server`)"):
-            while self._peers.name not in self._state.roster.places:
-                await self._copy_from_peers(self._peers.kept_in_reach())
-                await asyncio.sleep(RETRY_S)
+            except LedgerBehindError as error:
+                self._halt(str(error))
 
     async def _take(self, entries: list[bytes]) -> None:
         archive, state = self._archive, self._state
@@ -154,50 +173,41 @@ class LogReader:
         if state.roster.stage_of(self._peers.name) == "drained":
             raise DrainedError("This server has been retired from the run, as it is drained.")
         if self._peers.name in state.retired:
-            raise FatalError("This server has been retired from the run.")
+            raise FatalError(_RETIRED)
         await archive.until_durable(state.position - MAX_UNWRITTEN + 1)
 
-    def stop_copying(self) -> None:
-        """Until the ledger says again what it has trimmed: a new one may have trimmed less."""
-        self._copy_through = 0
-
     async def _copy_from_peers(self, through: int) -> None:
-        self._copy_through = through
-        with self._waits.on("another trunk server to copy the log from"):
-            while self._state.position < self._copy_through:
+        with self._waits.on(
+            f"another trunk server to copy the log from (if none has it, {_RECOVER})"
+        ):
+            while self._state.position < through:
                 for peer in self._peers.others():
                     try:
-                        while await self._copy_page(peer):
+                        while self._state.position < through and await self._copy_page(peer):
                             pass
                     except LinkError as error:
-                        stop_if_retired(error)
+                        if isinstance(error, DeclinedError) and error.reason == "forbidden":
+                            raise FatalError(_RETIRED) from None  # as it cannot read for itself
                 await asyncio.sleep(RETRY_S)
 
     async def _copy_page(self, peer: str) -> bool:
-        retired = self._ledger.retired  # one of them may hold entries that the ledger has dropped
-        if self._state.position >= self._copy_through or retired is None or peer in retired:
-            return False
         async with self._network.dial(peer) as channel:
             await channel.send(FetchLog(self._state.position))
             page = await channel.receive(Log)
-        if (
-            functools.reduce(next_chain_hash, page.entries, self._state.chain_hash)
-            != page.chain_hash
-        ):
+        chain_hash = functools.reduce(next_chain_hash, page.entries, self._state.chain_hash)
+        if (page.generation, page.chain_hash) != (self._generation.number, chain_hash):
             return False
-        # Later entries must come from the ledger, where a fence can stop them.
-        await self._take(page.entries[: max(0, self._copy_through - self._state.position)])
+        await self._take(page.entries)
         return True
 
     async def _stay_in_touch(self) -> None:
-        with self._waits.on("the ledger, to catch up with it"):
+        with self._waits.on(f"the ledger, to catch up with it {_IF_SPOILT}"):
             while not (await self.propose(None if self._state.terms else self._terms)):
-                self._ledger.learn(self._peers.moved_members)
+                pass
         self._caught_up = True
         while True:
             await asyncio.sleep(QUIET_LOG_S / 3)
-            self._ledger.learn(move.client for move in self._state.moves.values())
-            with self._waits.on("the ledger"):
+            with self._waits.on(f"the ledger {_IF_SPOILT}"):
                 while now_s() - self._heard_s >= QUIET_LOG_S:
                     await self.propose(None)
 

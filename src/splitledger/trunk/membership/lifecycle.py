@@ -46,7 +46,6 @@ class Lifecycle:
         await self._archive.until(lambda: self._roster.places[self._name].since != since)
 
     async def _enlist(self, since: int) -> None:
-        await self._until_logged(since)
         while True:
             await self._reader.propose(Enlist(self._name))
 
@@ -76,8 +75,9 @@ class Lifecycle:
             await hand_over(save)
 
     async def _until_logged(self, position: int) -> None:
+        """The ledger may have trimmed entries because this server had them."""
         with self._waits.on("the other trunk servers to have the log on disk"):
-            while min(self._archive.durable, self._peers.kept_by_others()) < position:
+            while self._peers.kept_by_others() < position:
                 await asyncio.sleep(RETRY_S)
 
     async def _until_quiet(self) -> None:

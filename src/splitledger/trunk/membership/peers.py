@@ -13,31 +13,18 @@ from collections.abc import Iterable
 
 from splitledger.concurrency import now_s
 from splitledger.config.timing import ABSENT_S, SUSPECT_S
-from splitledger.errors import FatalError
 from splitledger.protocol.duties import line_of
 from splitledger.protocol.messages import Health, Heartbeat
-from splitledger.protocol.ports import DeclinedError, LinkError, Network
+from splitledger.protocol.ports import Network
 from splitledger.protocol.roster import Roster
 
 log = logging.getLogger(__name__)
-
-
-def stop_if_retired(error: LinkError) -> None:
-    """Only a retired server is "forbidden" by the others, and its own log may never show it.
-
-    A bootstrap may have put its `Retire` in the place of an entry that it had already read.
-    """
-    if isinstance(error, DeclinedError) and error.reason == "forbidden":
-        raise FatalError("This server has been retired from the run.")
 
 
 class Peers:
     def __init__(self, name: str, roster: Roster, network: Network) -> None:
         self.name = name
         self.line: list[str] = []  # see `protocol/duties.py`
-        # What others have told, for a server that has lost its log and has an old node file.
-        self.added_servers: dict[str, str] = {}
-        self.moved_members: tuple[str, ...] = ()
         self._roster = roster
         self._network = network
         self._healths: dict[str, Health] = {}
@@ -45,16 +32,12 @@ class Peers:
         self._suspected_until_s: dict[str, float] = {}  # its own disk may be slow too
 
     def note(self, coordinator: str, heartbeat: Heartbeat) -> None:
-        self._healths, self.moved_members = heartbeat.servers, heartbeat.members
-        self.learn(heartbeat.addresses)
+        self._healths = heartbeat.servers
+        self._network.learn(heartbeat.addresses)  # for a server that has yet to read of them
         ready = [server for server, health in self._healths.items() if health.ready]
         self.line = line_of(coordinator, [name for name in ready if not self.is_draining(name)])
         missed = self._roster.places.keys() - self._healths.keys()
         self._missed_since_s = {name: self._missed_since_s.get(name, now_s()) for name in missed}
-
-    def learn(self, addresses: dict[str, str]) -> None:
-        self.added_servers |= addresses
-        self._network.learn(addresses)
 
     def ring(self, start: int | str) -> list[str]:
         """This server and the others that count, in order from a name or from a blob's number."""
@@ -107,14 +90,6 @@ class Peers:
         """How much of the log two other servers that stay have on disk; one, if it is the last."""
         others = (server for server in self.keepers(0) if server != self.name)
         return min(sorted(map(self._durable_on, others))[-2:], default=0)
-
-    def kept_in_reach(self) -> int:
-        """Likewise of those that are ready, for a server whose roster may be long out of date.
-
-        One that is not ready may be a newcomer too, which is waiting for this one.
-        """
-        healths = filter(None, map(self._healths.get, self.others()))
-        return min(sorted(each.durable for each in healths if each.ready)[-2:], default=0)
 
     def _durable_on(self, server: str) -> int:
         return self._healths[server].durable if server in self._healths else 0

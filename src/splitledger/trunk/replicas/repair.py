@@ -4,7 +4,8 @@ Nobody hands out replicas. The log says which blobs matter, the ring says which 
 hold each, and every server fetches what it finds itself short of. That one rule refills an empty
 disk, replaces a damaged file, and makes up for a server that is gone.
 
-A blob that the log can no longer need is deleted, but only once that much of the log is replicated.
+A blob that the log can no longer need is deleted, once that much of the log is on this disk. So a
+log that `splitledger recover` takes from the servers never needs a blob that they have deleted.
 """
 
 import asyncio
@@ -150,7 +151,7 @@ class Repair:
             unapplied = {saved.save.blob for saved in self._state.unapplied}
             held = (blob for blob in self._blobs.held() if blob not in self._logged)
             if garbage := [blob for blob in held if blob not in unapplied and self._is_over(blob)]:
-                await self._archive.until_replicated(self._state.position)
+                await self._archive.until_durable(self._state.position)
                 await self._blobs.drop(garbage)
 
     def _is_over(self, blob: Blob) -> bool:

@@ -1,0 +1,82 @@
+"""How a member gives its new etcd a seat in a running cluster, and gets rid of its old seat.
+
+etcd commits on a majority of the seats that vote. With four or five seats that is three, and with
+three it would be two. So every cluster begins with a seat for each of the four members, whether or
+not all are there, and a member gives a seat up only once it has a newer one that votes:
+
+1. It *parks* its old seat, by giving that an address at which nothing listens. etcd does not let
+   two seats have one address. A parked seat still counts towards the majority.
+2. It adds a learner at its own address, starts an etcd in that seat, and has it promoted.
+3. It removes the seats that it has parked.
+
+A request may land at any later time, also from a process that has died. Each names one seat, so a
+late one can park or remove only a seat that was already out of date.
+"""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from splitledger.config.job import MEMBERS
+from splitledger.config.node import Member
+from splitledger.ledger.gateway import Gateway, MemberError, Peer
+
+
+class Admission(NamedTuple):
+    """A running cluster has taken us in as a learner."""
+
+    seats: dict[str, str]  # the URL of each, by a name. Ours has our own name.
+    own: int
+    parked: list[int]  # our earlier seats
+
+
+def url_of(member: Member) -> str:
+    return f"https://{member.peer}"
+
+
+def _parking_url(name: str, seat: int) -> str:
+    """Its port says whose seat it was. It is an address, as etcd would try to look a name up."""
+    host = ".".join(str(byte) for byte in (seat % (1 << 24)).to_bytes(3))
+    return f"https://127.{host}:{1 + MEMBERS.index(name)}"
+
+
+def _holder(peer: Peer, members: Mapping[str, Member]) -> str | None:
+    for name, member in members.items():
+        if peer.urls in ([url_of(member)], [_parking_url(name, peer.id)]):
+            return name
+    return None
+
+
+def are_in_order(peers: list[Peer], members: Mapping[str, Member]) -> bool:
+    """Whether each member has a seat that votes, and nobody else has a seat."""
+    holders = [(_holder(peer, members), peer.learner) for peer in peers]
+    voters = {name for name, is_learner in holders if not is_learner}
+    return voters == set(members) and all(name for name, _ in holders)
+
+
+async def be_admitted(name: str, members: Mapping[str, Member], through: Gateway) -> Admission:
+    """The first two of the steps above, up to the start of the etcd."""
+    url, peers = url_of(members[name]), await through.peers()
+    if not are_in_order(peers, members):
+        raise MemberError("its cluster has other members than this node's file names")
+    for seat in [peer.id for peer in peers if peer.urls == [url]]:
+        peers = await through.readdress(seat, _parking_url(name, seat))
+    # A cluster has room for one learner. Once it is parked, its promotion leads to no removal.
+    for peer in peers:
+        if peer.learner and peer.urls == [_parking_url(name, peer.id)]:
+            await through.remove(peer.id)
+    own, peers = await through.add_learner(url)
+    seats = {name if peer.id == own else f"seat-{peer.id:x}": peer.urls[0] for peer in peers}
+    parked = [peer.id for peer in peers if peer.urls == [_parking_url(name, peer.id)]]
+    return Admission(seats, own, parked)
+
+
+async def be_promoted(name: str, admission: Admission, through: Gateway) -> None:
+    """The rest of those steps. It raises `MemberError` until the learner has caught up."""
+    if any(peer.id == admission.own and peer.learner for peer in await through.peers()):
+        await through.promote(admission.own)
+    voters = {peer.id: peer.urls for peer in await through.peers() if not peer.learner}
+    if voters.get(admission.own) != [admission.seats[name]]:
+        raise MemberError("its new seat does not vote yet, or has been parked by a successor")
+    for seat in admission.parked:
+        if seat in voters:
+            await through.remove(seat)

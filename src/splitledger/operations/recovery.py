@@ -1,0 +1,130 @@
+"""`splitledger recover`: a new ledger, which goes on from the longest log of the trunk servers.
+
+1. The operator declares that the ledger's generation is ending. Each server then stops reading the
+   ledger for good, and writes what it has read to its disk.
+2. When every server in the run has done so, none has acted on an entry beyond the longest of their
+   logs. The operator declares a new generation that begins there.
+3. The members hear of it from the servers, and bootstrap an empty cluster at that position. The
+   other servers copy what they lack from the one that has it.
+
+So it loses nothing that a server's disk holds, even if the old ledger comes back meanwhile. It may
+be cut short at any point and given again.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from splitledger.config.folder import OPERATOR, RunFolder
+from splitledger.config.timing import ORDER_PATIENCE_S, RETRY_S
+from splitledger.errors import BadInputError, FatalError
+from splitledger.identity.authorities import Authorities
+from splitledger.operations.operator import Operator
+from splitledger.protocol.generations import Generation
+from splitledger.protocol.messages import Revoked, Status
+from splitledger.storage.files import exclusive
+
+
+async def recover_ledger(
+    folder: RunFolder, without: list[str], start_s: float = 0
+) -> Status | None:
+    """Returns None if the ledger works. The servers are given `start_s` to answer at all."""
+    config = folder.node(OPERATOR)
+    if not folder.authorities.is_dir():
+        raise BadInputError(
+            f"{folder.root} has no authorities. Name the folder that `provision` was given."
+        )
+    with exclusive(folder.authorities), contextlib.closing(Operator(config)) as operator:
+        return await _Recovery(operator, Authorities(folder.authorities), without).run(start_s)
+
+
+@dataclass
+class _Recovery:
+    _operator: Operator
+    _authorities: Authorities
+    _without: list[str]
+
+    async def run(self, start_s: float) -> Status | None:
+        old = self._authorities.generation
+        statuses = await self._until_all(
+            lambda _: True,
+            start_s,
+            "did not answer, and may know of steps that no other server has. Start it. "
+            "If it is gone for good, name it with `--without`.",
+        )
+        if unknown := [
+            name for name in self._without if name not in self._operator.network.servers
+        ]:
+            raise BadInputError(f"The run has no trunk server {unknown[0]}. Check `--without`.")
+        if any(status.generation.number > old.number for status in statuses.values()):
+            raise FatalError(
+                "The servers know of a later recovery than this folder does: is it an old copy? "
+                "Put the file `generation` from a server's credentials in authorities/."
+            )
+        if all(status.ready and status.generation == old for status in statuses.values()):
+            return None
+        position = await self._end(replace(old, is_ending=True))
+        return await self._begin(Generation((*old.ends, position)))
+
+    async def _end(self, ending: Generation) -> int:
+        """Returns the length of the longest log."""
+        statuses = await self._until_all(
+            lambda status: status.generation == ending and status.durable == status.position,
+            ORDER_PATIENCE_S,
+            "has not stopped reading the old ledger. Nothing is trained until `recover` has "
+            "finished, so see to that server and give the command again.",
+            self._authorities.declare(ending),
+        )
+        longest = max(statuses, key=lambda server: statuses[server].position)
+        for server, status in statuses.items():
+            try:
+                while not await self._operator.inspect(
+                    longest, (status.durable, status.chain_hash)
+                ):
+                    statuses = await self._until_all(lambda _: True, 0, "did not answer.")
+            except FatalError:
+                raise FatalError(
+                    f"{server} and {longest} have read different logs. Compare them with the "
+                    "hospitals' histories, and name the servers that are wrong with `--without`."
+                ) from None
+        return statuses[longest].position
+
+    async def _begin(self, new: Generation) -> Status:
+        statuses = await self._until_all(
+            lambda status: status.generation == new and status.ready,
+            ORDER_PATIENCE_S,
+            "has yet to hear from the new ledger. It will go on by itself once three members run. "
+            "`splitledger status` says more.",
+            self._authorities.declare(new),
+        )
+        return max(statuses.values(), key=lambda status: status.position)
+
+    async def _until_all(
+        self,
+        holds: Callable[[Status], bool],
+        within_s: float,
+        otherwise: str,
+        news: Revoked | None = None,
+    ) -> dict[str, Status]:
+        """Tells the servers the news, until the condition holds for each that is in the run."""
+        operator, until_s = self._operator, asyncio.get_running_loop().time() + within_s
+        while True:
+            if news:
+                await operator.revoke(news)
+            heard = {
+                server: status
+                for server, status in (await operator.survey()).items()
+                if status and server not in self._without
+            }
+            furthest = max(heard.values(), key=lambda status: status.position, default=None)
+            in_run = furthest.roster.at("serving", "draining") if furthest else []
+            needed = [server for server in in_run if server not in self._without]
+            late = [server for server in needed if not (server in heard and holds(heard[server]))]
+            if needed and not late:
+                return {server: heard[server] for server in needed}
+            if asyncio.get_running_loop().time() >= until_s:
+                raise FatalError(f"{', '.join(late) or 'Every trunk server'} {otherwise}")
+            await asyncio.sleep(2 * RETRY_S)

@@ -1,0 +1,39 @@
+"""Which ledger a run uses. Within the fault model it is always the first.
+
+A ledger that is spoilt, or has lost too many disks, is replaced by `splitledger recover`. That
+command *ends* the ledger's generation, so that no trunk server reads any further. It then begins
+the next generation at the end of the longest log that a server holds.
+
+A node belongs to one generation from its start to its end, and starts again when it hears of a
+later one. Nodes of different generations share neither a cluster nor a log.
+"""
+
+import msgspec
+
+AWAITED_RECOVERY = "the operator to run `splitledger recover`"  # as a node says what it waits for
+
+
+class Generation(msgspec.Struct, frozen=True):
+    ends: tuple[int, ...] = ()  # the position at which each earlier generation's log was cut off
+    is_ending: bool = False
+
+    @property
+    def number(self) -> int:
+        return len(self.ends)
+
+    @property
+    def start(self) -> int:
+        """The position after which this generation's own entries begin."""
+        return self.ends[-1] if self.ends else 0
+
+    @property
+    def rank(self) -> tuple[int, bool]:
+        """Higher is later."""
+        return self.number, self.is_ending
+
+    def keeps(self, earlier: "Generation", position: int) -> bool:
+        """Whether a log that was read so far in an earlier generation is a prefix of this one's."""
+        return all(position <= end for end in self.ends[earlier.number :])
+
+
+FIRST_GENERATION = Generation()
