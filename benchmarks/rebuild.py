@@ -39,7 +39,7 @@ async def measure(home: Path, steps: int, rtt_ms: int, repeats: int) -> None:
             lines = read_record(folder.egress(name), secret)
             return [line.time for line in lines if line.departure.kind == kind]
 
-        await operator.until_final(lambda status: status.saved_by_hospital[name] >= steps)
+        await operator.until(lambda status: status.saved_by_hospital[name] >= steps)
         await orders.pause(operator)
         await asyncio.sleep(5)
         saved = (await operator.newest()).saved_by_hospital[name]

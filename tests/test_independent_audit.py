@@ -144,9 +144,14 @@ def lose_power_and_a_vote(evidence: Evidence) -> None:
         life.lines.append({"what": "lost power", "at_s": 0})
 
 
-def forget_what_was_heard(evidence: Evidence, kind: str, field: int) -> None:
-    for line in lines(evidence, "trunk", "got", kind):
-        line["message"][field][0] = 0
+def read_another_log(evidence: Evidence) -> None:
+    for line in lines(evidence, "trunk", "sent", "Heartbeat"):
+        line["message"][4] = "00" * 16
+
+
+def tell_at_once(evidence: Evidence) -> None:
+    for life in evidence.lives_of("trunk"):
+        life.lines.sort(key=lambda line: line.get("message", "?")[0] != "News")
 
 
 def ask_again_after_a_grant(evidence: Evidence) -> None:
@@ -160,7 +165,7 @@ def ask_again_after_a_grant(evidence: Evidence) -> None:
 
 def report_a_save_without_its_vote(evidence: Evidence) -> None:
     for line in lines(evidence, "trunk", "sent", "Report"):
-        for save in (entry for entry in line["message"][6] if entry[0] == "Save"):
+        for save in (entry for entry in line["message"][5] if entry[0] == "Save"):
             save[8] = "00" * 16
 
 
@@ -170,7 +175,7 @@ def pad_a_voucher(evidence: Evidence, field: int) -> None:
 
 
 def report_a_save_that_it_did_not_grant(evidence: Evidence) -> None:
-    reports = (line["message"][6] for line in lines(evidence, "trunk", "sent", "Report"))
+    reports = (line["message"][5] for line in lines(evidence, "trunk", "sent", "Report"))
     entries = next(each for each in reports if each and each[0][0] == "Save")
     entries.append(["Save", [["hospital-0", 1, 9999], 0], *entries[0][2:]])
 
@@ -211,9 +216,9 @@ FORGERIES = [
         "durable_at_the_hospital",
         lambda e: change(lines(e, "hospital", "recorded"), "at_s", lambda s: s + 9),
     ),
-    ("replicated", lambda e: change(lines(e, "trunk", "archived"), "position", lambda p: p - 1)),
-    ("replicated", lambda e: forget_what_was_heard(e, "Report", 1)),
-    ("replicated", lambda e: forget_what_was_heard(e, "Heartbeat", 3)),
+    ("final", lambda e: change(lines(e, "trunk", "archived"), "position", lambda p: p - 1)),
+    ("final", tell_at_once),
+    ("final", read_another_log),
     ("payloads", ask_again_after_a_grant),
     ("durable_at_the_trunk", report_a_save_without_its_vote),
     ("shut_out", revoke_unheeded),

@@ -41,6 +41,10 @@ services:
     <<: *node
     networks: [core]
     volumes: ["./alliance/kits/ledger-2:/kit"]
+  ledger-3:
+    <<: *node
+    networks: [core]
+    volumes: ["./alliance/kits/ledger-3:/kit"]
   trunk-0:
     <<: *node
     networks: [core, edge]

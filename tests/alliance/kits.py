@@ -4,19 +4,51 @@ A machine is a folder and a loopback address of its own.
 """
 
 import contextlib
+import dataclasses
 import json
 import os
 import secrets
 import shutil
 import signal
+import socket
 import subprocess
+import threading
 from pathlib import Path
 
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.job import load_job
+from splitledger.config.node import split_address
 from splitledger.identity.credentials import Credentials
 from splitledger.process import dying_with_us
 from tests.clusters import SPLITLEDGER, splitledger, wait_until, write_job
+
+
+@dataclasses.dataclass
+class _DnsEntry:
+    """Stands in for one. A connection goes to the machine that it named when that was made."""
+
+    machine: str
+
+    def serve(self, listener: socket.socket) -> None:
+        with contextlib.suppress(OSError):
+            while True:
+                near, _ = listener.accept()
+                threading.Thread(target=self._connect, args=(near,), daemon=True).start()
+
+    def _connect(self, near: socket.socket) -> None:
+        address = self.machine, near.getsockname()[1]
+        with near, contextlib.suppress(OSError), socket.create_connection(address) as far:
+            threading.Thread(target=_pass_on, args=(far, near), daemon=True).start()
+            _pass_on(near, far)
+
+
+def _pass_on(source: socket.socket, sink: socket.socket) -> None:
+    with contextlib.suppress(OSError):
+        sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+        while data := source.recv(1 << 16):
+            sink.sendall(data)
+    with contextlib.suppress(OSError):
+        sink.shutdown(socket.SHUT_RDWR)
 
 
 class Kits(contextlib.ExitStack):
@@ -25,6 +57,8 @@ class Kits(contextlib.ExitStack):
         self.home, self.root, self.file = home, home / "alliance", home / "alliance.toml"
         self.job = load_job(write_job(home, *job_lines))
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self._entries: dict[str, _DnsEntry] = {}
+        self._moved: dict[str, Path] = {}
         subnet = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(250)}"
         listeners = self.job.servers + self.job.members
         self.hosts = {name: f"{subnet}.{n + 1}" for n, name in enumerate(listeners)}
@@ -48,7 +82,25 @@ class Kits(contextlib.ExitStack):
         return said
 
     def kit(self, name: str) -> Path:
-        return self.home / "machines" / name
+        return self._moved.get(name, self.home / "machines" / name)
+
+    def give_a_dns_entry(self, member: str) -> None:
+        """Before it starts, so that it can be moved. Its address then only leads to its machine."""
+        host, config = self.hosts[member], load_kit(self.kit(member))
+        self._entries[member] = entry = _DnsEntry(machine=_elsewhere(host, 1))
+        for key in "listen", "listen_peer":
+            self.edit(member, f'{key} = "{host}:', f'{key} = "{entry.machine}:')
+            address = getattr(config, key)
+            listener = self.enter_context(socket.create_server(split_address(address)))
+            self.callback(listener.shutdown, socket.SHUT_RDWR)
+            threading.Thread(target=entry.serve, args=(listener,), daemon=True).start()
+
+    def move(self, member: str) -> None:
+        """Puts its kit on a new machine, and repoints its entry. The old one is not touched."""
+        self._moved[member] = self.home / "new-machines" / member
+        self._entries[member].machine = machine = _elsewhere(self.hosts[member], 2)
+        shutil.copytree(self.root / "kits" / member, self.kit(member))
+        self.edit(member, "0.0.0.0", machine)
 
     def edit(self, name: str, old: str, new: str) -> None:
         path = RunFolder(self.kit(name)).node_file(name)
@@ -103,6 +155,11 @@ class Kits(contextlib.ExitStack):
         for name in self.processes:
             shutil.copytree(self.kit(name), self.root, dirs_exist_ok=True)
         return RunFolder(self.root)
+
+
+def _elsewhere(host: str, turn: int) -> str:
+    subnet, _, number = host.rpartition(".")
+    return f"{subnet}.{100 * turn + 10 + int(number)}"
 
 
 def _kill(process: subprocess.Popen[bytes]) -> None:

@@ -121,7 +121,7 @@ def strangers_are_turned_away(kits: Kits) -> None:
 
     with pytest.raises(ssl.SSLError, match="CERTIFICATE_REQUIRED"):
         asyncio.run(nameless())
-    until_members_serve(kits, 3)
+    until_members_serve(kits, 4)
     assert members_that_serve(kits, without_a_certificate(kits)) == (0, 0)
     for who in (
         issue(kits, "trunk-0", is_foreign=True),
@@ -142,10 +142,9 @@ def each_role_keeps_to_its_own(kits: Kits) -> None:
             m.FetchVersion(),
             m.Attach(0),
             m.PreVote(),
-            m.Introduce({}),
             m.Version(0),
         ],
-        "ledger-0": [m.AskHighWaterMark(())],
+        "ledger-0": [m.Locate()],
         "operator": [m.Inspect(), m.Propose(Mark(0)), m.Propose(Retire("hospital-0")), lists],
     }
     for name in own_openings:
@@ -252,7 +251,7 @@ def a_revoked_server_is_shut_out_everywhere(kits: Kits) -> None:
             await asyncio.to_thread(splitledger, "certificate", "revoke", kits.root, "trunk-2")
 
     asyncio.run(watch_the_ledger())
-    until_members_serve(kits, 3)
+    until_members_serve(kits, 4)
     assert members_that_serve(kits, stolen.client_context()) == (0, 0)
     assert "has revoked" in answer(kits, stolen, m.FetchLog(0))
     assert "shown for trunk-2 is revoked" in answer(
@@ -269,14 +268,14 @@ def every_role_renews_without_a_restart(kits: Kits) -> None:
         kits.enrol(name)
         splitledger("certificate", "revoke", kits.root, name, "--keep-newest")
     wait_until(lambda: all(each and each["ready"] for each in kits.status().values()))
-    until_members_serve(kits, 3)
+    until_members_serve(kits, 4)
     kits.until_more_saved("hospital-0")
 
 
 def a_revoked_member_leaves_the_ledger(kits: Kits) -> None:
     splitledger("certificate", "revoke", kits.root, "ledger-2")
     wait_until(lambda: "has revoked this node's certificate" in kits.waiting("ledger-2"))
-    until_members_serve(kits, 2)
+    until_members_serve(kits, 3)
     kits.until_more_saved("hospital-0", steps=30)
 
 

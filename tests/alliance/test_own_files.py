@@ -27,7 +27,7 @@ def member(name: str) -> str:
     ("lines", "words"),
     [
         (member("ledger-0") + 'peir = "a:3"', "Did you mean `peer`?"),
-        ("".join(member(f"ledger-{n}") for n in range(4)), "`members.ledger-3`: the ledger has"),
+        ("".join(member(f"ledger-{n}") for n in range(5)), "`members.ledger-4`: the ledger has"),
         ('proxy = "http://site:pa#ss@proxy:3128"', "as %23"),
         ('proxy = "http://site:pa[ss@proxy:3128"', "`proxy`"),
         ('proxy = "https://proxy"', "http://NAME:PASSWORD@HOST:PORT"),
@@ -47,12 +47,12 @@ def test_a_number_that_no_run_could_hold_is_named(tmp_path: Path, key: str) -> N
         load_job(path)
 
 
-def test_an_alliance_has_no_fourth_ledger_member(tmp_path: Path) -> None:
-    """Two pairs of four could each found a ledger."""
+def test_an_alliance_has_no_fifth_ledger_member(tmp_path: Path) -> None:
+    """A bootstrap from three disks of five could miss a commit."""
     (tmp_path / "job.toml").write_text("studies = [32]\ntrunk_servers = 1")
-    hosts = "".join(f'ledger-{n} = "host{n}"\n' for n in range(4))
+    hosts = "".join(f'ledger-{n} = "host{n}"\n' for n in range(5))
     (path := tmp_path / "all.toml").write_text(f'job = "job.toml"\n[hosts]\ntrunk-0 = "a"\n{hosts}')
-    with pytest.raises(BadInputError, match=r"`hosts\.ledger-3`: the ledger has"):
+    with pytest.raises(BadInputError, match=r"`hosts\.ledger-4`: the ledger has"):
         load_alliance(path)
 
 

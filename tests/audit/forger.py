@@ -93,7 +93,7 @@ class Forger:
                 if isinstance(entry, Save):
                     archive.extend([encode(Seal(entry.step.id, self.lease_left_ms.get(entry, 1)))])
             written = archive.until_durable(archive.state.position)
-            await race(archive.keep_writing(written=lambda: None), written)
+            await race(archive.keep_writing(), written)
 
     def _signed(self, entry: Entry) -> Entry:
         hospital = hospital_of(entry)

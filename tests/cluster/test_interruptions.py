@@ -8,13 +8,11 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from msgspec.structs import replace
 
 from splitledger.cluster.launcher import launch
 from splitledger.config.folder import RunFolder
 from splitledger.errors import FatalError
 from splitledger.operations import orders
-from splitledger.protocol.messages import Status
 from tests.clusters import SPLITLEDGER, splitledger, wait_until, write_job
 
 STUCK = """
@@ -80,30 +78,6 @@ def test_commands_after_the_end(tmp_path: Path) -> None:
     assert "Not a directory" in splitledger("export", root, "--out", job / "a.pt2", status=2).stderr
 
 
-def test_a_snapshot_is_not_called_complete_on_the_word_of_one_disk(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    job = write_job(tmp_path, "studies = [32]", "trunk_servers = 1")
-
-    async def operate() -> None:
-        async with launch(job, tmp_path / "run") as cluster:
-            await cluster.finish()
-            final = await cluster.operator.newest()
-        unreplicated = replace(final, replicated=(0, b""))
-        pending = replace(final.snapshots[0], awaited=["hospital-0"])
-        # The entry that completed it is lost, with the one disk that held it.
-        answers = [unreplicated, unreplicated]
-        without_it = replace(final, snapshots=[pending], replicated=(final.position, b""))
-
-        async def inspect(_server: str) -> Status:
-            return answers.pop() if answers else without_it
-
-        monkeypatch.setattr(cluster.operator, "inspect", inspect)
-        assert await orders.snapshot(cluster.operator, wait_s=0.5) == (0, pending)
-
-    asyncio.run(operate())
-
-
 def test_orders_end_when_the_ledger_or_the_servers_go_away(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -116,7 +90,7 @@ def test_orders_end_when_the_ledger_or_the_servers_go_away(
             await faults.enter_async_context(cluster.nodes["hospital-0"].down())
             command = ("snapshot", folder.root, "--wait-s", 20)
             snapshot = asyncio.create_task(asyncio.to_thread(splitledger, *command, status=None))
-            await cluster.operator.until_final(lambda now: any(s.parts for s in now.snapshots))
+            await cluster.operator.until(lambda now: any(s.parts for s in now.snapshots))
             for name in cluster.job.members:
                 await faults.enter_async_context(cluster.nodes[name].down())
             monkeypatch.setattr(orders, "ORDER_PATIENCE_S", 5)

@@ -35,7 +35,7 @@ def launcher(job_file: Path, root: Path) -> Iterator[subprocess.Popen[str]]:
 
 def family_of(process: subprocess.Popen[str]) -> list[psutil.Process]:
     family = psutil.Process(process.pid).children(recursive=True)
-    assert sum(member.name() == "etcd" for member in family) >= 2
+    assert sum(member.name() == "etcd" for member in family) >= 3
     return family
 
 

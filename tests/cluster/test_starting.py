@@ -22,7 +22,7 @@ def test_the_ledger_comes_up_while_a_server_imports_pytorch(
 ) -> None:
     (tmp_path / "torch.py").write_text("import threading\nthreading.Event().wait()\n")
     monkeypatch.setenv("PYTHONPATH", str(tmp_path))
-    kits.start("trunk-0", "ledger-0", "ledger-1")  # two members must hear from every server
+    kits.start("trunk-0", *kits.job.members)
     wait_until(lambda: "voting" in kits.said_by("ledger-0"), within_s=60)
 
 
@@ -35,7 +35,7 @@ def test_nodes_outlast_a_want_of_descriptors_as_they_import(kits: Kits) -> None:
         wait_until(lambda: has_loaded(name, library))  # noqa: B023
         with without_descriptors(kits.processes[name].pid):
             wait_until(lambda: "Too many open files" in kits.said_by(name), 60)  # noqa: B023
-    kits.start("ledger-1", "ledger-2")
+    kits.start(*kits.job.members[1:])
     kits.until_more_saved("hospital-0")
 
 

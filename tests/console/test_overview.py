@@ -7,7 +7,7 @@ from playwright.sync_api import Page, expect
 
 from splitledger.config.job import Job
 from splitledger.console.web.overview import Overview
-from splitledger.protocol.entries import Add, Elect, Join, Mark, Move, Pause, Resume, Score
+from splitledger.protocol.entries import Add, Elect, Join, Mark, Pause, Resume, Score
 from tests.console.made_up import DIGEST, MadeUp
 
 JOB = Job(studies=(1 << 20,) * 4, lease_s=10)
@@ -117,7 +117,7 @@ def test_a_hostile_nodes_words_are_only_words(page: Page, tmp_path: Path) -> Non
     run = MadeUp(JOB, tmp_path)
     run.waiting = attack
     run.save("hospital-0")
-    run.write(Move(attack, 1, f"{attack}:1", "a:1"), Add("trunk-3", f"{attack}:1"))
+    run.write(Add("trunk-3", f"{attack}:1"))
     run.look()
     run.look()
     page.goto(run.write_page(tmp_path / "page.html"))

@@ -41,6 +41,7 @@ def test_the_tutorial_and_what_follows_a_run(tmp_path: Path) -> None:
         reader.follow(TUTORIAL, "Provision an alliance")
         for n in range(3):
             reader.follow(TUTORIAL, "Start the servers", n=n)
+        reader.follow(TUTORIAL, "Start the fourth member")
         reader.type(UNTIL_A_SERVER_IS_UP)
         reader.follow(TUTORIAL, "Hold the run")
         for n in range(2):
@@ -55,7 +56,7 @@ def test_the_tutorial_and_what_follows_a_run(tmp_path: Path) -> None:
         reader.instead |= {"/srv/new": "sites/new", **QUICK_LEAKAGE}
         for page in AFTERWARDS:
             reader.follow(page)
-        for n in range(3):
+        for n in range(4):
             reader.follow(TUTORIAL, "Stop the servers", n=n)
         reader.assert_has_followed((TUTORIAL, *AFTERWARDS))
 
@@ -85,9 +86,7 @@ def test_the_guides_to_running_an_alliance(tmp_path: Path) -> None:
         kits.processes["ledger-2"].terminate()
         kits.processes["ledger-2"].wait()
         shutil.rmtree(kits.kit("ledger-2"))
-        kits.hosts["ledger-2"] += "0"
         kits.provision()
-        assert "Start its kit there" in reader.follow(RUNBOOK, "Replace a ledger member")
         kits.start("ledger-2")
         wait_until(lambda: kits.said_by("ledger-2").count("ledger-2: voting") >= 2)
         kits.hosts["trunk-2"] = kits.hosts["trunk-0"] + "00"

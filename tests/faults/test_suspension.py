@@ -3,7 +3,6 @@
 import contextlib
 import time
 from pathlib import Path
-from unittest import mock
 
 import pytest
 
@@ -25,7 +24,6 @@ def test_a_servers_clock_counts_a_suspension(monkeypatch: pytest.MonkeyPatch) ->
     monkeypatch.setattr(nodes, "_started", lambda *_: contextlib.nullcontext())
     monkeypatch.setattr(nodes.numerics, "pin", lambda: None)
     monkeypatch.setattr("splitledger.trunk.process.run_server", serve)
-    monkeypatch.setattr("splitledger.trunk.starting.answer_members_during", mock.AsyncMock())
     monkeypatch.setattr(nodes, "_lasting_objects", contextlib.nullcontext)
     nodes.trunk(Path())
     assert passed_s[0] >= 3600

@@ -34,7 +34,7 @@ OF_TAPS = (
     conduct.votes,
     conduct.durable_at_the_trunk,
     conduct.durable_at_the_hospital,
-    conduct.replicated,
+    conduct.final,
     conduct.kept,
     conduct.memory,
     changes.draining,

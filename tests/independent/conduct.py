@@ -42,7 +42,6 @@ _REASONS = {
 
 class Report(NamedTuple):
     health: list
-    chain_hash: str
     credits: int
     waiting: list
     running: list
@@ -57,9 +56,9 @@ class Report(NamedTuple):
 class Heartbeat(NamedTuple):
     is_fit: bool
     servers: dict
-    replicated: list
+    position: int
+    chain_hash: str
     addresses: dict
-    members: list
 
 
 def _kind_of(der: bytes, hospital: str) -> str:
@@ -295,42 +294,33 @@ def durable_at_the_hospital(evidence: Evidence, reading: Reading, retraining: Re
                 yield f"{step} was voted for before its gradient was on the hospital's disk"
 
 
-def _replicating(life: Life, reading: Reading, *whats: str):
-    """Those lines, each with how much of the log was then on its disk, and how much on two.
-
-    It knows the second from the disks of two servers, or from a coordinator that knew it so.
-    """
-    peers = {line["line"]: line["peer"] for line in life.of("opened")}
-    here, told, reported = 0, 0, defaultdict(int)
-    for line in life.of("archived", "got", *whats):
+def _archiving(life: Life, *whats: str):
+    """Those lines, each with how much of the log was then on that server's own disk."""
+    here = 0
+    for line in life.of("archived", *whats):
         if line["what"] == "archived":
             here = max(here, line["position"])
-        elif line["what"] != "got":
-            is_alone = {life.node} in reading.lineups_from(max([told, *reported.values()]))
-            on_two = sorted([0, here, *reported.values()])[-2]
-            yield line, here, max(told, on_two, here if is_alone else 0)
-        elif line["message"][0] == "Report":
-            peer = peers[line["line"]]
-            reported[peer] = max(reported[peer], Report(*line["message"][1:]).durable)
-        elif line["message"][0] == "Heartbeat":
-            told = max(told, Heartbeat(*line["message"][1:]).replicated[0])
+        else:
+            yield line, here
 
 
-def replicated(evidence: Evidence, reading: Reading, _):
-    """No hospital hears of an entry until it is on two disks, and all that it hears is the log."""
-    for life in evidence.lives_of("trunk"):
-        for line, here, on_two in _replicating(life, reading, "sent"):
-            kind, *fields = line["message"]
-            if kind == "Report" and (claimed := Report(*fields).durable) > here:
-                yield f"{life.node} claimed {claimed} entries on its disk, which had {here}"
-            elif kind == "Heartbeat" and (claimed := Heartbeat(*fields).replicated[0]) > on_two:
-                yield f"{life.node} called {claimed} entries replicated, and knew of {on_two}"
-            elif kind == "News" and fields[0] and fields[0][-1][0] > on_two:
-                yield f"{life.node} told of entry {fields[0][-1][0]} before it was replicated"
+def final(evidence: Evidence, reading: Reading, _):
+    """A server tells a hospital only what is on its own disk, and all that is told is the log."""
     chain_hashes = {
         position: chain_hash.hex()
         for position, (chain_hash, _) in enumerate(reading.entries, start=1)
     }
+    for life in evidence.lives_of("trunk"):
+        for line, here in _archiving(life, "sent"):
+            kind, *fields = line["message"]
+            if kind == "Report" and (claimed := Report(*fields).durable) > here:
+                yield f"{life.node} claimed {claimed} entries on its disk, which had {here}"
+            elif kind == "Heartbeat":
+                beat = Heartbeat(*fields)  # whose entries may not have reached any server's disk
+                if chain_hashes.get(beat.position, beat.chain_hash) != beat.chain_hash:
+                    yield f"{life.node} had read an entry {beat.position} which the log has lost"
+            elif kind == "News" and fields[0] and fields[0][-1][0] > here:
+                yield f"{life.node} told of entry {fields[0][-1][0]} before it was on its disk"
     for life in evidence.lives_of("hospital"):
         for news in life.frames("got", "News"):
             for position, chain_hash, _ in news["message"][1]:
@@ -360,31 +350,31 @@ def _needed_until(reading: Reading) -> dict[str, float]:
     return needed
 
 
-def _given_up(life: Life, reading: Reading):
-    """The blobs that a server let go of, each with how much of the log was then on two disks."""
+def _given_up(life: Life):
+    """The blobs that a server let go of, each with how much of the log was then on its disk."""
     slots = {}
     whats = "removed", "renamed", "found", "slotted", "overwrote", "freed"
-    for line, _, on_two in _replicating(life, reading, *whats):
+    for line, here in _archiving(life, *whats):
         path = PurePath(line.get("path", ""))
         if line["what"] == "freed":
-            yield f"gradient.{line['content']}", on_two
+            yield f"gradient.{line['content']}", here
         elif line["what"] in ("found", "slotted"):
             slots[path.name] = line["content"]
         elif path.suffix == ".safetensors":
-            yield path.stem, on_two
+            yield path.stem, here
         elif (content := slots.pop(path.name, None)) and content not in slots.values():
-            yield f"gradient.{content}", on_two
+            yield f"gradient.{content}", here
 
 
 def kept(evidence: Evidence, reading: Reading, _):
-    """A blob is deleted, or written over, only once the entry that frees it is on two disks."""
+    """A blob is deleted, or written over, only once the entry that frees it is on that disk."""
     needed = _needed_until(reading)
     for life in evidence.lives_of("trunk"):
-        for name, on_two in _given_up(life, reading):
-            if needed.get(name, 0) > on_two:
+        for name, here in _given_up(life):
+            if needed.get(name, 0) > here:
                 is_in_no_round = name.startswith("gradient.") and needed[name] == math.inf
                 is_lost = is_in_no_round and not reading.is_finished
-                why = "for an entry which the log has lost" if is_lost else f"at entry {on_two}"
+                why = "for an entry which the log has lost" if is_lost else f"at entry {here}"
                 yield f"{life.node} gave up {name} {why}"
 
 

@@ -26,10 +26,9 @@ _OPENINGS = {
         "Propose",
         "AskRevoked",
         "Inspect",
-        "AskHighWaterMark",
         "Locate",
     ),
-    *("AskSnapshots", "Examine", "LookAround", "Introduce"),
+    *("AskSnapshots", "Examine", "LookAround"),
     *("Attach", "PreVote", "Store", "Fetch", "Version", "FetchVersion", "FetchLog", "AddUp"),
 }
 

@@ -63,13 +63,6 @@ class TappedKits(Kits):
             watcher.join()
             os.killpg(pid, signal.SIGCONT)
 
-    def move(self, member: str) -> None:
-        """Its old machine is not touched."""
-        self.kit(member).rename(self.home / f"old-{member}")
-        self.hosts[member] += "0"
-        self.provision("--trial")
-        self.order("replace", member)
-
     def until_voting(self, member: str, more_than: int) -> None:
         wait_until(lambda: self.times_voting(member) > more_than, within_s=120)
 
@@ -90,6 +83,8 @@ class TappedKits(Kits):
 def replace_members(home: Path, root: Path) -> str:
     with TappedKits(home, "studies = [9600, 2400, 1610]") as kits:
         kits.provision("--trial")
+        for member in ("ledger-0", "ledger-1"):
+            kits.give_a_dns_entry(member)
         kits.start(*kits.job.nodes)
         kits.until_more_saved("hospital-0", 10)
 
@@ -107,13 +102,13 @@ def replace_members(home: Path, root: Path) -> str:
         # A sleeping one is replaced and wakes, while a server comes back with an empty disk.
         old, times = kits.processes["ledger-0"], kits.times_voting("ledger-0")
         os.killpg(old.pid, signal.SIGSTOP)
-        kits.callback(old.kill)
+        kits.callback(os.killpg, old.pid, signal.SIGKILL)
         kits.move("ledger-0")
         kits.wipe("trunk-1")
         kits.start("ledger-0", "trunk-1")
         os.killpg(old.pid, signal.SIGCONT)
         kits.until_voting("ledger-0", times)
-        kits.kill("ledger-2")  # now only the two successors are left
+        kits.kill("ledger-2")  # now nothing commits without both successors
         return kits.finish(root, *kits.job.servers)
 
 
@@ -163,6 +158,12 @@ def compute_in_forks(home: Path, root: Path) -> str:
 
 def lose_every_disk(home: Path, root: Path) -> str:
     """No launcher is there to notice. The members must, and nothing may be trained again."""
+
+    def have_noticed() -> bool:
+        return any(
+            "to run `splitledger recover`" in kits.waiting(name) for name in kits.job.members
+        )
+
     with TappedKits(home, "studies = [32000, 16000]") as kits:
         kits.provision("--trial")
         kits.start(*kits.job.nodes)
@@ -176,11 +177,9 @@ def lose_every_disk(home: Path, root: Path) -> str:
         fired = {"event": {"action": "wipe", "target": "*", "at": 0}, "time": time.time()}
         (kits.root / "launcher/memory.json").write_text(json.dumps({"fired": [fired]}))
         kits.start(*kits.job.nodes)
-        members = [kits.processes[name] for name in kits.job.members]
-        wait_until(lambda: any(member.poll() for member in members), within_s=90)
+        wait_until(have_noticed, within_s=90)
         time.sleep(10)
         assert kits.saved_by("hospital-0") <= saved + kits.job.in_flight
-        folder = RunFolder(kits.root)
-        said = "".join(folder.log(name).read_text() for name in kits.job.members)
+        is_stopped = have_noticed()
         kits.gather().root.rename(root)
-        return "stopped: as disks were lost" if "More disks were lost" in said else "hangs"
+        return "stopped: as disks were lost" if is_stopped else "hangs"

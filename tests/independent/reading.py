@@ -155,7 +155,7 @@ class Reading:
     def _round(self, *fields) -> None:
         closing, applied = Round(*fields), self.rounds[-1].steps if self.rounds else 0
         crosses = any(applied < snapshot.steps < closing.steps for snapshot in self.snapshots)
-        is_next = closing.version == len(self.rounds) + 1 and closing.aggregator not in self.retired
+        is_next = closing.version == len(self.rounds) + 1
         if is_next and applied < closing.steps <= len(self.saved) and not crosses:
             self.rounds.append(closing)
             self._count("round", closing.version)
@@ -220,9 +220,6 @@ class Reading:
             read = (step.save.version for step in self.saved[through[-1].steps :])
             self.pruned = max(self.pruned, min([through[-1].rounds, *read]))
             self._count("prune", self.pruned)
-
-    def _move(self, member: str, *_) -> None:
-        self._count("replace", member)
 
     def _pause(self, number: int) -> None:
         if number == len(self.pauses) and not (self.pauses and self.pauses[-1][1] == math.inf):

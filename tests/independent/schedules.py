@@ -8,6 +8,7 @@ from pathlib import Path
 from splitledger.cluster.random_faults import with_random_faults
 from splitledger.config.files import write_toml
 from splitledger.config.job import load_job
+from tests.clusters import splitledger
 from tests.independent import moving, sites
 from tests.independent.recording import kill_the_launcher, record, start_a_twin
 
@@ -39,8 +40,8 @@ class Schedule:
 
 
 _USUAL = "studies = [1600, 1000, 650]\n"  # 103 steps, and two short last batches
-# At first trunk-0 coordinates, 1 and 2 sync the log with it, and 6, 7 and 8 are partial
-# aggregators. A coordinator that fails is followed by the next in number.
+# At first trunk-0 coordinates, and 6, 7 and 8 are partial aggregators.
+# A coordinator that fails is followed by the next in number.
 _WIDE = "studies = [2400, 2000, 1600, 1300, 970]\ntrunk_servers = 9\nlease_s = 3.0\n"
 _LONG_ROUNDS = "[training]\nround_steps = 8"
 _CHANGING = "studies = [4800, 3200, 1610]\n"
@@ -261,6 +262,10 @@ def play(name: str, home: Path) -> str:
     elif name == "twins":
         ending = asyncio.run(record(job_file, root, start_a_twin))
         assert "Another process has joined" in ending, ending
+    elif name in ("no-ledger-disks", "old-ledger-disks"):
+        ending = asyncio.run(record(job_file, root))
+        assert "splitledger recover" in ending, ending
+        splitledger("recover", root)
     elif name == "killed-launcher":
         for told in (1, 32, 66, 103):
             asyncio.run(kill_the_launcher(job_file, root, told))

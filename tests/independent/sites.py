@@ -117,10 +117,10 @@ def revoke_and_renew(home: Path, root: Path) -> str:
             kits.restart(*kits.job.nodes)
             kits.until_more_saved("hospital-0", 10)
 
-            # A member is revoked, and the two that are left are killed.
+            # A member is revoked, and the three that are left are killed.
             kits.revoke("ledger-1")
             kits.until_more_saved("hospital-0", 10)
-            kits.restart("ledger-0", "ledger-2")
+            kits.restart("ledger-0", "ledger-2", "ledger-3")
             kits.until_more_saved("hospital-0", 10)
             times = kits.times_voting("ledger-1")
             kits.enrol("ledger-1")

@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 RULES = ["tests/protocol"]
+LEDGER = ["tests/ledger"]
 SERVER = [
     "tests/trunk",
     "tests/contracts/test_passing_errors.py",
@@ -22,14 +23,17 @@ class Scope(NamedTuple):
 
 SCOPES = {
     "protocol/accounts.py": Scope(RULES),
+    "protocol/generations.py": Scope(["tests/trunk", "tests/ledger/test_rules.py"]),
     "protocol/lease.py": Scope(RULES),
     "protocol/rights.py": Scope(RULES),
     "protocol/roster.py": Scope(RULES),
     "protocol/signatures.py": Scope(RULES),
     "protocol/snapshots.py": Scope(RULES),
     "protocol/state.py": Scope(RULES),
-    "ledger/client.py": Scope(["tests/ledger/test_fence.py"], only=("follow", "fence")),
+    "ledger/client.py": Scope(["tests/contracts/test_ledger.py"], only=("follow",)),
     "ledger/member/rules.py": Scope(["tests/ledger/test_rules.py"]),
+    "ledger/member/seats.py": Scope(LEDGER),
+    "operations/recovery.py": Scope(LEDGER),
     "trunk/aggregation/aggregator.py": Scope(SERVER, only=("run", "_close_from", "_close")),
     "trunk/aggregation/snapshots.py": Scope(SERVER),
     "trunk/aggregation/sums.py": Scope(SERVER, only=("total", "_add_up", "_read", "_fetch")),
@@ -37,13 +41,13 @@ SCOPES = {
         SERVER, only=("_until_offered", "_checkable", "served_at", "state_at", "_remake")
     ),
     "trunk/log/archive.py": Scope(SERVER),
-    "trunk/log/high_water_mark.py": Scope(SERVER),
     "trunk/log/feeds.py": Scope(SERVER),
     "trunk/log/reader.py": Scope(SERVER),
-    "trunk/coordination/coordinator.py": Scope(SERVER, only=("_hear", "_take", "_note_durable")),
+    "trunk/coordination/attachment.py": Scope(SERVER, only=("_compare_logs",)),
+    "trunk/coordination/coordinator.py": Scope(SERVER, only=("_hear",)),
     "trunk/membership/lifecycle.py": Scope(SERVER),
     "trunk/membership/peers.py": Scope(
-        SERVER, only=("keepers", "archived_on", "kept_by_others", "kept_in_reach", "_durable_on")
+        SERVER, only=("keepers", "archived_on", "kept_by_others", "_durable_on")
     ),
     "trunk/passes/proposals.py": Scope(SERVER),
     "trunk/replicas/placement.py": Scope(SERVER),

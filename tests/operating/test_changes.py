@@ -52,10 +52,10 @@ def test_hospitals_and_servers_come_and_go_across_faults_and_a_restart(tmp_path:
             await say(cluster, "admit", "hospital-2", "--studies", 650)
             assert "650" in await say(cluster, "admit", "hospital-2", "--studies", 7, status=2)
             await say(cluster, "add-server", "trunk-3")
-            await cluster.operator.until_final(lambda now: now.roster.counts("trunk-3"))
+            await cluster.operator.until(lambda now: now.roster.counts("trunk-3"))
             assert ", paused" in await say(cluster, "status")
             await say(cluster, "resume")
-            await cluster.operator.until_final(lambda now: now.saved_by_hospital["hospital-2"] > 0)
+            await cluster.operator.until(lambda now: now.saved_by_hospital["hospital-2"] > 0)
             assert "Paused" in await say(cluster, "pause")
 
     async def shrink() -> None:
@@ -96,7 +96,7 @@ def test_no_step_is_refused_for_a_pause_or_a_drain(tmp_path: Path) -> None:
             before = await come_to_rest(cluster)
             history = Run(cluster.folder).history("hospital-0")
             await say(cluster, "add-server", "trunk-3")
-            await cluster.operator.until_final(lambda now: now.roster.counts("trunk-3"))
+            await cluster.operator.until(lambda now: now.roster.counts("trunk-3"))
             assert Run(cluster.folder).history("hospital-0") == history
             await say(cluster, "resume")
             await say(cluster, "drain", "trunk-1")

@@ -7,6 +7,7 @@ import signal
 from pathlib import Path
 
 from splitledger.config.folder import RunFolder
+from splitledger.process import waiting_for
 from tests.alliance.kits import Kits
 from tests.clusters import splitledger, wait_until
 
@@ -19,16 +20,14 @@ def replayed(kit: Path) -> str:
 
 
 def replace_a_member_that_is_only_asleep(kits: Kits) -> None:
-    old = kits.processes["ledger-2"]
+    old, state = kits.processes["ledger-2"], RunFolder(kits.kit("ledger-2")).state("ledger-2")
     os.killpg(old.pid, signal.SIGSTOP)
-    kits.kit("ledger-2").rename(kits.home / "old")  # so that the new kit has its place
-    kits.hosts["ledger-2"] = kits.hosts["ledger-2"] + "0"
-    kits.provision("--trial", admitted=(330,))
-    splitledger("replace", kits.root, "ledger-2")
+    times = kits.said_by("ledger-2").count("ledger-2: voting")
+    kits.move("ledger-2")
     kits.start("ledger-2")
-    wait_until(lambda: kits.said_by("ledger-2").count("ledger-2: voting") >= 2)
+    wait_until(lambda: kits.said_by("ledger-2").count("ledger-2: voting") > times)
     os.killpg(old.pid, signal.SIGCONT)
-    assert old.wait(60) == 1 and "has been replaced" in kits.said_by("ledger-2")
+    wait_until(lambda: "If another machine has replaced this one" in waiting_for(state), 60)
     os.killpg(kits.processes["ledger-0"].pid, signal.SIGKILL)  # now nothing commits without it
 
 
@@ -37,6 +36,7 @@ def test_every_kind_of_node_is_replaced_and_each_party_checks_its_own(tmp_path: 
     with Kits(tmp_path, *job) as kits:
         root, first, later = kits.root, kits.kit("hospital-0"), kits.kit("hospital-1")
         kits.provision("--trial")
+        kits.give_a_dns_entry("ledger-2")
         kits.start(*kits.job.nodes)
         kits.until_more_saved("hospital-0", 40)
         kits.processes["hospital-0"].send_signal(signal.SIGSTOP)  # or the run might end first

@@ -16,7 +16,6 @@ from splitledger.protocol.entries import (
     Leave,
     Mark,
     Marked,
-    Move,
     Part,
     Pause,
     Prune,
@@ -60,7 +59,6 @@ def test_nothing_counts_before_the_run_has_begun() -> None:
         Enlist("trunk-0"),
         Elect("trunk-1", 2),
         Elect("trunk-9", 1),
-        Move("ledger-0", 2, "a:1", "a:2"),
         Resume(0),
         close(1, 0),
         prepare(step(4)),
@@ -78,17 +76,16 @@ def test_an_entry_that_does_not_find_what_it_expects_changes_nothing(
 
 @pytest.mark.parametrize(
     "entry",
-    [Mark(0), Retire(B), Elect("trunk-1", 1), Move("ledger-0", 1, "a:1", "a:2"), Pause(0)],
+    [Mark(0), Retire(B), Elect("trunk-1", 1), Pause(0)],
     ids=lambda entry: type(entry).__name__,
 )
 def test_an_entry_that_lands_twice_counts_once(state: State, entry: Entry) -> None:
     assert (len(land(state, entry)), land(state, entry)) == (1, [])
 
 
-def test_the_state_says_where_a_member_was_moved_and_a_server_retired(state: State) -> None:
-    assert state.moved_at == 0
-    land(state, Move("ledger-0", 1, "a:1", "a:2"), Retire("trunk-1"))
-    assert (state.moved_at, state.roster.places["trunk-1"].since) == (4, 5)
+def test_the_state_says_where_a_server_was_retired(state: State) -> None:
+    land(state, Retire("trunk-1"))
+    assert state.roster.places["trunk-1"].since == 4
 
 
 def test_an_election_names_the_coordinator(state: State) -> None:

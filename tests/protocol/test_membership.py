@@ -10,7 +10,6 @@ from splitledger.protocol.entries import (
     Join,
     Leave,
     Mark,
-    Move,
     Part,
     Pause,
     Prune,
@@ -68,23 +67,6 @@ def test_a_new_server_takes_its_share_of_the_rounds_and_moves_no_other() -> None
     after = Roster(before.places | {"trunk-16": Place()}, 16)
     moved = [n for n in range(16 * 17 * 10) if before.first_for(n) != after.first_for(n)]
     assert len(moved) == 16 * 10 and {after.first_for(n) for n in moved} == {16}
-
-
-def test_a_move_counts_only_if_it_knew_of_every_other_members(state: State) -> None:
-    first = Move("ledger-2", 1, "a:1", "a:2")
-    land(state, first, Move("ledger-1", 1, "b:1", "b:2"))
-    assert state.moves == {"ledger-2": first}
-
-
-def test_a_retired_server_closes_no_round(state: State) -> None:
-    land(state, save(step(0)), Retire("trunk-0"), close(1, 1))
-    assert (state.saved, state.version) == (1, 0)
-
-
-def test_a_move_that_lands_late_does_not_bring_a_member_back(state: State) -> None:
-    first, second = Move("ledger-2", 1, "a:1", "a:2"), Move("ledger-2", 2, "b:1", "b:2")
-    land(state, first, second, first)
-    assert state.moves == {"ledger-2": second}
 
 
 def test_pruning_keeps_what_later_steps_read_and_refuses_older_reads(

@@ -184,7 +184,7 @@ class Server:
 
     def report(self, now_s: float, waiting=(), running=()) -> list[Request]:
         """Returns the requests that are answered."""
-        report = Report(Health(0, True), b"", 1, list(waiting), list(running), [], [])
+        report = Report(Health(0, True), 1, list(waiting), list(running), [], [])
         self.scheduler.note("here", report, now_s)
         return [step.request for step in self.scheduler.decide(self.state, now_s)]
 
@@ -214,7 +214,7 @@ def test_fewer_steps_run_while_rounds_are_behind(unapplied: int, running: int) -
     land(state, Begin("job", "numerics"), Join(A, 1, DIGEST, ()))
     land(state, *(save(step(number), private_version=number) for number in range(unapplied)))
     waiting = list(map(request, JOB.hospitals))
-    scheduler.note("here", Report(Health(0, True), b"", 100, waiting, [], [], []), NOW_S)
+    scheduler.note("here", Report(Health(0, True), 100, waiting, [], [], []), NOW_S)
     assert len(scheduler.decide(state, NOW_S)) == running
 
 
@@ -242,10 +242,10 @@ def test_a_site_whose_step_is_lost_with_its_server_need_not_wait_for_another_tur
     job, server = Job(studies=(320_000, 32)), Server()
     server.state = State.initial(job, "run")
     large, lost, again = request("hospital-0"), request("hospital-1"), request("hospital-1")
-    server.scheduler.note("gone", Report(Health(0, True), b"", 9, [lost], [], [], []), 0.0)
+    server.scheduler.note("gone", Report(Health(0, True), 9, [lost], [], [], []), 0.0)
     assert server.report(0.0) == [lost]
     server.scheduler.forget("gone")
-    report = Report(Health(0, True), b"", 9, [again], [large], [], [])
+    report = Report(Health(0, True), 9, [again], [large], [], [])
     server.scheduler.note("here", report, 0.1)
     assert server.scheduler.decide(server.state, 0.1)
 

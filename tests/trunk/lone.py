@@ -15,6 +15,7 @@ from unittest import mock
 from splitledger.concurrency import Signal, Waits
 from splitledger.config.job import Job
 from splitledger.protocol.entries import Begin, Entry, Join, encode
+from splitledger.protocol.generations import FIRST_GENERATION, Generation
 from splitledger.protocol.messages import Fetch, FetchLog, Health, Heartbeat, Log, Store
 from splitledger.protocol.ports import LedgerUnavailableError, LinkError, TrimmedError
 from splitledger.protocol.steps import Blob, first_chain_hash, next_chain_hash
@@ -46,10 +47,9 @@ class ScriptedLedger:
     def __init__(self) -> None:
         self.entries = encoded(*OPENING)
         self.trimmed = 0
-        self.retired: frozenset[str] | None = frozenset()
         self.is_down = False
         self.changed = Signal()
-        self.fence, self.learn, self.trim = mock.Mock(), mock.Mock(), mock.AsyncMock()
+        self.trim = mock.AsyncMock()
 
     async def append(self, proposal: bytes) -> int:
         await asyncio.sleep(0.01)
@@ -74,6 +74,7 @@ class Other:
     def __init__(self) -> None:
         self.blobs: dict[Blob, bytes] = {}
         self.log: list[bytes] = []
+        self.generation = 0
         self.delay_s = 0.01
         self.is_down = False
         self.asked: list[Store | Fetch | FetchLog] = []
@@ -89,7 +90,7 @@ class Other:
     async def receive(self, expected: type) -> Log | None:
         if expected is Log:
             page = self.log[self.asked[-1].after :]
-            return Log(page, chain_hash_of(self.log) if page else b"")
+            return Log(page, chain_hash_of(self.log) if page else b"", self.generation)
         return None
 
     async def receive_payload(self) -> bytes:
@@ -97,7 +98,13 @@ class Other:
 
 
 class Lone:
-    def __init__(self, process: Process, name: str = T0, job: Job = JOB) -> None:
+    def __init__(
+        self,
+        process: Process,
+        name: str = T0,
+        job: Job = JOB,
+        generation: Generation = FIRST_GENERATION,
+    ) -> None:
         self.process, self.job = process, job
         self.disk = Disk(process.world, sync_s=0.001)
         self.records = FakeRecords(process, self.disk)
@@ -107,32 +114,35 @@ class Lone:
         self.others: dict[str, Other] = collections.defaultdict(Other)
         self.network = mock.Mock(servers=job.servers)
         self.network.dial = lambda peer: contextlib.nullcontext(self.others[peer])
-        self.archive = self.reopened()
+        self.archive = self.reopened(generation)
         self.state = self.archive.state
         self.peers = Peers(name, self.state.roster, self.network)
-        self.reader = LogReader(TERMS, self.archive, self.peers, self.ledger, self.network, Waits())
+        self.waits = Waits()
+        self.reader = LogReader(
+            TERMS, self.archive, self.peers, self.ledger, self.network, self.waits, generation
+        )
         self.replicas = Replicas(self.peers, self.blobs, self.network, Waits())
         self.hears_of(*job.servers)
 
-    def reopened(self) -> Archive:
-        return Archive(self.job, "run", self.records)
+    def reopened(self, generation: Generation = FIRST_GENERATION) -> Archive:
+        return Archive(self.job, "run", self.records, generation)
 
     def hears_of(self, *live: str, durable: int = 0) -> None:
         healths = dict.fromkeys(live, Health(durable, True))
-        self.peers.note(T0, Heartbeat(True, healths, (0, b""), {}, ()))
+        self.peers.note(T0, Heartbeat(True, healths, 0, b"", {}))
 
     def reads(self, *entries: Entry) -> None:
         self.archive.extend(encoded(*entries))
 
-    def hears_all_is_replicated(self) -> None:
-        self.archive.note_replicated(T1, self.state.position, self.state.chain_hash)
+    async def writes_the_log(self) -> None:
+        await started(self.archive.keep_writing())
 
     def holders(self, blob: Blob) -> list[str]:
         here = [self.peers.name] if self.blobs.holds(blob) else []
         return sorted(here + [name for name, other in self.others.items() if blob in other.blobs])
 
     async def follows_the_ledger(self) -> asyncio.Task[None]:
-        await started(self.archive.keep_writing(lambda: None))
+        await self.writes_the_log()
         return await started(self.reader.run())
 
 

@@ -120,20 +120,6 @@ async def closing(server: Lone, steps: int, round_steps: int = 1) -> mock.Mock:
 
 
 @alone
-async def test_no_round_is_made_from_a_disk_that_nobody_has_vouched_for(server: Lone) -> None:
-    """The ledger may have dropped its last `Seal`, and have saved another step in its place."""
-    await closing(server, 1, round_steps=2)
-    server.closing.cancel()
-    await server.archive.until_durable(server.state.position)
-    server.archive.found = server.reopened().found
-    parts = server.archive, server.reader, server.peers, server.replicas, versions_of(server)
-    await started(Aggregator(1, *parts, mock.AsyncMock(**{"total.return_value": TOTAL})).run(), 5)
-    assert server.state.version == 0
-    server.hears_all_is_replicated()
-    assert await server.archive.until(lambda: server.state.version == 1, 5)
-
-
-@alone
 async def test_a_round_is_proposed_only_once_its_sum_and_checkpoint_are_on_two_disks(
     server: Lone,
 ) -> None:
@@ -274,19 +260,16 @@ async def test_a_server_that_computes_another_version_than_the_log_has_stops(ser
 
 
 @alone
-async def test_a_part_is_proposed_only_once_its_marker_and_its_trunk_are_replicated(
+async def test_a_part_is_proposed_only_once_its_trunk_is_on_two_disks(
     server: Lone,
 ) -> None:
     server.ledger.entries += encoded(Mark(0))
     await server.follows_the_ledger()
     [snapshot] = server.state.snapshots
     with noting_points() as reached:
-        await started(snapshots_of(server).keep_filing(), 3)
-        assert not snapshot.trunk_blob and not reached
         for name in T1, T2, T3, T4:
             server.others[name].is_down = True
-        server.hears_all_is_replicated()
-        await asyncio.sleep(3)
+        await started(snapshots_of(server).keep_filing(), 3)
         assert not snapshot.trunk_blob and not reached
         server.others[T1].is_down, server.ledger.is_down = False, True
         await asyncio.sleep(3)
@@ -296,7 +279,6 @@ async def test_a_part_is_proposed_only_once_its_marker_and_its_trunk_are_replica
     assert snapshot.trunk_blob == Blob("state", "0", digest(INITIAL))
     assert server.holders(snapshot.trunk_blob) == [T0, T1]
     await server.reader.propose(Mark(1))
-    server.hears_all_is_replicated()
     await asyncio.sleep(3)
     assert server.state.snapshots[1].trunk_blob
 

@@ -1,4 +1,4 @@
-"""A server enlists, and leaves, only when enough is on the disks of those that stay."""
+"""A server leaves only when enough is on the disks of those that stay."""
 
 import asyncio
 from unittest import mock
@@ -24,7 +24,7 @@ SUM = Blob("sum", "5", digest(b"sum"))
 
 def hears_disks(server: Lone, durable: dict[str, int]) -> None:
     healths = {name: Health(position, True) for name, position in durable.items()}
-    server.peers.note(T1, Heartbeat(True, healths, (0, b""), {}, ()))
+    server.peers.note(T1, Heartbeat(True, healths, 0, b"", {}))
 
 
 async def living(server: Lone, has_steps: bool = False) -> None:
@@ -41,30 +41,27 @@ async def stage_after(server: Lone, wait_s: float) -> str | None:
 
 @alone
 async def test_only_the_disks_that_count_are_counted(server: Lone) -> None:
-    def counts() -> tuple[int, int, int]:
-        return peers.archived_on(replicas=3), peers.kept_by_others(), peers.kept_in_reach()
+    def counts() -> tuple[int, int]:
+        return peers.archived_on(replicas=3), peers.kept_by_others()
 
     peers = server.peers
     server.reads(*OPENING, Drain(T1, 0), Retire(T2))
     hears_disks(server, {T0: 9, T1: 8, T2: 7, T3: 6, T4: 5})
-    assert counts() == (6, 5, 6)
+    assert counts() == (6, 5)
     hears_disks(server, {T0: 9, T3: 6})
-    assert counts() == (0, 0, 6)
+    assert counts() == (0, 0)
     hears_disks(server, {})
     server.reads(Retire(T1), Retire(T3), Retire(T4))
-    assert counts() == (0, 0, 0)
+    assert counts() == (0, 0)
 
 
 @alone
-async def test_a_server_enlists_once_its_adding_is_on_its_own_disk_and_two_others(
+async def test_a_server_that_was_added_enlists_once(
     server: Lone,
 ) -> None:
     new = Lone(server.process, "trunk-5")
     new.ledger.entries += encoded(Add("trunk-5", "there:1"))
-    hears_disks(new, {T0: 4, T1: 3})
     await living(new)
-    assert await stage_after(new, 5) == "added"
-    hears_disks(new, {T0: 4, T1: 4})
     assert await stage_after(new, 1) == "serving"
     await asyncio.sleep(5)
     assert sum(b"Enlist" in entry for entry in new.ledger.entries) == 1
@@ -124,8 +121,7 @@ async def test_a_server_is_not_settled_until_the_log_is_on_its_own_disk(server: 
     holdings = Budget(1, 1.0, 1), lambda: 0.0, lambda: True
     inspection = Inspection(server.archive, server.reader, *holdings, Waits())
     server.reads(*OPENING)
-    server.hears_all_is_replicated()
     with mock.patch.object(State, "finished", True):
         assert not (await inspection.status(Inspect())).settled
-        await started(server.archive.keep_writing(lambda: None))
+        await server.writes_the_log()
         assert (await inspection.status(Inspect())).settled

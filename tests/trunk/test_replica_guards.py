@@ -332,7 +332,7 @@ async def test_a_snapshots_trunk_is_made_again_from_a_whole_part(server: Lone) -
 
 
 @alone
-async def test_a_gradient_is_deleted_only_once_what_ended_its_use_is_replicated(
+async def test_a_gradient_is_deleted_only_once_what_ended_its_use_is_on_this_disk(
     server: Lone,
 ) -> None:
     server.reads(*OPENING, sealed(prepared(0)), Refuse(step(1), "no-room"))
@@ -340,7 +340,7 @@ async def test_a_gradient_is_deleted_only_once_what_ended_its_use_is_replicated(
         await server.blobs.write(gradient(sequence), DATA)
     await repairing(server)
     assert len(server.blobs.held()) == 3
-    server.hears_all_is_replicated()
+    await server.writes_the_log()
     await asyncio.sleep(1)
     assert server.blobs.held() == [gradient(0), gradient(2)]
 
@@ -351,7 +351,7 @@ async def test_a_sum_or_state_is_deleted_only_if_the_log_can_never_name_it(serve
     close_rounds(server, 2)
     server.reads(Mark(0))
     close_rounds(server, 3)
-    server.hears_all_is_replicated()
+    await server.writes_the_log()
     losers = [replace(blob("sum", version), digest=digest(b"lost")) for version in range(1, 5)]
     for loser in losers:
         await server.blobs.write(loser, b"lost")
@@ -372,8 +372,8 @@ async def test_pruning_keeps_a_checkpoint_the_sums_after_it_and_the_snapshots(se
     repair = await repairing(server)
     assert held(server, "sum") == list(range(1, kept + 3))
     server.reads(Prune(1))
-    server.hears_all_is_replicated()
     assert not repair.settled
+    await server.writes_the_log()
     await asyncio.sleep(3)
     assert held(server, "sum") == [kept + 1, kept + 2]
     assert repair.settled and held(server, "state") == [2, kept, kept + 2]
