@@ -16,10 +16,12 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [The starting design](design.md) | compute, then decide, then apply; one trunk | a pipeline of servers; trunks that are averaged |
 | [Deciding](deciding.md) | etcd only orders, and a pure function decides | a transaction in etcd for each step |
 | [Sealed leases](sealed-leases.md) | a step counts once its `Save` was seen committed in time | a time in the `Save`; the hospital confirming |
-| [Witnesses](witnesses.md) | tell a hospital once two servers have the entry on disk | one server; a majority |
+| [Committed is final](finality.md) | four members, a commit on three, and a bootstrap from three disks | three members and ten guards; an empty fifth seat; five members |
+| [Recovery](recovery.md) | one command, which ends a generation and signs the next | healing by itself |
+| [Witnesses](witnesses.md), since replaced | tell a hospital once two servers have the entry on disk | one server; a majority |
 | [The ledger's gate](ledger-gate.md) | no member votes on a disk that it found | three gates that let it, which a model refuted |
 | [The history](history.md) | a write-ahead progress record beside it | memos kept by the servers; reading the history back |
-| [Rebuilding the ledger](rebuilding-the-ledger.md) | found it from a server's log; a founding writes the order that it relies on | etcd's users and roles; a flag at the servers |
+| [Rebuilding the ledger](rebuilding-the-ledger.md), since replaced | found it from a server's log; a founding writes the order that it relies on | etcd's users and roles; a flag at the servers |
 | [Replication](replication.md) | three copies of each step's gradient | copies of each round's sum alone |
 | [Suspicion](suspicion.md) | keep what reads badly until a good copy replaces it | deleting it; rebuilding from nothing |
 | [Room](room.md) | memory is granted before a byte is sent | two simpler rules for how many passes run at once |
@@ -35,7 +37,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Workers](workers.md) | a large server forks a process for each pass that it computes at once | threads alone |
 | [Long links](long-links.md) | keep to the connection that is up to speed, and ask ahead | overlapping uploads; larger buffers |
 | [Memory](memory.md) | a heap of their own for large blocks | keeping all freed memory, none, or an allowance |
-| [Resuming](resuming.md) | the ledger comes back while servers import PyTorch | one after the other |
+| [Resuming](resuming.md), since deleted | the ledger comes back while servers import PyTorch | one after the other |
 | [Holding](holding.md) | hold the autograd graph | computing it again |
 | [Slots](slots.md) | a gradient is written over an old one, for one sync | a file each; one file with `O_DIRECT` and a sync for many |
 | [etcd as a log](etcd-as-a-log.md) | its JSON gateway | gRPC |

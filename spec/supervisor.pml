@@ -1,246 +1,172 @@
-/* The ledger's supervisor (src/splitledger/ledger/member/supervisor.py and rules.py), in front of a
- * small Raft.
+/* The ledger's supervisor (ledger/member/rules.py), in front of a Raft that agrees on one entry.
  *
- * Three members agree on one entry, which two trunk servers read. Any member may crash at any
- * time, any number of times. Member 0 may lose its disk once, to an empty or an earlier one, and
- * server 0 may lose its archive. A pause or a partition is a member that takes no step.
+ * No etcd ever forgets, since each begins on an empty folder in a seat of its own. So Raft itself is
+ * taken on trust here, and an election is one step. seats.pml shows that a majority is three.
  *
- * An operator may be asking to retire server 1 at any time. A bootstrap that relies on that retires
- * it, and its disk is then the one that is lost.
+ * Any member may stop at any time. One member at a time may lose its disk, which comes back empty or
+ * as it was at some earlier moment, however long ago. An acknowledgement counts even after its
+ * sender has stopped. A bootstrap is a choice, which each guest then accepts or not, at any time.
  *
- * A vote or an acknowledgement takes effect at the candidate or leader as it is given, and the
- * receiver may act on it at any later time. That covers a paused leader that counts a message
- * whose sender has since forgotten it.
- *
- * Checked: no two servers ever read different entries, and an entry that was replicated is never
- * replaced or left out of a new cluster.
- *
- * BUG_* plant a bug, and must fail. The three that set OLD_DISKS are other supervisors, which let a
- * member vote on the disk that it finds. They must pass with SOUND_DISKS, as Raft does.
+ * Checked: one entry at most is ever committed, and no bootstrap could leave it out.
  */
 
-#if defined(BUG_NO_SUPERVISOR) || defined(BUG_FORGOTTEN_ACKNOWLEDGEMENT) || defined(BUG_FORGOTTEN_VOTE)
-#define OLD_DISKS
-#endif
-
-#ifndef LATER_TERMS
-#define LATER_TERMS 1 /* elections in each cluster but the first, which has two */
-#endif
-#if defined(OLD_DISKS) || defined(BUG_BOOTSTRAPS_ALONE)
-#define ENOUGH_TO_ASK 1
+#ifdef BUG_THREE_MEMBERS
+#define MEMBERS 3
+#define QUORUM 2
 #else
-#define ENOUGH_TO_ASK 2
+#define MEMBERS 4
+#define QUORUM 3
 #endif
+#ifdef BUG_TWO_DISKS_ARE_READ
+#define DISKS_READ 2
+#else
+#define DISKS_READ QUORUM
+#endif
+/* Two searches, as one with both would be too large. Clusters are numbered from 1. */
+#if defined(THREE_CLUSTERS) || defined(BUG_EPOCH_NOT_NOTED)
 #define CLUSTERS 3
-#define NOTHING 0 /* the entries that compete are 1 and 2 */
-#define SILENT 3  /* a server that has not reported */
-
-typedef Disk { byte cluster; byte term; byte entry; byte entry_term }
-
-Disk disk[3], backup;
-bool running[3], leads[3];
-byte clusters = 1, parent[CLUSTERS + 1], generation[CLUSTERS + 1]; /* cluster 0 is a blank disk */
-bool proposed, backed_up, ledger_disk_lost, trunk_disk_lost, retired;
-
-byte on_its_way[2], seen[2], replicated;
-
-bool waiting[3]; /* has had no etcd running since the servers began to report */
-byte said[2] = SILENT;
-
-#define MAY_FOLLOW(f, l) (leads[l] && running[f] && disk[f].cluster == disk[l].cluster \
-                          && disk[f].term <= disk[l].term)
-#define AS_RECENT(a, b) (disk[a].entry_term >= disk[b].entry_term)
-
-inline copy(to, from) {
-  to.cluster = from.cluster; to.term = from.term;
-  to.entry = from.entry; to.entry_term = from.entry_term
-}
-
-inline forget_high_water_marks() {
-  waiting[0] = 0; waiting[1] = 0; waiting[2] = 0; said[0] = SILENT; said[1] = SILENT
-}
-
-/* Raft. */
-
-#define NEXT_TERM(l, f) (1 + (disk[l].term > disk[f].term -> disk[l].term : disk[f].term))
-
-inline elect(l, f, proposal) {
-  d_step {
-    running[l] && running[f] && disk[l].cluster == disk[f].cluster && AS_RECENT(l, f) &&
-      NEXT_TERM(l, f) <= (disk[l].cluster == 1 -> 2 : LATER_TERMS) && proposal <= proposed + 1 ->
-    disk[l].term = NEXT_TERM(l, f); disk[f].term = disk[l].term; leads[l] = 1; leads[f] = 0;
-    disk[l].entry = (disk[l].entry -> disk[l].entry : proposal);
-    disk[l].entry_term = disk[l].term;
-    proposed = 1 /* by symmetry, the first entry to be proposed is 1 */
-  }
-}
-
-inline commit(l, f) { copy(disk[f], disk[l]); leads[f] = 0 }
-
-/* A server believes a member only after a write that began since its last fence. */
-inline commit_and_send(l, f, s) {
-  d_step { MAY_FOLLOW(f, l) -> commit(l, f); on_its_way[s] = (seen[s] -> NOTHING : disk[l].entry) }
-}
-
-inline raft(l, f) {
-  if
-  :: elect(l, f, 1) :: elect(l, f, 2)
-  :: commit_and_send(l, f, 0) :: commit_and_send(l, f, 1)
-#ifndef OLD_DISKS
-  /* The third member joins, under a new identity. */
-  :: d_step {
-       MAY_FOLLOW(f, l) && !running[3 - l - f] ->
-       commit(l, f); copy(disk[3 - l - f], disk[l]); running[3 - l - f] = 1; forget_high_water_marks()
-     }
+#define TERMS(c) 1
+#else
+#define CLUSTERS 2
+#define TERMS(c) (c == 1 -> 2 : 1)
 #endif
+
+typedef Disk { byte copy_epoch; byte term; byte entry; byte epoch }; /* entry: 0, or one of 1 and 2 */
+Disk disk[MEMBERS], image; /* the image is of member 0 */
+byte runs[MEMBERS];    /* the cluster of its etcd, or 0 */
+byte invited[MEMBERS]; /* the set of clusters to which it is invited, under its present nonce */
+byte lost, wrote;      /* sets of members: whose disk is lost, and whose present etcd has a log */
+
+/* Of each cluster: what it was bootstrapped with, and what its present leader has proposed. */
+byte epoch[CLUSTERS + 1], carried[CLUSTERS + 1];
+byte term[CLUSTERS + 1], proposal[CLUSTERS + 1], acked[CLUSTERS + 1];
+byte clusters = 1, committed;
+
+byte m, out; /* chosen within a step: a member, and one that is left out of a quorum */
+hidden byte i, count, highest;
+
+#define IN(set, member) ((set) >> (member) & 1)
+#define SIZE(set) (IN(set, 0) + IN(set, 1) + IN(set, 2) + IN(set, 3))
+#define OWN runs[m]
+#define LOG_TERM(x) (IN(wrote, x) -> disk[x].term : 0)
+
+#if defined(BUG_TERM_IGNORED)
+#define RANK(x) (disk[x].copy_epoch * 4 + (disk[x].entry > 0))
+#elif defined(BUG_EPOCH_IGNORED)
+#define RANK(x) disk[x].term
+#else
+#define RANK(x) (disk[x].copy_epoch * 4 + disk[x].term)
+#endif
+
+#define EACH(f) (f(0) && f(1) && f(2) && (MEMBERS == 3 || f(MEMBERS - 1)))
+#define HOW_MANY(f) (f(0) + f(1) + f(2) + (MEMBERS == 4 && f(MEMBERS - 1)))
+#define VOTES(x) (runs[x] == OWN && LOG_TERM(x) <= LOG_TERM(m))
+#define IS_READ(x) (!runs[x] && (x != out || x == m))
+#define IS_NO_LATER(x) (!IS_READ(x) || RANK(x) <= RANK(m))
+#define COMMITS_WITHOUT(x) (x == m || (runs[x] == runs[out] && IN(acked[runs[out]], x)))
+#define MAY_CHOOSE (!OWN && HOW_MANY(IS_READ) >= DISKS_READ && EACH(IS_NO_LATER))
+
+inline acknowledge() {
+  disk[m].copy_epoch = epoch[OWN]; disk[m].term = term[OWN]; disk[m].entry = proposal[OWN];
+  disk[m].epoch = (disk[m].epoch > epoch[OWN] -> disk[m].epoch : epoch[OWN]);
+  wrote = wrote | 1 << m; acked[OWN] = acked[OWN] | 1 << m;
+  if
+  :: SIZE(acked[OWN]) >= QUORUM ->
+     assert(!committed || committed == proposal[OWN]); committed = proposal[OWN];
+     for (i : 0 .. MEMBERS - 1) { /* a disk is repaired once its member holds what is committed */
+       lost = (runs[i] == OWN && IN(acked[OWN], i) -> lost & ~(1 << i) : lost)
+     }
+  :: else
+  fi;
+  skip
+}
+
+inline raft() {
+  if
+  :: d_step { /* m is elected. It goes on with its own log, or the bootstrap's, or a new entry. */
+       OWN && out < 2 && term[OWN] < TERMS(OWN) && HOW_MANY(VOTES) >= QUORUM ->
+       proposal[OWN] = (IN(wrote, m) -> disk[m].entry : (carried[OWN] -> carried[OWN] : out + 1));
+       term[OWN]++; acked[OWN] = 0; acknowledge()
+     }
+  :: d_step { OWN && !out && term[OWN] && LOG_TERM(m) < term[OWN] -> acknowledge() }
   fi
 }
 
-/* Trunk servers. */
-
-inline server(s) {
+inline supervisor() {
   if
-  :: d_step {
-       on_its_way[s] && !(s == 1 && retired) ->
-       seen[s] = on_its_way[s]; on_its_way[s] = NOTHING;
-       assert(seen[1 - s] == NOTHING || seen[1 - s] == seen[s]);
-       assert(replicated == NOTHING || replicated == seen[s]);
-       replicated = (seen[1 - s] || retired -> seen[s] : replicated)
+  :: d_step { /* m joins the cluster in which the three others commit */
+       !OWN && runs[out] && EACH(COMMITS_WITHOUT) -> runs[m] = runs[out]; invited[m] = 0; acknowledge()
      }
-  :: d_step {
-       (waiting[0] || waiting[1] || waiting[2]) && said[s] == SILENT && !(s == 1 && retired) ->
-       said[s] = seen[s];
-#if !defined(BUG_NO_FENCE) && !defined(BUG_FORGOTTEN_ACKNOWLEDGEMENT)
-       on_its_way[s] = NOTHING
+  :: d_step { MAY_CHOOSE -> assert(!committed || committed == disk[m].entry) }
+  :: d_step { /* m's copy is chosen, and all whose disks were read are invited */
+       clusters < CLUSTERS && MAY_CHOOSE ->
+       clusters++; carried[clusters] = disk[m].entry; highest = 0;
+       for (i : 0 .. MEMBERS - 1) {
+#ifdef BUG_EPOCH_NOT_NOTED
+         count = disk[i].copy_epoch;
+#else
+         count = disk[i].epoch;
 #endif
+         highest = (IS_READ(i) && count > highest -> count : highest);
+         invited[i] = (IS_READ(i) -> invited[i] | 1 << clusters : invited[i])
+       };
+       epoch[clusters] = highest + 1
      }
-  :: d_step {
-       s == 0 && !trunk_disk_lost && seen[s] -> trunk_disk_lost = 1; seen[s] = NOTHING
+  :: d_step { /* m accepts one invitation, and notes the epoch before it starts etcd */
+       out < CLUSTERS && IN(invited[m], out + 1) ->
+       runs[m] = out + 1; invited[m] = 0; disk[m].epoch = epoch[OWN]
      }
   fi
 }
 
-/* The supervisor. */
-
-#ifdef BUG_POSITION_IS_ENOUGH
-#define HOLDS(m, s) (said[s] == SILENT || said[s] == NOTHING || disk[m].entry)
-#else
-#define HOLDS(m, s) (said[s] == SILENT || said[s] == NOTHING || said[s] == disk[m].entry)
-#endif
-#define COMPLETE(m) (waiting[m] && HOLDS(m, 0) && HOLDS(m, 1))
-#define HEARD ((said[0] != SILENT) + (said[1] != SILENT))
-#define HERE (waiting[0] + waiting[1] + waiting[2])
-
-#define DESCENDS(a, b) (b == 0 || a == b || parent[a] == b || parent[parent[a]] == b)
-#define OUTRANKS(m, o) (generation[disk[m].cluster] > generation[disk[o].cluster] \
-                        || generation[disk[m].cluster] == generation[disk[o].cluster] && AS_RECENT(m, o))
-#if defined(BUG_RIVALS_IGNORED)
-#define BEATS(m, o) OUTRANKS(m, o)
-#elif defined(BUG_ANY_COPY)
-#define BEATS(m, o) true
-#else
-#define BEATS(m, o) (OUTRANKS(m, o) && DESCENDS(disk[m].cluster, disk[o].cluster))
-#endif
-
-#ifdef BUG_ONE_SERVER_IS_ENOUGH
-#define EVERY_SERVER (HEARD >= 1)
-#else
-#define EVERY_SERVER (HEARD + retired == 2)
-#endif
-#define BY_ORDER (said[0] != SILENT && said[1] == SILENT && !trunk_disk_lost)
-#define EVERY_MEMBER(m) (HERE == 3 && HEARD >= 1 && BEATS(m, 0) && BEATS(m, 1) && BEATS(m, 2))
-
-#define READ_BY(s) (said[s] == SILENT -> NOTHING : said[s])
-#ifdef BUG_REBUILDS_FROM_ANY_SERVER
-#define FURTHEST READ_BY(0)
-#else
-#define FURTHEST (READ_BY(0) -> READ_BY(0) : READ_BY(1))
-#endif
-
-#ifdef BUG_BOOTSTRAPS_ALONE
-#define MAY_START(m) true /* the others are stopped only once the copy has been chosen */
-#else
-#define MAY_START(m) waiting[m]
-#endif
-
-inline start_in_new_cluster(m) {
-  disk[m].cluster = clusters; disk[m].term = 0; disk[m].entry = carried; disk[m].entry_term = 0;
-  running[m] = 1; leads[m] = 0
+inline lose(copy_epoch_then, term_then, entry_then, epoch_then) {
+  disk[m].copy_epoch = copy_epoch_then; disk[m].term = term_then;
+  disk[m].entry = entry_then; disk[m].epoch = epoch_then;
+  lost = lost | 1 << m; invited[m] = 0
 }
 
-/* Members a and b bootstrap a cluster from m's disk, or, if that lacks what a server has read, from
- * the server's. A third that takes part is the same as one that joins. */
-inline found(m, a, b) {
-  d_step {
-    clusters < CLUSTERS && MAY_START(a) && MAY_START(b) &&
-      (COMPLETE(m) && (EVERY_SERVER || EVERY_MEMBER(m) || BY_ORDER) ||
-       waiting[m] && !COMPLETE(m) && (EVERY_SERVER || BY_ORDER)) ->
-    carried = (COMPLETE(m) -> disk[m].entry : FURTHEST);
-#ifndef BUG_ORDER_NEVER_LOGGED
+#ifdef BUG_TWO_DISKS_ARE_LOST
+#define MAY_LOSE (!OWN && SIZE(lost | 1 << m) <= 2)
+#else
+#define MAY_LOSE (!OWN && SIZE(lost | 1 << m) <= 1)
+#endif
+
+inline faults() {
+  if
+  :: d_step { OWN && !out -> runs[m] = 0; wrote = wrote & ~(1 << m) }
+  :: d_step { m < 2 && !out && MAY_LOSE -> lose(0, 0, 0, 0) }
+  :: d_step { !m && out && MAY_LOSE -> lose(image.copy_epoch, image.term, image.entry, image.epoch) }
+  :: d_step {
+       !m && !out && !image.term && disk[0].term ->
+       image.copy_epoch = disk[0].copy_epoch; image.term = disk[0].term;
+       image.entry = disk[0].entry; image.epoch = disk[0].epoch
+     }
+  fi
+}
+
+/* A cluster that nobody runs, or may yet start, is forgotten. That only makes the search smaller. */
+inline forget() {
+  count = 0;
+  for (i : 0 .. MEMBERS - 1) { count = count | 1 << runs[i] | invited[i] };
+  for (i : 1 .. CLUSTERS) {
     if
-    :: BY_ORDER && !(COMPLETE(m) && EVERY_MEMBER(m)) ->
-       retired = 1; trunk_disk_lost = 1; seen[1] = NOTHING; on_its_way[1] = NOTHING
+    :: !IN(count, i) -> epoch[i] = 0; carried[i] = 0; term[i] = 0; proposal[i] = 0; acked[i] = 0
     :: else
-    fi;
-#endif
-    assert(replicated == NOTHING || replicated == carried);
-    clusters++; parent[clusters] = disk[m].cluster; generation[clusters] = generation[disk[m].cluster] + 1;
-    start_in_new_cluster(a); start_in_new_cluster(b);
-    carried = NOTHING; forget_high_water_marks()
-  }
+    fi
+  };
+  m = 0; out = 0
 }
 
-inline member(m) {
-  if
-  :: d_step {
-       running[m] -> running[m] = 0; leads[m] = 0;
-#ifndef OLD_DISKS
-       disk[m].term = 0 /* its votes will never be looked at again */
-#endif
-     }
-#if defined(BUG_NO_SUPERVISOR)
-  :: d_step { !running[m] -> running[m] = 1; forget_high_water_marks() }
-#elif defined(OLD_DISKS)
-  :: d_step { COMPLETE(m) && EVERY_SERVER -> running[m] = 1; forget_high_water_marks() }
-#else
-  :: found(m, 0, 1) :: found(m, 0, 2) :: found(m, 1, 2)
-#endif
-  fi
-}
-
-inline lose_disk() {
-  if
-  :: d_step { !ledger_disk_lost && !backed_up -> copy(backup, disk[0]); backed_up = 1 }
-  :: d_step {
-       !ledger_disk_lost && !running[0] ->
-       copy(disk[0], backup); /* blank, unless it was backed up */
-#ifdef OLD_DISKS
-       disk[0].cluster = 1;
-#endif
-       backup.cluster = 0; backup.term = 0; backup.entry = 0; backup.entry_term = 0;
-       backed_up = 0; ledger_disk_lost = 1; forget_high_water_marks()
-     }
-  fi
-}
-
-active proctype world() {
-  byte carried;
+active proctype ledger() {
   d_step {
-    disk[0].cluster = 1; disk[1].cluster = 1; disk[2].cluster = 1; generation[1] = 1;
-    running[0] = 1; running[1] = 1; running[2] = 1
+    for (i : 0 .. MEMBERS - 1) { runs[i] = 1; disk[i].epoch = 1 };
+    epoch[1] = 1
   }
-end:
   do
-  :: raft(0, 1) :: raft(0, 2) :: raft(1, 0) :: raft(1, 2) :: raft(2, 0) :: raft(2, 1)
-  :: member(0) :: member(1) :: member(2)
-  :: server(0) :: server(1)
-  :: d_step { /* the members that are waiting begin to gather high-water marks */
-       !running[0] + !running[1] + !running[2] >= ENOUGH_TO_ASK ->
-       forget_high_water_marks();
-       waiting[0] = !running[0]; waiting[1] = !running[1]; waiting[2] = !running[2]
+  :: atomic {
+       select (m : 0 .. MEMBERS - 1); select (out : 0 .. MEMBERS - 1);
+       if :: raft() :: supervisor() :: faults() :: else fi;
+       d_step { forget() }
      }
-#ifndef SOUND_DISKS
-  :: lose_disk()
-#endif
   od
 }

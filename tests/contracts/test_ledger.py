@@ -2,13 +2,13 @@
 
 import pytest
 
-from splitledger.protocol.ports import LedgerUnavailableError, TrimmedError
+from splitledger.protocol.ports import TrimmedError
 from tests.contracts.benches import Bench, on_both
 from tests.ledger.test_client import append, read, trim
 
 
 @on_both
-async def test_entries_are_numbered_followed_fenced_and_trimmed(bench: Bench) -> None:
+async def test_entries_are_numbered_followed_and_trimmed(bench: Bench) -> None:
     async with bench.ledger() as ledger:
         entries = [b"", *(b"%d" % number for number in range(9))]
         positions = [await append(ledger, entry) for entry in entries]
@@ -16,13 +16,6 @@ async def test_entries_are_numbered_followed_fenced_and_trimmed(bench: Bench) ->
         log = await read(ledger, 0, last)
         assert positions == sorted(set(positions))
         assert [log[position - 1] for position in positions] == entries
-
-        watch = aiter(ledger.follow(last - 1))
-        assert (await anext(watch))[0] == entries[-1]
-        await append(ledger, b"on its way")
-        ledger.fence()
-        with pytest.raises(LedgerUnavailableError):
-            await anext(watch)
 
         await trim(ledger, 5)
         with pytest.raises(TrimmedError) as trimmed:

@@ -1,4 +1,4 @@
-"""Three real ledger members, and stand-ins for the trunk servers that write, follow and report."""
+"""Four real ledger members, and stand-ins for the trunk servers that write and follow."""
 
 import asyncio
 import contextlib
@@ -22,25 +22,13 @@ from splitledger.config.node import Member, NodeConfig
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import Credentials
 from splitledger.ledger.client import EtcdLedger
-from splitledger.ledger.gateway import Gateway, MemberError, open_session
-from splitledger.protocol.entries import Move
-from splitledger.protocol.messages import (
-    AskHighWaterMark,
-    FetchLog,
-    HighWaterMark,
-    Locate,
-    Located,
-    Log,
-    Message,
-)
-from splitledger.protocol.ports import Channel, DeclinedError, LedgerUnavailableError
-from splitledger.protocol.steps import first_chain_hash, next_chain_hash
-from splitledger.transport.network import TlsNetwork
+from splitledger.ledger.gateway import Gateway, MemberError, Peer, open_session
+from splitledger.protocol.ports import LedgerUnavailableError
 from tests.clusters import is_alive
 
-MEMBERS = A, B, C = ["ledger-0", "ledger-1", "ledger-2"]
+MEMBERS = A, B, C, D = ["ledger-0", "ledger-1", "ledger-2", "ledger-3"]
 
-_RUN_MEMBER = """
+RUN_MEMBER = """
 import asyncio, logging, sys, msgspec
 from splitledger.config.node import NodeConfig
 from splitledger.ledger.member.process import run_member
@@ -65,18 +53,11 @@ class Server:
 
     def __init__(self, rig: "Rig", name: str) -> None:
         self.log: list[bytes] = []
-        self.retired: tuple[str, ...] = ()
-        self.added: dict[str, str] = {}
-        self.moves: dict[str, Move] = {}
-        self.is_ready = True
-        self.claims_durable = 0  # to a member that asks where the others are
         self.ledger = rig.client(name)
-        self._network = TlsNetwork(rig.credentials(name), {}, rig.addresses[name])
         self._tasks: list[asyncio.Task[None]] = []
 
     def start(self) -> None:
-        work = (self._follow(), self._network.serve(self._report_high_water_mark))
-        self._tasks = [asyncio.create_task(coroutine) for coroutine in work]
+        self._tasks = [asyncio.create_task(self._follow())]
 
     async def stop(self) -> None:
         failures = [task.exception() for task in self._tasks if task.done()]
@@ -97,26 +78,6 @@ class Server:
             with contextlib.suppress(LedgerUnavailableError):
                 async for entries in self.ledger.follow(len(self.log)):
                     self.log += entries
-
-    async def _report_high_water_mark(self, channel: Channel, question: Message) -> None:
-        if isinstance(question, Locate):
-            if not self.is_ready:
-                raise DeclinedError("not-ready")
-            await channel.send(Located(self.added, self.moves, self.claims_durable))
-            return
-        if isinstance(question, FetchLog):
-            await channel.send(Log(self.log[question.after :][:7], b""))
-            return
-        assert isinstance(question, AskHighWaterMark)
-        self.ledger.fence()
-        marks = [mark for mark in (*question.marks, len(self.log)) if mark <= len(self.log)]
-        chain_hashes = {
-            m: functools.reduce(next_chain_hash, self.log[:m], first_chain_hash("test"))
-            for m in marks
-        }
-        await channel.send(
-            HighWaterMark(len(self.log), chain_hashes, self.retired, self.added, self.moves)
-        )
 
 
 class Rig:
@@ -139,9 +100,10 @@ class Rig:
     def credentials(self, name: str) -> Credentials:
         return Credentials(self.folder / "credentials" / name)
 
-    def client(self, name: str = "trunk-0") -> EtcdLedger:
+    def client(self, name: str = "trunk-0", generation: int = 0) -> EtcdLedger:
         addresses = [member.client for member in self.members.values()]
-        self.clients.append(EtcdLedger(addresses, self.credentials(name).client_context()))
+        tls = self.credentials(name).client_context()
+        self.clients.append(EtcdLedger(addresses, tls, generation))
         return self.clients[-1]
 
     def session(self, name: str) -> aiohttp.ClientSession:
@@ -164,7 +126,7 @@ class Rig:
     def start(self, *names: str) -> None:
         for name in names:
             config = msgspec.json.encode(self.config(name)).decode()
-            self.start_program(name, [sys.executable, "-c", _RUN_MEMBER, config])
+            self.start_program(name, [sys.executable, "-c", RUN_MEMBER, config])
 
     def start_program(self, name: str, command: list[str]) -> None:
         with contextlib.suppress(FileNotFoundError):
@@ -228,7 +190,7 @@ class Rig:
         await until(lambda: all("voting" in self.output(n) and not self.waiting(n) for n in names))
 
     async def until_repaired(self) -> None:
-        """All three vote in one cluster, and have on disk all that was committed before."""
+        """All four vote in one cluster, and have on disk all that was committed before."""
         async with asyncio.timeout(180), self._gateways() as members:
             while True:
                 await self.until_voting(*MEMBERS)
@@ -237,6 +199,11 @@ class Rig:
                         if len({(await member.probe()).cluster_id for member in members * 2}) == 1:
                             return
                 await asyncio.sleep(0.1)
+
+    async def seats(self) -> list[Peer]:
+        async with self._gateways() as members:
+            await members[0].probe()
+            return await members[0].peers()
 
     async def leader(self) -> str:
         async with asyncio.timeout(180), self._gateways() as members:

@@ -1,4 +1,4 @@
-"""Appending, following, trimming and fencing, on real etcd."""
+"""Appending, following and trimming, on real etcd."""
 
 import asyncio
 import contextlib
@@ -7,13 +7,18 @@ from pathlib import Path
 
 import pytest
 
-from splitledger.errors import BadInputError, FatalError
+from splitledger.errors import BadInputError
 from splitledger.ledger import layout
 from splitledger.ledger.client import EtcdLedger
 from splitledger.ledger.gateway import Gateway, MemberError
 from splitledger.ledger.member.disk import read_copy
 from splitledger.ledger.member.etcd import find_etcd
-from splitledger.protocol.ports import DamagedError, LedgerUnavailableError, TrimmedError
+from splitledger.protocol.ports import (
+    DamagedError,
+    LedgerBehindError,
+    LedgerUnavailableError,
+    TrimmedError,
+)
 from tests.ledger.rig import MEMBERS, A, Rig, running_rig, until, waited
 
 
@@ -68,21 +73,16 @@ async def test_positions_and_trimming_carry_over_from_cluster_to_cluster(tmp_pat
             await rig.until_repaired()
             await asyncio.sleep(0.5)  # etcd trims in the background
             await black_out(rig)
-        with pytest.raises(FatalError, match="has seen 1000"):
+        with pytest.raises(LedgerBehindError, match="has read 1000"):
             await read(ledger, 1000, 1001)
 
 
 @waited
-async def test_what_was_on_its_way_is_not_yielded_after_a_fence(tmp_path: Path) -> None:
+async def test_a_cluster_of_another_generation_is_not_followed(tmp_path: Path) -> None:
     async with running_rig(tmp_path) as rig:
-        ledger = rig.client()
-        await rig.commit(b"first")
-        batches = ledger.follow(0)
-        await anext(batches)
-        await rig.commit(b"on its way")
-        ledger.fence()
-        with pytest.raises(LedgerUnavailableError, match="fenced"):
-            await anext(batches)
+        await rig.commit(b"of the first generation")
+        with pytest.raises(LedgerUnavailableError, match="another generation"):
+            await anext(rig.client(generation=1).follow(0))
 
 
 @waited

@@ -8,7 +8,7 @@ from pathlib import Path
 from splitledger.ledger.member.disk import read_copy
 from splitledger.ledger.member.formats import read_buckets
 from splitledger.protocol.ports import DamagedError
-from tests.ledger.rig import A, B, C, running_rig, waited
+from tests.ledger.rig import MEMBERS, A, running_rig, waited
 
 INDEX = b"consistent_index"
 
@@ -23,7 +23,7 @@ async def test_a_flipped_index_neither_skips_nor_repeats_an_entry(tmp_path: Path
         rig.back_up(A)
         await rig.commit(*entries[20:])
         await rig.until_repaired()
-        rig.kill(A, B, C)
+        rig.kill(*MEMBERS)
         [folder] = rig.state(A).glob("etcd-*")
         database = folder / "member" / "snap" / "db"  # which may lag behind the write-ahead log
         shutil.copy(tmp_path / f"{A}.old" / database.relative_to(rig.state(A)), database)

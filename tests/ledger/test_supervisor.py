@@ -6,8 +6,10 @@ import itertools
 import random
 import signal
 import socket
+import sys
 from pathlib import Path
 
+import msgspec
 import psutil
 import pytest
 
@@ -15,9 +17,23 @@ from splitledger.concurrency import now_s, stop
 from splitledger.config.node import split_address
 from splitledger.ledger import layout
 from splitledger.ledger.gateway import Gateway, MemberError
-from splitledger.ledger.member import etcd
+from splitledger.ledger.member import etcd, seats
+from splitledger.protocol.generations import AWAITED_RECOVERY
 from tests.clusters import is_alive
-from tests.ledger.rig import MEMBERS, A, B, C, Rig, idle_rig, running_rig, until, waited
+from tests.ledger.rig import (
+    MEMBERS,
+    RUN_MEMBER,
+    A,
+    B,
+    C,
+    D,
+    Rig,
+    idle_rig,
+    running_rig,
+    until,
+    waited,
+)
+from tests.ledger.test_client import append
 
 LOSSES = [Rig.wipe, Rig.roll_back, Rig.damage]
 
@@ -33,11 +49,12 @@ async def test_plain_etcd_loses_an_acknowledged_commit(tmp_path: Path, lose_disk
 
     def start(*names: str) -> None:
         for name in names:
-            flags = etcd.flags(rig.config(name), rig.state(name), etcd.Cluster(MEMBERS, "plain"))
+            flags = etcd.flags(rig.config(name), rig.state(name), etcd.Cluster(urls, "plain"))
             rig.start_program(name, ["etcd", *(f"--{k}={v}" for k, v in flags.items())])
 
     async with idle_rig(tmp_path) as rig, rig.session(A) as session:
-        a, b, c = (Gateway(session, rig.members[name].client) for name in MEMBERS)
+        urls = {name: seats.url_of(rig.members[name]) for name in (A, B, C)}
+        a, b, c = (Gateway(session, rig.members[name].client) for name in urls)
         start(A, B, C)
         for member in (a, b, b, c, c):
             cluster_id = (await answered(member.probe)).cluster_id
@@ -55,35 +72,34 @@ async def test_plain_etcd_loses_an_acknowledged_commit(tmp_path: Path, lose_disk
 
 
 @pytest.mark.parametrize("lose_disk", LOSSES)
-@pytest.mark.parametrize("returns", ["the member", "the server"])
 @waited
-async def test_the_supervisor_waits_for_a_disk_that_holds_the_commit(
-    tmp_path: Path, lose_disk, returns: str
+async def test_a_commit_that_nobody_has_read_outlasts_a_lost_disk_and_an_absent_member(
+    tmp_path: Path, lose_disk
 ) -> None:
+    """Of the three disks that are read, one never had the entry and one has lost it."""
     saved = b"saved" * 256  # long enough that `damage` cannot miss it
     async with running_rig(tmp_path) as rig:
+        await rig.until_repaired()
         rig.back_up(B)
-        rig.kill(C)
-        await rig.commit(saved)
-        await rig.servers[2].stop()
-        rig.kill(A, B)
+        rig.kill(D)
+        for server in rig.servers:
+            await server.stop()
+        await append(rig.client(), saved)
+        rig.kill(A, B, C)
         lose_disk(rig, B)
-        rig.start(B, C)
-        await until(
-            lambda: all("third ledger member, or trunk-2" in rig.waiting(m) for m in (B, C))
-        )
-        if returns == "the member":
-            rig.start(A)
-        else:
-            rig.servers[2].start()
-        await rig.commit(b"refused")
-        await rig.assert_log(saved, b"refused")
+        rig.start(B, D)
+        await until(lambda: all("ledger-0 or ledger-2," in rig.waiting(m) for m in (B, D)))
+        rig.start(C)
+        for server in rig.servers:
+            server.start()
+        await rig.commit(b"later")
+        await rig.assert_log(saved, b"later")
 
 
 @waited
 async def test_each_member_in_turn_loses_its_disk_and_joins_again(tmp_path: Path) -> None:
     async with running_rig(tmp_path) as rig:
-        for name, lose_disk in zip(MEMBERS, LOSSES, strict=True):
+        for name, lose_disk in zip(MEMBERS, itertools.cycle(LOSSES)):
             rig.back_up(name)
             await rig.commit(name.encode())
             rig.kill(name)
@@ -92,34 +108,66 @@ async def test_each_member_in_turn_loses_its_disk_and_joins_again(tmp_path: Path
             await rig.until_voting(name)
             assert "joining" in rig.output(name)
             assert len(list(rig.state(name).glob("etcd-*"))) == 1
+            assert [seat.learner for seat in await rig.seats()] == [False] * 4
         await rig.assert_log(*(name.encode() for name in MEMBERS))
 
 
 @waited
-async def test_two_members_carry_on_when_the_third_is_gone_for_good(tmp_path: Path) -> None:
+async def test_two_members_commit_nothing_while_a_third_changes_its_seat(tmp_path: Path) -> None:
+    """They would, if the third gave up its old seat before its new one voted."""
+    async with running_rig(tmp_path) as rig, rig.session(A) as session:
+        await rig.until_repaired()
+        leader = await rig.leader()
+        joiner, sleeper, *_ = (name for name in MEMBERS if name != leader)
+        rig.kill(joiner)
+        through = Gateway(session, rig.members[leader].client)
+        for _ in ("a process that dies as a learner", "its successor, which does too"):
+            await seats.be_admitted(joiner, rig.members, through)
+            await asyncio.sleep(1)  # etcd makes a seat's ID from its address and the second
+        rig.signal(signal.SIGSTOP, sleeper)
+        with pytest.raises((TimeoutError, MemberError)):
+            await asyncio.wait_for(through.probe(), 3)
+        rig.signal(signal.SIGCONT, sleeper)
+        rig.start(joiner)
+        await rig.until_repaired()
+        await rig.assert_log()
+
+
+@waited
+async def test_three_members_carry_on_when_the_fourth_is_gone_for_good(tmp_path: Path) -> None:
     async with running_rig(tmp_path) as rig:
-        rig.kill(C)
+        rig.kill(D)
         await rig.commit(b"one")
         rig.kill(B)
         rig.start(B)
         await rig.commit(b"two")
-        assert "ledger-1 is waiting" in rig.output(A)
-        rig.kill(A, B)
-        rig.start(A, B)
+        assert "enough members are there for a new cluster" in rig.output(A) + rig.output(C)
+        rig.kill(A, B, C)
+        rig.start(A, B, C)
         await rig.assert_log(b"one", b"two")
 
 
 @waited
-async def test_a_blackout_with_a_lost_disk_and_a_server_that_stays_away(tmp_path: Path) -> None:
+async def test_a_machine_that_has_been_replaced_takes_no_part(tmp_path: Path) -> None:
+    """It listens where its member's address no longer leads, as after a change of DNS."""
     async with running_rig(tmp_path) as rig:
         await rig.commit(b"before")
-        await rig.servers[2].stop()
-        rig.kill(A, B, C)
-        rig.wipe(A)
-        rig.start(A, B)
-        await until(lambda: "third ledger member, or trunk-2" in rig.waiting(A))
-        rig.start(C)
-        await rig.assert_log(b"before")
+        await rig.until_repaired()
+        host = split_address(rig.members[A].client)[0]
+        elsewhere = {"listen": f"{host}:7020", "listen_peer": f"{host}:7021"}
+        config = msgspec.structs.replace(rig.config(A), state=str(rig.state("old")), **elsewhere)
+        seated = await rig.seats()
+        command = [sys.executable, "-c", RUN_MEMBER, msgspec.json.encode(config).decode()]
+        rig.start_program("old", command)
+        await until(lambda: "to lead to this machine" in rig.waiting("old"))
+        await rig.commit(b"beside its successor")
+        assert await rig.seats() == seated
+        rig.kill(A, B, C, D)
+        rig.start(B, C)
+        await until(lambda: all("ledger-0 or ledger-3," in rig.waiting(m) for m in (B, C)))
+        rig.start(D)
+        await rig.assert_log(b"before", b"beside its successor")
+        assert "joining" not in rig.output("old") and "bootstrapping" not in rig.output("old")
 
 
 @waited
@@ -147,46 +195,33 @@ async def test_a_paused_leader_wakes_to_find_its_cluster_replaced(tmp_path: Path
 
 @pytest.mark.parametrize("lose_disk", [Rig.wipe, Rig.roll_back])
 @waited
-async def test_losing_every_ledger_disk_costs_no_entry(tmp_path: Path, lose_disk) -> None:
-    async with running_rig(tmp_path) as rig:
-        for name in MEMBERS:
-            rig.back_up(name)
-        saved = [b"saved %d" % number for number in range(20)]
-        await rig.commit(*saved)
-        await rig.servers[2].stop()
-        rig.kill(*MEMBERS)
-        for name in MEMBERS:
-            lose_disk(rig, name)
-        rig.start(*MEMBERS)
-        await until(lambda: all(rig.waiting(m).startswith("trunk-2 to say") for m in MEMBERS))
-        assert not any("bootstrapping" in rig.output(name) for name in MEMBERS)
-        rig.servers[2].start()
-        await rig.assert_log(*saved)
-
-
-@pytest.mark.parametrize("lose_disk", [Rig.wipe, Rig.roll_back])
-@waited
-async def test_losing_the_servers_disks_too_stops_the_ledger(tmp_path: Path, lose_disk) -> None:
+async def test_losing_every_ledger_disk_stops_the_ledger(tmp_path: Path, lose_disk) -> None:
     async with running_rig(tmp_path) as rig:
         for name in MEMBERS:
             rig.back_up(name)
         await rig.commit(b"saved")
-        for server in rig.servers:
-            await until(lambda server=server: server.log)
-            server.claims_durable = 1
-        await until(lambda: all(list(rig.credentials(m).folder.glob("*-test")) for m in MEMBERS))
+        await until(lambda: all(list(rig.credentials(m).folder.glob("*-test-0")) for m in MEMBERS))
         rig.kill(*MEMBERS)
         for name in MEMBERS:
             lose_disk(rig, name)
-        for server in rig.servers:
-            await server.stop()
-            server.log, server.claims_durable = [], 0
-            server.start()
         rig.start(*MEMBERS)
-        await until(
-            lambda: any("FatalError: The log had reached" in rig.output(m) for m in MEMBERS)
-        )
+        await until(lambda: all(rig.waiting(m).startswith(AWAITED_RECOVERY) for m in MEMBERS))
         assert not any("bootstrapping" in rig.output(name) for name in MEMBERS)
+
+
+@waited
+async def test_a_disk_that_cannot_be_read_for_a_while_is_not_taken_for_lost(tmp_path: Path) -> None:
+    async with running_rig(tmp_path) as rig:
+        await rig.commit(b"before")
+        await rig.until_repaired()
+        rig.kill(*MEMBERS)
+        (folder,) = rig.state(A).glob("etcd-*")
+        (obstacle := folder / "member" / "wal" / "z.wal").mkdir()  # to read it is an `OSError`
+        rig.start(A, B, C)
+        await until(lambda: "an error to pass" in rig.waiting(A))
+        await until(lambda: all("ledger-0 or ledger-3," in rig.waiting(m) for m in (B, C)))
+        obstacle.rmdir()
+        await rig.assert_log(b"before")
 
 
 @waited
@@ -213,7 +248,7 @@ async def keep_writing(rig: Rig, committed: list[bytes]) -> None:
 
 
 async def survive_random_faults(rig: Rig, draw: random.Random, rounds: int) -> None:
-    """Faults overlap within a round. One disk at most is lost before all three vote again."""
+    """Faults overlap within a round. One disk at most is lost before all four vote again."""
 
     async def fault(name: str, may_lose_disk: bool) -> None:
         delay_s, for_s, kind = draw.uniform(0, 2), draw.choice([0, 1, 3, 7]), draw.randrange(3)
@@ -239,7 +274,7 @@ async def survive_random_faults(rig: Rig, draw: random.Random, rounds: int) -> N
     for name in MEMBERS:
         rig.back_up(name)
     for _ in range(rounds):
-        victims = draw.sample(MEMBERS, draw.randint(1, 3))
+        victims = draw.sample(MEMBERS, draw.randint(1, len(MEMBERS)))
         await asyncio.gather(
             *(fault(name, name == victims[0] and draw.random() < 0.7) for name in victims)
         )
@@ -297,13 +332,13 @@ async def test_a_bootstrap_from_a_member_that_caught_up_by_snapshot(tmp_path: Pa
         await until(lambda: len(committed) > 12_000, within_s=600)
         rig.start(A)
         await rig.until_repaired()
-        rig.kill(C)
+        rig.kill(D)
         await stop(writes)
         await rig.commit(b"last")
-        rig.kill(A, B)
+        rig.kill(A, B, C)
         assert list(rig.state(A).glob("etcd-*/member/snap/*.snap"))
         rig.wipe(B)
-        rig.start(A, B)
+        rig.start(A, B, D)
         await rig.assert_log(b"last")
 
 
@@ -313,17 +348,17 @@ async def test_a_member_whose_etcd_cannot_start_does_not_keep_the_others_apart(
 ) -> None:
     async with running_rig(tmp_path) as rig:
         await rig.commit(b"before")
-        rig.kill(A, B, C)
+        rig.kill(*MEMBERS)
         with socket.create_server(split_address(rig.config(A).members[A].client)):
-            rig.start(A, B)
+            rig.start(A, B, C)
             await until(lambda: "giving up this etcd" in rig.output(A))
-            rig.start(C)
+            rig.start(D)
             await rig.commit(b"after")
         await rig.assert_log(b"before", b"after")
 
 
 @waited
-async def test_two_members_that_are_left_in_different_clusters_find_each_other(
+async def test_members_that_are_left_in_different_clusters_find_each_other(
     tmp_path: Path,
 ) -> None:
     async with running_rig(tmp_path) as rig:
@@ -331,7 +366,7 @@ async def test_two_members_that_are_left_in_different_clusters_find_each_other(
         rig.kill(B)
         rig.start(B)
         await rig.commit(b"without C")
-        await rig.until_voting(A, B)
+        await rig.until_voting(A, B, D)
         rig.kill(B)
         rig.signal(signal.SIGCONT, C)
         await rig.assert_log(b"without C")

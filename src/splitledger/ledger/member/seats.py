@@ -61,6 +61,7 @@ async def be_admitted(name: str, members: Mapping[str, Member], through: Gateway
     for seat in [peer.id for peer in peers if peer.urls == [url]]:
         peers = await through.readdress(seat, _parking_url(name, seat))
     # A cluster has room for one learner. Once it is parked, its promotion leads to no removal.
+    # etcd 3.4 lists a learner as a voter once it is parked, and then it goes with the other seats.
     for peer in peers:
         if peer.learner and peer.urls == [_parking_url(name, peer.id)]:
             await through.remove(peer.id)

@@ -1,0 +1,68 @@
+# Committed is final
+
+**The problem.** Four hostile reviews in a row lost a saved step, and each time we added a guard. The fifth review
+suspected one more way, and an independent reproduction then showed it in 4 runs of 4 on 0090297: a step that the ledger
+had dropped was reported saved, the two sound servers stopped, and the run trained on in the forked log.
+
+All had one cause. With three members, a commit is on two disks and a bootstrap reads two. Those sets may share a single
+disk, and that disk may have forgotten. So the members asked the trunk servers how far the log had come, and kept only
+what the servers remembered. An entry that etcd had committed, and a server had read, could thus be dropped. Every entry
+was tentative until it was "replicated", and ten places in eight files had to remember that.
+
+**The decision.** The ledger has four members. A commit needs three, and a bootstrap reads three disks, so the two sets
+share two. [The ledger's page](../docs/ledger.md) has the design. No trunk server is asked anything.
+
+That deleted "replicated", `Agreement`, the high-water marks, the ledger's fence, lineages, retiring without a ledger,
+`Introduce`, the early answers in `trunk/starting.py`, the watch for stray writes, and `Move` with its model.
+
+## The options
+
+An independent study of 0090297 compared these, with a Spin model and a rough prototype. We checked its argument with
+models of our own, and wrote the change afresh.
+
+| option | verdict |
+|---|---|
+| Three members, and each bootstrap names where earlier clusters were cut off | It closes the known hole, but entries stay tentative and every guard stays. Not built. |
+| Three members, and a bootstrap needs all three disks | It is safe. But while one member is away, the restart of another stops the run. Not built. |
+| Plain etcd with four members and no supervisor | It is wrong. A leader whose disk is put back can win the same term twice. The study's model shows it. |
+| Five members | It needs one machine more, and a bootstrap would still need four of them. Not built. |
+| Four members, and a fifth seat that nobody takes | The study's prototype. It works, but etcd never raises its cluster version from 3.0.0 while a seat is silent. |
+| **Four members, and a new seat is added before the old one is removed** | Built. The cluster has exactly four seats whenever all members vote. |
+
+## Adding a seat before removing one
+
+A restarting member used to have its old seat removed first. With four members that leaves three seats, of which two
+are a majority, and a commit on two disks breaks the arithmetic.
+
+etcd refuses a second seat at one address, which is why the order had been the other way. We first thought of spelling
+the address differently, such as with a leading zero in the port. The leader would then post the old seat's messages to
+the new etcd, so we dropped that. Instead the member moves its old seat to an address where nothing listens.
+
+Our first version of those steps was wrong on paper. etcd has room for one learner, so a member must remove the learner
+that its last process left. If that process is still alive on a replaced machine, it may promote the learner and remove
+the old seat, while its successor removes the former learner: three seats are left. So the successor parks the learner
+first, and a process removes old seats only after it has seen its own seat vote at its own address. `spec/seats.pml`
+has both mistakes as planted bugs, and finds each within 1,000 states.
+
+## Replacing a member
+
+`Move` put a member's new address in the log, because an old machine that is only asleep must not vote beside its
+successor. That needed four rules, a model, and a trunk server's answer before every join. Now a member keeps its address,
+and checks that the address leads to itself before it takes a seat. One sleeping machine is harmless even without that
+check, since any two sets of three among five machines overlap. The check is for two or more.
+
+## Telling a hospital
+
+With final entries a server could tell a hospital at once, and the prototype did. But `verify` reads the servers' disks,
+and after a killed run it then found outcomes that no disk had yet. We could have taught `verify` to read the members'
+files too. Instead the server that tells a hospital writes its own log first. That is one local sync, where there were two
+on other machines and a heartbeat. It also lets [a recovery](recovery.md) promise to lose nothing that was reported.
+
+## What it costs
+
+- The alliance needs a fourth machine for the ledger, and still only one member may be away.
+- A stray write, or the loss of several ledger disks, no longer heals by itself.
+- The servers' hashes no longer check what the reader of etcd's files returns. Instead, copies from the same leader are
+  compared with each other, and a copy that two others contradict counts as the lost disk.
+
+MEASURED

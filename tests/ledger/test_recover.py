@@ -1,0 +1,150 @@
+"""`splitledger recover`, after more has happened to the ledger than the fault model allows."""
+
+import asyncio
+import contextlib
+import shutil
+import subprocess
+
+import pytest
+
+from splitledger.config.folder import RunFolder, load_kit
+from splitledger.ledger import layout
+from splitledger.ledger.gateway import Gateway, MemberError, open_session
+from splitledger.ledger.layout import BOOTSTRAP_KEY, LOG_KEY
+from splitledger.protocol.entries import NO_OP
+from splitledger.protocol.generations import AWAITED_RECOVERY
+from tests.alliance.kits import Kits
+from tests.clusters import SPLITLEDGER, Run, event, splitledger, wait_until, write_job
+from tests.ledger.test_started_by_hand import (
+    HOSPITAL,
+    append,
+    assert_promises_kept,
+    durable,
+    kill,
+    state,
+    until_all_serve,
+)
+
+# What a stolen server key could do to etcd, and no trunk server would.
+STRAY_WRITES = {
+    "another key": [("kv/put", {"key": b"x", "value": b"y"})],
+    "a bad checksum": [("kv/put", {"key": LOG_KEY, "value": b"unsealed"})],
+    "a deletion": [("kv/deleterange", {"key": b"\0", "range_end": b"\0"})],
+    "another bootstrap": [
+        ("kv/put", {"key": BOOTSTRAP_KEY, "value": layout.add_checksum(b"forged")})
+    ],
+    "an alarm": [("maintenance/alarm", {"action": "ACTIVATE", "memberID": 1, "alarm": "NOSPACE"})],
+    "authentication": [
+        ("auth/user/add", {"name": "root", "password": "stolen"}),
+        ("auth/role/add", {"name": "root"}),
+        ("auth/user/grant", {"user": "root", "role": "root"}),
+        ("auth/enable", {}),
+    ],
+}
+
+
+@contextlib.asynccontextmanager
+async def as_a_server(kits: Kits):
+    member = load_kit(kits.kit("trunk-2")).members["ledger-0"]
+    async with open_session(kits.credentials("trunk-2").client_context()) as session:
+        yield Gateway(session, member.client)
+
+
+def recover(kits: Kits, *options: str, status: int = 0) -> str:
+    done = splitledger("recover", kits.root, *options, status=status)
+    return done.stdout + done.stderr
+
+
+def votes(kits: Kits) -> dict[str, int]:
+    return {name: kits.said_by(name).count(": voting") for name in kits.job.members}
+
+
+def until_all_vote_again(kits: Kits, before: dict[str, int]) -> None:
+    wait_until(lambda: all(count > before[name] for name, count in votes(kits).items()))
+
+
+@pytest.mark.parametrize("kinds", [[*STRAY_WRITES][:3], [*STRAY_WRITES][3:]], ids=["1", "2"])
+def test_a_spoilt_ledger_is_replaced_with_nothing_lost(kits: Kits, kinds: list[str]) -> None:
+    async def write_astray(kind: str) -> None:
+        async with as_a_server(kits) as gateway:
+            for path, request in STRAY_WRITES[kind]:
+                await gateway._call(path, request, object)
+
+    until_all_serve(kits)
+    assert "Nothing has changed" in recover(kits)
+    for kind in kinds:
+        before = votes(kits)
+        asyncio.run(write_astray(kind))
+        wait_until(
+            lambda: all("`splitledger recover`" in kits.waiting(s) for s in kits.job.servers)
+        )
+        assert "The ledger is recovered" in recover(kits)
+        until_all_vote_again(kits, before)
+        kits.until_more_saved(HOSPITAL)
+    assert_promises_kept(kits)
+
+
+def test_a_compaction_of_entries_that_no_server_has_read_is_recovered_from(kits: Kits) -> None:
+    async def compact() -> None:
+        async with as_a_server(kits) as gateway:
+            written = [await gateway.append(layout.add_checksum(NO_OP)) for _ in range(3)]
+            with contextlib.suppress(MemberError):
+                await gateway.compact(written[-1].revision)
+
+    until_all_serve(kits)
+    kill(kits, *kits.job.servers)
+    asyncio.run(compact())
+    kits.start(*kits.job.servers)
+    wait_until(lambda: all("if none has it" in kits.waiting(name) for name in kits.job.servers))
+    recover(kits)
+    kits.until_more_saved(HOSPITAL)
+    assert_promises_kept(kits)
+
+
+def test_no_older_disk_joins_the_new_generation(kits: Kits) -> None:
+    """trunk-0 and the members' old disks have entries that the new ledger leaves out."""
+    until_all_serve(kits)
+    kill(kits, HOSPITAL, "trunk-1", "trunk-2")
+    left_out = asyncio.run(append(kits, 1500))
+    wait_until(lambda: durable(kits, "trunk-0") >= left_out)
+    kill(kits, "trunk-0", *kits.job.members)
+    for name in kits.job.members:
+        state(kits, name).rename(kits.home / name)
+    kits.start("trunk-1", "trunk-2", *kits.job.members)
+    wait_until(lambda: all("the ledger" in kits.waiting(name) for name in ("trunk-1", "trunk-2")))
+    assert "trunk-0 did not answer" in recover(kits, status=1)
+    assert "The ledger is recovered" in recover(kits, "--without", "trunk-0")
+    assert durable(kits, "trunk-1") < left_out
+
+    kill(kits, *kits.job.members)
+    for name in kits.job.members:
+        shutil.copytree(kits.home / name, state(kits, name), dirs_exist_ok=True)
+    kits.start(*kits.job.members, "trunk-0", HOSPITAL)
+    kits.until_more_saved(HOSPITAL)
+    until_all_serve(kits)
+    assert "entries that `splitledger recover` left out" in kits.said_by("trunk-0")
+    assert_promises_kept(kits)
+
+
+def test_a_recovery_that_is_killed_loses_nothing_when_the_old_ledger_returns(kits: Kits) -> None:
+    until_all_serve(kits)
+    kill(kits, *kits.job.members)
+    wait_until(lambda: not any(each["ready"] for each in kits.status().values()))
+    with subprocess.Popen([*SPLITLEDGER, "recover", kits.root]) as command:
+        wait_until(lambda: any(kits.credentials(s).generation.exists() for s in kits.job.servers))
+        command.kill()
+    kits.start(*kits.job.members)
+    recover(kits)
+    kits.until_more_saved(HOSPITAL)
+    assert_promises_kept(kits)
+
+
+def test_a_run_that_loses_every_ledger_disk_stops_and_can_be_recovered(tmp_path) -> None:
+    lines = "studies = [2560, 1280]", "trunk_servers = 3", event(0.5, "wipe", "ledger-*")
+    job, root = write_job(tmp_path, *lines), tmp_path / "run"
+    assert AWAITED_RECOVERY in splitledger("run", job, "--dir", root, status=1).stderr
+    assert "The ledger is recovered" in splitledger("recover", root).stdout
+    splitledger("run", job, "--dir", root)
+    run = Run(RunFolder(root))
+    run.assert_promises_kept()
+    assert run.report["saved_steps"] == 120
