@@ -21,6 +21,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [The history](history.md) | a write-ahead progress record beside it | memos kept by the servers; reading the history back |
 | [Rebuilding the ledger](rebuilding-the-ledger.md) | found it from a server's log; a founding writes the order that it relies on | etcd's users and roles; a flag at the servers |
 | [Replication](replication.md) | three copies of each step's gradient | copies of each round's sum alone |
+| [Counting by machine](machines.md) | hosts in the log, and one rule for every layout | hosts from each node's file; a special case for one host |
 | [Suspicion](suspicion.md) | keep what reads badly until a good copy replaces it | deleting it; rebuilding from nothing |
 | [Room](room.md) | memory is granted before a byte is sent | two simpler rules for how many passes run at once |
 | [Membership](membership.md) | each change to a live run is an entry in the log | editing the job and node files |

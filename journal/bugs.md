@@ -660,3 +660,8 @@ before it had noted that marker as durable. It then waited for that for good. It
 - **Fix.** An address is charged the processor time of its failed handshakes, and is turned away unread beyond a fifth
   of a core. Beside 6,400 hellos a second, the honest caller made 61 connections and none failed. A limit on all
   handshakes would have hindered hospitals that share a proxy.
+
+## One machine could hold all three replicas
+
+- **Symptom.** With three of six servers on one host, wiping that host lost a round's sum, and a hospital could never rebuild.
+- **Fix.** Replicas and copies of the log are [counted by machine](machines.md).

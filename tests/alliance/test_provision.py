@@ -39,34 +39,35 @@ def test_kits_train_with_keys_made_on_site(tmp_path: Path) -> None:
 
 
 def test_provisioning_again_adds_kits_and_changes_no_key(tmp_path: Path) -> None:
-    kits = Kits(tmp_path, "studies = [32]", "trunk_servers = 1")
+    kits = Kits(tmp_path, "studies = [32]", "trunk_servers = 2")
     kits.provision("--trial")
     before = {path: path.read_bytes() for path in kits.root.rglob("*.pem")}
-    kits.hosts["trunk-1"] = kits.hosts["trunk-0"]
+    kits.hosts["trunk-2"] = kits.hosts["trunk-0"]
     said = kits.provision(admitted=(64,))
-    assert "hospital-1, trunk-1." in said and "port 7443, 7444" in said
+    assert "hospital-1, trunk-2." in said and "port 7443, 7444" in said
     assert {path: path.read_bytes() for path in before} == before
-    assert list(load_kit(kits.root / "kits" / "hospital-0").servers) == ["trunk-0", "trunk-1"]
+    servers = load_kit(kits.root / "kits" / "hospital-0").servers
+    assert list(servers) == ["trunk-0", "trunk-1", "trunk-2"]
     assert not kits.credentials("hospital-1").key.exists()
-    (tmp_path / "job.toml").write_text("studies = [64]\ntrunk_servers = 1")
+    (tmp_path / "job.toml").write_text("studies = [64]\ntrunk_servers = 2")
     refused = splitledger("provision", kits.file, "--dir", kits.root, status=2)
     assert "provisioned for another job" in refused.stderr
 
 
 def test_provisioning_again_leaves_a_node_its_places(tmp_path: Path) -> None:
-    kits = Kits(tmp_path, "studies = [32]", "trunk_servers = 1")
+    kits = Kits(tmp_path, "studies = [32]", "trunk_servers = 2")
     kits.provision()
     path = RunFolder(kits.root).kit("hospital-0").node_file("hospital-0")
     places = {key: f"/ssd/{key}" for key in ("credentials", "state", "history", "egress")}
     write_toml(path, replace(read_toml(path, NodeConfig), **places))
-    kits.hosts["trunk-1"] = kits.hosts["trunk-0"]
+    kits.hosts["trunk-2"] = kits.hosts["trunk-0"]
     kits.provision()
     after = load_kit(path)
-    assert {key: getattr(after, key) for key in places} == places and "trunk-1" in after.servers
+    assert {key: getattr(after, key) for key in places} == places and "trunk-2" in after.servers
 
 
 def test_a_request_is_signed_for_its_own_name_and_fits_its_own_key(tmp_path: Path) -> None:
-    kits = Kits(tmp_path, "studies = [32, 32]", "trunk_servers = 1")
+    kits = Kits(tmp_path, "studies = [32, 32]", "trunk_servers = 2")
     kits.provision()
     kits.enrol("hospital-0")
     request, signed = tmp_path / "hospital-0.csr", tmp_path / "hospital-0.pem"

@@ -23,6 +23,7 @@ class Scope(NamedTuple):
 SCOPES = {
     "protocol/accounts.py": Scope(RULES),
     "protocol/lease.py": Scope(RULES),
+    "protocol/machines.py": Scope([*RULES, *SERVER]),
     "protocol/rights.py": Scope(RULES),
     "protocol/roster.py": Scope(RULES),
     "protocol/signatures.py": Scope(RULES),

@@ -72,8 +72,8 @@ class Alliance(Section, frozen=True, kw_only=True):
         found = []
         for name, host in self.hosts.items():
             if role_of(name) == role:
-                found.append((name, host, before[host]))
-                before[host] += 1
+                found.append((name, host, before[host.lower()]))
+                before[host.lower()] += 1
         return found
 
 

@@ -40,6 +40,7 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     proxy: str | None = None  # through which trunk servers are dialled, by HTTP CONNECT
     threads: Annotated[int, Meta(ge=1)] = 2  # how many passes are computed at once
     credits: Annotated[int, Meta(ge=1)] | None = None  # servers only: steps run at once
+    trial: bool = False  # servers only: a run that this one begins may shrink to one machine
     policy: Policy | None = None  # hospitals only
     scans: Scans | None = None  # hospitals only
 
@@ -102,3 +103,8 @@ def role_of(name: str) -> str:
 def split_address(address: str) -> tuple[str, int]:
     host, _, port = address.rpartition(":")
     return host, int(port)
+
+
+def host_of(address: str) -> str:
+    """Nodes with the same host share a machine. As in DNS, capitals make no difference."""
+    return split_address(address)[0].lower()

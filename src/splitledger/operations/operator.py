@@ -171,16 +171,21 @@ class Operator:
             )
         return status.snapshots[number]
 
-    async def retire(self, node: str) -> None:
-        """Servers that are not ready are told too: the ledger may be waiting for `node`."""
+    async def retire(self, node: str) -> bool:
+        """Returns False if the run cannot spare that server's machine.
+
+        Servers that are not ready are told too: the ledger may be waiting for `node`.
+        """
 
         async def keep_telling(server: str) -> Status:
             while True:
                 await asyncio.sleep(1)
                 await self.ask(server, Propose(Retire(node)), Done)
 
-        landing = self.propose(Retire(node), lambda status: node in status.retired)
-        await race(landing, *map(keep_telling, self.network.servers))
+        landing = self.propose(
+            Retire(node), lambda now: node in now.retired or not now.roster.may_retire(node)
+        )
+        return node in (await race(landing, *map(keep_telling, self.network.servers))).retired
 
     async def propose(self, entry: Order, is_settled: Callable[[Status], bool]) -> Status:
         """A timeout means unknown, so this asks again until the log shows how it ended."""

@@ -101,7 +101,16 @@ async def retire(operator: Operator, node: str) -> None:
     known = filter(None, statuses.values())
     if not any(node in (*each.saved_by_hospital, *each.roster.places) for each in known):
         raise BadInputError(f"The run has no hospital or trunk server {node}. Check the name.")
-    await operator.retire(node)
+    if not await operator.retire(node):
+        raise BadInputError(_on_one_machine(node))
+
+
+def _on_one_machine(server: str) -> str:
+    return (
+        f"Without {server}, all trunk servers would be on one machine, whose loss would lose saved "
+        "steps. First put a server on another machine under `[hosts]` in the alliance file, "
+        "`provision` again, `add-server`, and start its kit."
+    )
 
 
 async def add_server(operator: Operator, server: str, address: str) -> str:
@@ -124,16 +133,20 @@ async def drain(operator: Operator, server: str) -> None:
         )
     if not statuses.get(server):
         raise FatalError(f"{server} does not answer. Start it, or give it up with `retire`.")
-    too_few = f"Fewer than {FEWEST_STAYING} servers that answer would stay. Add or start one first."
-    if sum(bool(statuses.get(name)) for name in roster.at("serving")) <= FEWEST_STAYING:
+    staying = [name for name in roster.at("serving") if name != server]
+    if roster.machines.count(staying) < roster.fewest_machines > 1:
+        raise BadInputError(_on_one_machine(server))
+    where = " on different machines" if roster.fewest_machines > 1 else ""
+    too_few = (
+        f"Fewer than {FEWEST_STAYING} servers that answer would stay{where}. "
+        "Add or start one first."
+    )
+    if not roster.would_do([name for name in staying if statuses.get(name)]):
         raise FatalError(too_few)
     since = roster.places[server].since
     after = await operator.propose(
         Drain(server, since),
-        lambda now: (
-            now.roster.places[server].since != since
-            or len(now.roster.at("serving")) <= FEWEST_STAYING
-        ),
+        lambda now: now.roster.places[server].since != since or not now.roster.may_drain(server),
     )
     if after.roster.stage_of(server) == "serving":
         raise FatalError(too_few)

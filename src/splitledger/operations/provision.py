@@ -8,6 +8,7 @@ Provisioning again changes no key. It adds the kits that are new, and brings eve
 date with the alliance file, keeping what a site has said of itself.
 """
 
+import itertools
 import logging
 import shutil
 from collections.abc import Iterable
@@ -18,7 +19,7 @@ from msgspec.structs import replace
 from splitledger.config.alliance import Alliance, load_alliance
 from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
-from splitledger.config.job import Job
+from splitledger.config.job import MEMBERS, Job
 from splitledger.config.network import STAND_IN
 from splitledger.config.node import Member, NodeConfig, role_of, split_address
 from splitledger.config.policy import Policy
@@ -28,6 +29,7 @@ from splitledger.errors import BadInputError
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import CORE_ROLES, Credentials
 from splitledger.learning.network.user_code import code_digest
+from splitledger.protocol.machines import FEWEST_MACHINES, Machines
 
 log = logging.getLogger(__name__)
 
@@ -39,6 +41,8 @@ def provision(alliance_file: Path, folder: RunFolder, is_trial: bool) -> list[st
     """Returns the names of the new kits. For a trial, all keys and secrets are made here."""
     alliance, job = load_alliance(alliance_file)
     _check_folder(folder, job, alliance)
+    if not is_trial:
+        _check_machines(alliance_file, alliance, job)
     job = _tried(job)
     if warning := length_warning(job.total_steps, job.trunk_servers):
         log.warning(warning)
@@ -96,6 +100,7 @@ def write_node_file(folder: RunFolder, config: NodeConfig, job: Job, is_trial: b
     """What a site has written of itself stays as it is. Only in a trial do we speak for it."""
     if config.name not in job.grown(()).nodes and role_of(config.name) != "trunk":
         config = replace(config, admitted=job.admitted)
+    config = replace(config, trial=is_trial and role_of(config.name) == "trunk")
     path = folder.node_file(config.name)
     if path.exists() and path.stat().st_size:
         written = read_toml(path, NodeConfig)
@@ -150,6 +155,27 @@ def _check_folder(folder: RunFolder, job: Job, alliance: Alliance) -> None:
         raise BadInputError(
             f"{folder.root} was provisioned for another job than {alliance.job}. Name a new "
             "folder. To add a node to this run, put it in `hosts` or `admitted` and leave the job."
+        )
+
+
+def _check_machines(path: Path, alliance: Alliance, job: Job) -> None:
+    """No machine's loss may lose a saved step. A server that is added later can only help."""
+    for one, other in itertools.combinations(MEMBERS, 2):
+        if alliance.hosts[one].lower() == alliance.hosts[other].lower():
+            raise BadInputError(
+                f"{path}: `hosts.{one}` and `hosts.{other}` are both {alliance.hosts[one]}, so the "
+                f"loss of that machine could lose saved steps. Give each of the {len(MEMBERS)} "
+                "ledger members a host of its own, which trunk servers may share. For a trial, "
+                "give `--trial`."
+            )
+    if Machines.at(alliance.servers).count(job.servers) < FEWEST_MACHINES:
+        fix = f"Give `hosts.{job.servers[-1]}` another host."
+        if job.trunk_servers == 1:
+            fix = f"Raise `trunk_servers` in {alliance.job}, and give `hosts.trunk-1` another host."
+        raise BadInputError(
+            f"{path}: `hosts` puts every trunk server of the job on {alliance.hosts['trunk-0']}, "
+            f"so the loss of that machine would lose saved steps. {fix} A ledger member's host "
+            "will do. For a trial, give `--trial`."
         )
 
 

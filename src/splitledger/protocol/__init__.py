@@ -5,7 +5,7 @@
 **Why a step is safe:**
 
 1. *Computing it changes nothing.* `Save` is proposed only once its gradients are on the disks of
-   the hospital and of at least two servers (`trunk/passes/serving.py`).
+   the hospital and of servers on at least two machines (`trunk/passes/serving.py`).
 2. *All agree on whether it happened.* The ledger puts proposals in one order, and every reader
    decides them with the same pure function (`state.py`). A `Save` counts only if it was seen in the
    log before its lease ran out (`lease.py`).
@@ -19,7 +19,7 @@
 The other files:
 
     the words     steps.py, entries.py (in the log), messages.py (between nodes), release.py
-    the state     accounts.py (a hospital), roster.py (the servers), snapshots.py
+    the state     accounts.py (a hospital), roster.py and machines.py (the servers), snapshots.py
     who may       signatures.py, rights.py; and who does what among the servers, duties.py
     the outside   ports.py (network and disks), models.py (arithmetic), points.py (for tests)
 """

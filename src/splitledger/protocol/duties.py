@@ -2,13 +2,15 @@
 
 The log names one server as *coordinator* (`Elect`). It schedules steps, commits entries in groups
 and aggregates rounds. All other duties follow from the *line*: the servers that are ready, in the
-order of their numbers, beginning with the coordinator.
+order of the ring (`roster.py`), beginning with the coordinator.
 
     coordinator, next, next,   ...   , last but one, last
     '--- sync the log at once ---'     '--- partial aggregators ---'
 """
 
 import math
+
+from splitledger.protocol.machines import Machines
 
 LOG_SYNCERS = 3  # any two make an entry replicated, so one that is slow delays nothing
 _UNBURDENED_SERVERS = 16  # among so many, the coordinator has no time left for passes
@@ -24,13 +26,19 @@ def syncs_at_once(server: str, line: list[str]) -> bool:
     return server in line[:LOG_SYNCERS]
 
 
-def partial_aggregator_of(server: str, line: list[str]) -> str:
+def partial_aggregator_of(server: str, line: list[str], machines: Machines) -> str:
     """There are about as many as each has servers, so that what one takes in for a step, and the
-    coordinator for a round, both grow only with the root of the number of servers."""
+    coordinator for a round, both grow only with the root of the number of servers.
+
+    One on the server's own machine is passed over, or the server's own disk would count for nothing
+    and the gradient would be sent once more.
+    """
     if server not in line:
         return server
     count = max(1, min(math.isqrt(len(line)), len(line) // 3))
-    return line[-1 - (len(line) - 1 - line.index(server)) % count]
+    from_the_end = len(line) - 1 - line.index(server)
+    in_turn = (line[-1 - (from_the_end + turn) % count] for turn in range(count))
+    return min(in_turn, key=lambda each: each != server and machines.count([each, server]) == 1)
 
 
 def credits_of(server: str, usual: int, line: list[str]) -> int:

@@ -45,6 +45,8 @@ class Begin(Tagged, frozen=True):
     release: str = RELEASE
     authority: bytes = b""  # the certificate of the one that signs hospitals'
     metric: str = "score"  # the name of the number in a `Score`, which the network's task gives
+    hosts: dict[str, str] = {}  # of the trunk servers: see `machines.py`
+    fewest_machines: int = 1  # below which no drain or retirement may bring them
 
     def require(self, own: "Begin") -> None:
         if own.release != self.release:

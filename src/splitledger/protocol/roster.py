@@ -8,13 +8,18 @@ A ledger member that bootstraps a cluster must hear every server that may have r
 and it learns of a new one from the others. So a server counts for nothing until it *enlists*, which
 it does only when the entry that added it is on two disks that counted before. Likewise it *leaves*
 only when all that it holds is on servers that stay. `Retire` removes one at any stage.
+
+Outside a trial, neither `Drain` nor `Retire` counts if it would leave the run on a single machine.
 """
 
 from typing import Literal
 
 import msgspec
 
-from splitledger.protocol.entries import Add, Drain, Enlist, Leave
+from splitledger.config.node import host_of
+from splitledger.errors import FatalError
+from splitledger.protocol.entries import Add, Begin, Drain, Enlist, Leave
+from splitledger.protocol.machines import Machines
 
 Stage = Literal["added", "serving", "draining", "drained", "retired"]
 FEWEST_STAYING = 2  # or a drain would leave the run on a single disk
@@ -29,6 +34,12 @@ class Place(msgspec.Struct):
 class Roster(msgspec.Struct):
     places: dict[str, Place]  # of all that were ever in the run, in the order of their numbers
     first_count: int  # how many the run began with
+    machines: Machines = msgspec.field(default_factory=Machines)
+    fewest_machines: int = 1
+
+    def begin(self, terms: Begin) -> None:
+        self.machines.hosts = {name: at for name, at in terms.hosts.items() if name in self.places}
+        self.fewest_machines = min(terms.fewest_machines, self.machines.count(self.places))
 
     def read(self, entry: Add | Enlist | Drain | Leave, position: int) -> bool:
         """Returns whether the entry counts."""
@@ -36,10 +47,11 @@ class Roster(msgspec.Struct):
         match entry, place:
             case Add(address=address), None if entry.server == self.next_name:
                 place = self.places[entry.server] = Place("added", position, address)
+                self.machines.hosts[entry.server] = host_of(address)
             case Enlist(), Place(stage="added"):
                 place.stage = "serving"
             case Drain(since=since), Place(stage="serving") if since == place.since:
-                if len(self.at("serving")) <= FEWEST_STAYING:
+                if not self.may_drain(entry.server):
                     return False
                 place.stage = "draining"
             case Leave(since=since), Place(stage="draining") if since == place.since:
@@ -52,9 +64,36 @@ class Roster(msgspec.Struct):
     def retire(self, server: str, position: int) -> None:
         """If too few would stay, those that were draining must stay too."""
         self.places[server].stage, self.places[server].since = "retired", position
-        if len(self.at("serving")) < FEWEST_STAYING:
+        if not self.would_do(self.at("serving")):
             for place in map(self.places.__getitem__, self.at("draining")):
                 place.stage, place.since = "serving", position
+
+    def may_drain(self, server: str) -> bool:
+        return self.would_do([name for name in self.at("serving") if name != server])
+
+    def may_retire(self, server: str) -> bool:
+        """A trial may lose even its last server."""
+        others = (name for name in self.at("serving", "draining") if name != server)
+        return self.fewest_machines == 1 or self.machines.count(others) >= self.fewest_machines
+
+    def would_do(self, staying: list[str]) -> bool:
+        """Whether these servers could take over from all that are draining."""
+        is_spread = self.machines.count(staying) >= self.fewest_machines
+        return is_spread and len(staying) >= FEWEST_STAYING
+
+    def require_apart(self, server: str, hosts: dict[str, str]) -> None:
+        """Stops a server that its own file's `hosts` show to have moved in with another."""
+        host, logged = hosts.get(server), self.machines.of(server)
+        if host in (None, logged) or server not in self.machines.hosts:
+            return
+        for other in self.at("serving", "draining"):
+            theirs = self.machines.of(other)
+            if theirs != logged and host in (theirs, hosts.get(other)):
+                raise FatalError(
+                    f"The run counts {server} as on {logged}, but its node file puts it on {host} "
+                    f"with {other}, so one machine could hold all replicas of a step. Move it "
+                    "back, or `retire` it and add a server on that host under a new name."
+                )
 
     def at(self, *stages: Stage) -> list[str]:
         return [name for name, place in self.places.items() if place.stage in stages]
@@ -67,7 +106,7 @@ class Roster(msgspec.Struct):
         return self.stage_of(server) in ("serving", "draining")
 
     def first_for(self, number: int) -> int:
-        """Where in the ring the replicas of something with this number begin.
+        """The number of the server at which the replicas of something with this number begin.
 
         A plain remainder would move nearly every replica when a server is added. Here the n-th
         server takes one number in n, and the rest stay where they were.
@@ -75,6 +114,11 @@ class Roster(msgspec.Struct):
         turn, first = divmod(number, self.first_count)
         later = range(self.first_count, len(self.places))
         return max((index for index in later if turn % (index + 1) == 0), default=first)
+
+    @property
+    def ring(self) -> list[str]:
+        """All that were ever in the run, so that neighbours are on different machines."""
+        return self.machines.spread(self.places)
 
     @property
     def next_name(self) -> str:

@@ -377,6 +377,7 @@ class State(msgspec.Struct):
 
     def _begin(self, terms: Begin) -> list[Fact]:
         self.terms = terms
+        self.roster.begin(terms)
         return [Begun(terms)]
 
     def _record_score(self, score: Score) -> list[Fact]:
@@ -396,7 +397,7 @@ class State(msgspec.Struct):
             account.prepared = {}
             for snapshot in self.snapshots:
                 snapshot.awaited = [party for party in snapshot.awaited if party != node]
-        elif node in self.roster.places:
+        elif node in self.roster.places and self.roster.may_retire(node):
             self.roster.retire(node, self.position)
         else:
             return []

@@ -2,7 +2,7 @@
 
     passes/        runs steps for hospitals, and proposes what became of each
     log/           reads the log and keeps it, and tells others what it says
-    replicas/      keeps gradients, sums and checkpoints on three disks
+    replicas/      keeps gradients, sums and checkpoints on three machines
     aggregation/   makes the next version of the trunk from saved steps, and spreads it
     coordination/  the one server that schedules steps and commits them, and the others' link to it
     membership/    which servers there are, and how this one comes and goes

@@ -19,6 +19,7 @@ from splitledger.learning.terms import own_terms
 from splitledger.learning.trunk import Trunk
 from splitledger.ledger.client import EtcdLedger
 from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in
+from splitledger.protocol.machines import FEWEST_MACHINES, Machines
 from splitledger.protocol.steps import digest
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles
@@ -48,7 +49,12 @@ async def run_server(config: NodeConfig) -> None:
     start, is_large = credentials.starting_weights(), config.threads > MOST_THREADS
     model = ForkedTrunk(job, start, config.threads) if is_large else Trunk(job, start)
     authority = Certificate.read(credentials.edge_authority).der
-    terms = replace(own_terms(job, digest(model.initial_state())), authority=authority)
+    terms = replace(
+        own_terms(job, digest(model.initial_state())),
+        authority=authority,
+        hosts=Machines.at(config.servers).hosts,
+        fewest_machines=1 if config.trial else FEWEST_MACHINES,
+    )
     members = [member.client for member in config.members.values()]
     random.shuffle(members)  # so that the servers spread over them
     # A thread that waits for a busy fork must not keep work from an idle one.

@@ -18,18 +18,20 @@ _LOST = "is on no trunk server's disk"
 
 
 def check_blobs(folder: RunFolder, log: Log, findings: Findings) -> None:
-    """Every blob is whole, and all that is needed to remake the trunk is on enough disks."""
+    """Every blob is whole, and all that is needed to remake the trunk is on enough machines."""
     servers = log.remaining(log.job.servers)
-    paths = [path for name in servers for path in folder.state(name).glob("blobs/*.safetensors")]
-    replicas: collections.Counter[Blob] = collections.Counter()
+    paths = {
+        path: name for name in servers for path in folder.state(name).glob("blobs/*.safetensors")
+    }
+    holders: dict[Blob, list[str]] = collections.defaultdict(list)
     with ThreadPoolExecutor() as threads:
         for path, found in zip(paths, threads.map(_digest_of, paths), strict=True):
             if (blob := blob_at(path)) and blob.digest == found:
-                replicas[blob] += 1
+                holders[blob].append(paths[path])
             elif found is not None and path.exists():  # a live server may have dropped it meanwhile
                 findings.problems.append(f"{path} does not have the digest in its name")
 
-    check_replicas(log, replicas, len(servers), findings)
+    check_replicas(log, holders, servers, findings)
     _check_gradients(folder, log, servers, findings)
 
 
@@ -51,23 +53,29 @@ def _check_gradients(folder: RunFolder, log: Log, servers: list[str], findings: 
 
 
 def check_replicas(
-    log: Log, replicas: collections.Counter[Blob], servers: int, findings: Findings
+    log: Log, holders: dict[Blob, list[str]], servers: list[str], findings: Findings
 ) -> None:
-    """Each sum and checkpoint that is not pruned must be on three of the `servers`, or all."""
+    """Each sum, checkpoint and snapshot that is kept must have three copies among the `servers`."""
     first = checkpoint_of(log.state.pruned)
     rounds = [each.round for each in log.facts(Closed) if each.round.version >= first]
     needed = {each.sum_blob: "the sum of round" for each in rounds if each.version > first}
     states = (each.state_blob for each in rounds)
     needed |= dict.fromkeys(filter(None, states), "the checkpoint of round")
-    wanted = min(REPLICAS, servers)
-    scarce = [
-        f"{what} {blob.label}" for blob, what in needed.items() if 0 < replicas[blob] < wanted
-    ]
-    lost = [f"{what} {blob.label}" for blob, what in needed.items() if not replicas[blob]]
-    findings.problems += [f"{what} {_LOST}" for what in lost]
-    if scarce:
-        others = f", and so are {len(scarce) - 1} more blobs" if scarce[1:] else ""
-        findings.lag(f"{scarce[0]} is on fewer than {wanted} disks{others}", log.is_settled)
+    parts = filter(None, (snapshot.trunk_blob for snapshot in log.state.snapshots))
+    needed |= {blob: "the snapshot of round" for blob in parts if blob not in needed}
+    machines = log.state.roster.machines
+    on_disks, on_machines = min(REPLICAS, len(servers)), min(REPLICAS, machines.count(servers))
+    scarce = collections.defaultdict(list)
+    for blob, what in needed.items():
+        if not (found := holders.get(blob)):
+            findings.problems.append(f"{what} {blob.label} {_LOST}")
+        elif len(found) < on_disks:
+            scarce[f"{on_disks} disks"].append(f"{what} {blob.label}")
+        elif machines.count(found) < on_machines:
+            scarce[f"{on_machines} machines"].append(f"{what} {blob.label}")
+    for wanted, (example, *more) in scarce.items():
+        others = f", and so are {len(more)} more blobs" if more else ""
+        findings.lag(f"{example} is on fewer than {wanted}{others}", log.is_settled)
 
 
 def _digest_of(path: Path) -> bytes | None:

@@ -1,7 +1,5 @@
 """`verify` holds every record that its source has at hand to the log."""
 
-import collections
-
 from splitledger.audit.findings import Findings
 from splitledger.audit.log import Log
 from splitledger.audit.sources.source import Source, open_source
@@ -31,8 +29,7 @@ def verify(folder: RunFolder, is_history_lost: bool = False) -> tuple[Log, Findi
             check_checkpoint(folder, log, node, disk.checkpoint, findings)
         check_parts(folder, log, node, findings)
     if servers := source.servers:
-        replicas = collections.Counter({blob: len(at) for blob, at in servers.holders.items()})
-        check_replicas(log, replicas, len(log.remaining([*servers.statuses])), findings)
+        check_replicas(log, servers.holders, log.remaining([*servers.statuses]), findings)
     elif not source.is_kit:
         check_archives(folder, log, findings)
         check_blobs(folder, log, findings)

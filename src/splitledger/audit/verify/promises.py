@@ -11,6 +11,7 @@ from collections.abc import Iterator
 from splitledger.audit.log import Log
 from splitledger.protocol.entries import (
     Closed,
+    Drain,
     Enlist,
     GroupCommit,
     Joined,
@@ -39,6 +40,7 @@ def broken_promises(log: Log, cut: Cut) -> Iterator[str]:
     yield from _pauses_are_heeded(log)
     yield from _sent_whole(log, cut)
     yield from _recorded_on_enough_disks(log)
+    yield from _recorded_on_enough_machines(log)
 
 
 def broken_in_a_feed(log: Log) -> Iterator[str]:
@@ -174,6 +176,22 @@ def _recorded_on_enough_disks(log: Log) -> Iterator[str]:
             case Saved(save=save) if len(set(save.shard)) < fewest:
                 step = save.step.id.text(log.run)
                 yield f"step {step} was saved with its gradient on too few disks"
+
+
+def _recorded_on_enough_machines(log: Log) -> Iterator[str]:
+    """Only a trial can come down to one machine. It is then not held to two again."""
+    machines, staying = log.state.roster.machines, set(log.job.grown(()).servers)
+    fewest = min(FEWEST_REPLICAS, machines.count(staying))
+    for item in log.items:
+        match item.fact:
+            case Rearranged(entry=Enlist(server=server)):
+                staying.add(server)
+            case Rearranged(entry=Drain(server=server)) | Retired(node=server):
+                staying.discard(server)
+                fewest = max(min(fewest, machines.count(staying)), log.state.roster.fewest_machines)
+            case Saved(save=save) if machines.count(save.shard) < fewest:
+                step = save.step.id.text(log.run)
+                yield f"step {step} was saved with its gradient on one machine"
 
 
 def changes(log: Log) -> Iterator[str]:

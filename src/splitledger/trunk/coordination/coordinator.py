@@ -232,7 +232,7 @@ class Coordinator:
     def _heartbeat(self) -> Heartbeat:
         state, heard, replicated = self._state, self._heard, self._replicated
         commits = now_s() - self._committing_since_s < timing().failover_s
-        live = filter(heard.__contains__, state.roster.places if self.hears_others else ())
+        live = filter(heard.__contains__, state.roster.ring if self.hears_others else ())
         return Heartbeat(
             is_fit=self._reader.ready and commits and self._closes_rounds(),
             servers={name: heard[name].health for name in live},

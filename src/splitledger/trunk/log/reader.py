@@ -151,6 +151,7 @@ class LogReader:
         archive.extend(entries)
         if state.terms is not None:
             state.terms.require(self._terms)
+            state.roster.require_apart(self._peers.name, self._terms.hosts)
         if state.roster.stage_of(self._peers.name) == "drained":
             raise DrainedError("This server has been retired from the run, as it is drained.")
         if self._peers.name in state.retired:
@@ -202,7 +203,7 @@ class LogReader:
                     await self.propose(None)
 
     async def keep_trimming(self) -> None:
-        """On the coordinator: deletes from the ledger what three servers have."""
+        """On the coordinator: deletes from the ledger what three machines have."""
         trimmed = 0
         while True:
             await asyncio.sleep(TRIM_EVERY_S)

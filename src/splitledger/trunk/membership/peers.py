@@ -3,7 +3,7 @@
 The log says which there are, and the coordinator's heartbeats say how they are. While no heartbeat
 comes, the last one stands. It is only ever advice on whom to ask first.
 
-The *ring* is the servers in the order of their numbers, with the first following the last. A server
+The *ring* is the servers in the roster's order, with the first following the last. A server
 that has lately been slow is *suspected*: it still counts, but is asked last.
 """
 
@@ -34,6 +34,7 @@ def stop_if_retired(error: LinkError) -> None:
 class Peers:
     def __init__(self, name: str, roster: Roster, network: Network) -> None:
         self.name = name
+        self.machines = roster.machines
         self.line: list[str] = []  # see `protocol/duties.py`
         # What others have told, for a server that has lost its log and has an old node file.
         self.added_servers: dict[str, str] = {}
@@ -59,8 +60,10 @@ class Peers:
     def ring(self, start: int | str) -> list[str]:
         """This server and the others that count, in order from a name or from a blob's number."""
         roster = self._roster
-        servers = list({**roster.places, self.name: None})
-        first = servers.index(start) if isinstance(start, str) else roster.first_for(start)
+        servers = list(dict.fromkeys([*roster.ring, self.name]))
+        first = servers.index(
+            start if isinstance(start, str) else f"trunk-{roster.first_for(start)}"
+        )
         ordered = servers[first:] + servers[:first]
         return [server for server in ordered if server == self.name or roster.counts(server)]
 
@@ -100,13 +103,15 @@ class Peers:
         self._suspected_until_s[server] = now_s() + SUSPECT_S
 
     def archived_on(self, replicas: int) -> int:
-        """How much of the log is known to be on so many disks, or on all if there are fewer."""
-        return min(sorted(map(self._durable_on, self.ring(0)))[-replicas:])
+        """How much of the log is known to be on the disks of so many machines."""
+        return self._copied_through(self.ring(0), replicas)
 
     def kept_by_others(self) -> int:
-        """How much of the log two other servers that stay have on disk; one, if it is the last."""
+        """How much of the log is on two machines, without this server and any that drain."""
         others = (server for server in self.keepers(0) if server != self.name)
-        return min(sorted(map(self._durable_on, others))[-2:], default=0)
+        if not self.is_draining(self.name):  # a newcomer may be the run's second machine itself
+            return min(sorted(map(self._durable_on, others))[-2:], default=0)
+        return self._copied_through(others, 2)
 
     def kept_in_reach(self) -> int:
         """Likewise of those that are ready, for a server whose roster may be long out of date.
@@ -115,6 +120,9 @@ class Peers:
         """
         healths = filter(None, map(self._healths.get, self.others()))
         return min(sorted(each.durable for each in healths if each.ready)[-2:], default=0)
+
+    def _copied_through(self, servers: Iterable[str], copies: int) -> int:
+        return self.machines.copied_through({s: self._durable_on(s) for s in servers}, copies)
 
     def _durable_on(self, server: str) -> int:
         return self._healths[server].durable if server in self._healths else 0

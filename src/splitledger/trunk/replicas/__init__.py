@@ -1,1 +1,1 @@
-"""Blobs on three disks: `placement.py` puts them there, and `repair.py` keeps them there."""
+"""Blobs on three machines: `placement.py` puts them there, and `repair.py` keeps them there."""

@@ -1,8 +1,8 @@
-"""Keeps each blob on three servers, and finds it again.
+"""Keeps each blob on three machines, and finds it again.
 
-A blob is durable once three disks have it. When only two servers can be reached two will do, since
-that still survives the loss of a disk, and `repair.py` makes the third replica later. One is
-enough only if the run has no other server.
+A blob is durable once three machines have it on disk. When only two can be reached two will do,
+since that still survives the loss of a machine, and `repair.py` makes the third replica later.
+`protocol/machines.py` says how replicas are counted in a run that has fewer machines than that.
 """
 
 import asyncio
@@ -41,7 +41,7 @@ class Replicas:
     async def keep_gradient(self, blob: Blob, data: bytes) -> tuple[str, ...]:
         """Returns its shard: as a rule the partial aggregator, this server and the next."""
         peers = self._peers
-        first = partial_aggregator_of(peers.name, peers.line)
+        first = partial_aggregator_of(peers.name, peers.line, peers.machines)
         keepers = sorted(peers.keepers(peers.name), key=lambda server: server != first)
         return await self._keep(blob, data, keepers)
 
@@ -60,9 +60,10 @@ class Replicas:
         while self._blobs.holds(blob) or self._blobs.doubts(blob) or may_be_here():
             if data := await self._blobs.read(blob) or await self.fetch(blob):
                 keepers = peers.keepers(peers.name if blob.kind == "gradient" else int(blob.label))
-                wanted = min(REPLICAS, sum(not peers.is_absent(server) for server in keepers))
+                present = [server for server in keepers if not peers.is_absent(server)]
                 with contextlib.suppress(DeclinedError):
-                    if len(await self._keep(blob, data, keepers)) >= wanted:
+                    holders = await self._keep(blob, data, keepers)
+                    if peers.machines.are_enough(holders, REPLICAS, present):
                         return
             await asyncio.sleep(RETRY_S)
 
@@ -102,21 +103,19 @@ class Replicas:
         Three writes run at once. For each that fails or is overdue, the next server is tried.
         An overdue write still counts if it ends, but is waited for only if it is needed.
         """
-        peers, untried, fewest = self._peers, list(ring), min(FEWEST_REPLICAS, len(ring))
+        peers, machines = self._peers, self._peers.machines
+        tried: list[str] = []
         holders: list[str] = []
         writes: dict[asyncio.Task[bool], str] = {}
         overdue: set[str] = set()
         try:
-            while len(holders) < REPLICAS:
+            while not machines.are_enough(holders, REPLICAS, ring):
                 on_time = [server for server in writes.values() if server not in overdue]
-                server = next(iter(peers.best_first(untried)), "")
-                # What is known of who is live may be out of date, so two are tried in any case.
-                is_worth_it = peers.is_live(server) or len(ring) - len(untried) < fewest
-                if server and is_worth_it and len(holders + on_time) < REPLICAS:
-                    untried.remove(server)
+                if server := self._next_to_try(ring, tried, holders + on_time):
+                    tried.append(server)
                     writes[asyncio.create_task(self._store_on(server, blob, data))] = server
                     continue
-                is_safe = len(holders) >= fewest
+                is_safe = machines.are_enough(holders, FEWEST_REPLICAS, ring)
                 if not writes or (is_safe and not on_time):
                     break
                 # A server that is known to be slow is not waited for in full again and again.
@@ -132,9 +131,24 @@ class Replicas:
                         peers.suspect(server, f"it has not stored a replica in {wait_s:g} s")
         finally:
             await stop(*writes)
-        if len(holders) < fewest:
+        if not machines.are_enough(holders, FEWEST_REPLICAS, ring):
             raise DeclinedError("not-durable")
         return tuple(sorted(holders, key=ring.index))
+
+    def _next_to_try(self, ring: list[str], tried: list[str], expected: list[str]) -> str | None:
+        """The best server that would add to the `expected` holders, on a new machine if it can."""
+        peers, machines = self._peers, self._peers.machines
+        taken = set(map(machines.of, expected))
+
+        def is_worth_it(server: str) -> bool:
+            if peers.is_live(server):
+                return machines.would_add(server, expected, REPLICAS)
+            # What is known of who is live may be out of date, so two are tried in any case.
+            return machines.would_add(server, tried, FEWEST_REPLICAS)
+
+        untried = peers.best_first(server for server in ring if server not in tried)
+        untried.sort(key=lambda server: (not peers.is_live(server), machines.of(server) in taken))
+        return next(filter(is_worth_it, untried), None)
 
     async def _fetch_from(self, server: str, blob: Blob) -> bytes | None:
         if server == self._peers.name:

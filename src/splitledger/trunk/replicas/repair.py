@@ -1,8 +1,8 @@
 """Keeps this server's disk holding what it should, and no more.
 
 Nobody hands out replicas. The log says which blobs matter, the ring says which three servers should
-hold each, and every server fetches what it finds itself short of. That one rule refills an empty
-disk, replaces a damaged file, and makes up for a server that is gone.
+hold each, on different machines, and every server fetches what it finds itself short of. That one
+rule refills an empty disk, replaces a damaged file, and makes up for a machine that is gone.
 
 A blob that the log can no longer need is deleted, but only once that much of the log is replicated.
 """
@@ -112,8 +112,11 @@ class Repair:
     def _share_out(self, blob: Blob) -> None:
         self._logged.add(blob)
         ring, present = self._peers.ring(int(blob.label)), self._shared_by.present
-        if self._peers.name in [server for server in ring if server in present][:REPLICAS]:
+        if self._is_chosen([server for server in ring if server in present]):
             self._duties[blob] = None
+
+    def _is_chosen(self, servers: list[str]) -> bool:
+        return self._peers.name in self._peers.machines.spread(servers)[:REPLICAS]
 
     async def _refill_steps(self) -> None:
         """Most gradients are in a round within a second. This is for those that linger."""
@@ -124,7 +127,7 @@ class Repair:
                 servers = dict.fromkeys([*save.shard, *self._peers.ring(save.step.batch)])
                 holders = [server for server in servers if self._peers.is_live(server)]
                 holders = [server for server in holders if not self._peers.is_draining(server)]
-                if self._peers.name in holders[:REPLICAS] and save in self._state.unsummed():
+                if self._is_chosen(holders) and save in self._state.unsummed():
                     await self._refill(save.blob, save.shard)
 
     async def _refill(self, blob: Blob, shard: tuple[str, ...] = ()) -> None:

@@ -1,0 +1,50 @@
+# Counting by machine
+
+## The problem
+
+The sizing guide advised several trunk servers on a large machine, but placement counted servers. The three replicas
+of something went to three neighbours in the ring, which are the very servers that an operator puts on one host. A review
+put three of six servers on one host and wiped that host. One round's sum in six was lost for good, and a hospital
+could never rebuild. `tests/operating/test_shared_machines.py` does the same. On commit 0090297 its hospital was still
+waiting after 200 s. Now the whole test takes 35 s.
+
+## Who says which servers share a machine
+
+| option | |
+|---|---|
+| each server reads the hosts in its own node file | Node files go stale by design, and an added server is in none of them. Two servers that disagree each leave a replica to the other, and `verify` could not judge a `Save`. |
+| each server reports `/etc/machine-id` | Containers and cloned images get it wrong in both directions, `provision` could not check it, and a test could not imitate two machines. |
+| **the log** | `Begin` carries the hosts of the first servers, and `Add` already had an address. Every reader agrees, also `verify`. |
+
+The log cannot know that an operator has moved a server. So a server compares its own node file with the log, and stops
+only if it has moved in with another server. A stricter check, that a host never changes, would have made a corrected
+typing mistake or a renamed domain cost a retirement.
+
+## One rule, and no case for one host
+
+`splitledger run` has all servers on one host, and must keep three replicas. The first idea was a special case: if all
+hosts are equal, each server is its own machine. That goes wrong when a trial adds a server on a second host, as three
+machines then become two. The rule that we kept needs no case: *N* copies are on min(*N*, servers) servers and on
+min(*N*, machines) machines. It also keeps a third replica when there are two machines.
+
+## The ring
+
+If placement only skipped the servers of a machine that it had used, the first server of each machine would take all
+of the other machines' replicas. So the ring itself takes one server from each machine in turn. The line of duties
+follows the ring, which also puts the partial aggregators, and a failed coordinator's successor, on different machines.
+With one server on each machine, or all on one, the ring is as it was.
+
+## Refusing in the log, and not only in the command
+
+A `retire` that was cut short may land later. Two of them could each pass a check in the command, and together leave one
+machine. So `Begin` says how many machines must stay, two or for a trial one, and `Drain` and `Retire` count only if
+that many do. The command merely explains the refusal. `add-server` needs no check, as a further server never lowers the
+number of machines.
+
+The price is that an alliance with two trunk machines stops training while one is down, and must add a server before it
+can retire the last of that machine. Going on alone would have been the old bug again.
+
+## A wrong guess
+
+We first counted by machine wherever a server waits for the log to be on other disks. A new server then waited for a
+second machine, when it was itself to be the second machine. The test of `retire` on real processes found that.
