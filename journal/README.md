@@ -58,6 +58,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Synthetic studies](synthetic-studies.md) | moderately faint findings | two fainter kinds |
 | [Numerics](numerics.md) | only those savings that keep PyTorch's bits | quicker sums in another order |
 | [Arithmetic](arithmetic.md) | PyTorch's own convolutions; products through oneDNN | filters' gradients or whole convolutions in C; OpenBLAS; tiles |
+| [Layouts](layouts.md) | channels last for each part that can take it | plain tensors everywhere; a setting |
 | [Plain modules](plain-modules.md) | a user's `nn.Module`s, made pure | copies of them; a lock round dropout |
 
 | privacy and security | we chose | over |

@@ -90,7 +90,6 @@ def build(setting, spoilt=None, dropout=0.5):
         "line search": {"optimisers": {"trunk": torch.optim.LBFGS}},
         "loss": {"loss": lambda logits, labels: (logits - labels) ** 2},
         "plain loss": {"loss": nn.BCEWithLogitsLoss()},
-        "view": before_trunk(Apply(lambda maps: maps.view(len(maps), -1).view_as(maps))),
         "lone scan": before_trunk(Apply(lambda maps: maps if maps.shape[0] > 1 else -maps)),
         "identity": bottom_of(lambda scans: scans),
         "shuffled": bottom_of(lambda scans: scans.flatten(1).flip(1).view_as(scans).mT),

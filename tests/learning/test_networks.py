@@ -191,7 +191,6 @@ def test_sound_networks_pass_the_check(caplog) -> None:
         ("one study", "the head cannot train on a batch of 1"),
         ("lazy", "the trunk has a lazy layer"),
         ("closure", "the trunk cannot take .* docs/networks.md"),
-        ("view", r"the trunk cannot take .* write `flatten\(1\)`"),
         ("line search", "the trunk's optimiser fails"),
         ("loss", "the loss fails"),
         ("unheard of", "the function fails .* `network.options`"),

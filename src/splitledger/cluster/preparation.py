@@ -37,7 +37,7 @@ log = logging.getLogger(__name__)
 @contextlib.contextmanager
 def prepared(job_file: Path, folder: RunFolder) -> Iterator[tuple[Job, Logbook]]:
     """Holds the folder against a second launcher."""
-    job = _listing_files(load_job(job_file), job_file, folder)
+    job = _tried(load_job(job_file), job_file, folder)
     _check_folder(job, job_file, folder)
     _check_job(job, job_file)
     inherited = {} if logbook_path(folder).exists() else inherited_files(job, job_file, folder)
@@ -60,14 +60,24 @@ def prepared(job_file: Path, folder: RunFolder) -> Iterator[tuple[Job, Logbook]]
         yield job.grown(logbook.admitted, logbook.added_servers), logbook
 
 
-def _listing_files(job: Job, job_file: Path, folder: RunFolder) -> Job:
-    """Nodes read the folder's job file, which is left as it is if it is the user's own."""
-    if job.network.build == STAND_IN or _is_the_folders(job_file, folder):
+def _tried(job: Job, job_file: Path, folder: RunFolder) -> Job:
+    """Checks a user's network, and lists the files that it reads.
+
+    Nodes read the folder's job file, which is left as it is if it is the user's own.
+    """
+    if job.network.build == STAND_IN:
         return job
+    from splitledger.crashes import in_child
     from splitledger.learning.network.building import listing_files
+    from splitledger.learning.network.check import check_network
+
+    def tried(job: Job) -> Job:
+        listed = job if _is_the_folders(job_file, folder) else listing_files(job)
+        check_network(listed)
+        return listed
 
     try:
-        return listing_files(job)
+        return in_child(tried, job)
     except BadInputError as error:
         raise BadInputError(f"{job_file}: {error}") from None
 
@@ -89,13 +99,8 @@ def _check_job(job: Job, job_file: Path) -> None:
     find_etcd()
     check_data(job)
     # Last, as these wait for PyTorch to load.
-    from splitledger.learning.network.check import check_network
     from splitledger.trunk.process import check_budget
 
-    try:
-        check_network(job)
-    except BadInputError as error:
-        raise BadInputError(f"{job_file}: {error}") from None
     check_budget(job, job_file)
     _check_links(job, job_file)
 

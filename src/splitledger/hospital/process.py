@@ -9,7 +9,8 @@ from pathlib import Path
 from splitledger.concurrency import Waits, race
 from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy
-from splitledger.data.opening import open_held
+from splitledger.crashes import check_in_child
+from splitledger.data.opening import findings_of, open_held
 from splitledger.errors import FatalError
 from splitledger.hospital.diary import DiaryFiles
 from splitledger.hospital.egress import EgressFile
@@ -18,7 +19,6 @@ from splitledger.hospital.refusals import UntrainableError
 from splitledger.hospital.store import TABLES
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
-from splitledger.learning.network.check import check_network
 from splitledger.learning.network.user_code import code_digest
 from splitledger.learning.terms import own_terms
 from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in
@@ -40,9 +40,9 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
         log.warning("this job does not protect labels: a trunk server could infer them")
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
     secret, voucher = credentials.secret(), credentials.voucher(config.run)
+    check_in_child(job, len(findings_of(job, config.name)), config.name)
     studies, fingerprint = open_held(job, config.name, secret, credentials.studies)
     model = BottomAndHead(job, config.name, secret, studies, credentials.starting_weights())
-    check_network(job, len(model.findings), config.name)
     terms = own_terms(job)
     passes = ThreadWorkers(config.threads, "passes", PASS_NICENESS)
     updates = ThreadWorkers(1, "updates")

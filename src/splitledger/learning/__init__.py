@@ -10,4 +10,5 @@ implement `protocol/models.py`: pure functions from bytes to bytes. The rest ser
     bytes           tensors.py for weights and gradients, wire.py for what crosses the cut
     the same bits   numerics.py pins the kernels, terms.py proves it, draws.py is all randomness
     speed           products.py hands large matrix products to oneDNN
+    a crash         shortcuts.py keeps strided 1×1 convolutions away from a faulty kernel
 """

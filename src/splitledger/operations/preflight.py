@@ -197,10 +197,10 @@ class _Machine:
         return words
 
     def _network(self) -> str:
-        from splitledger.learning.network.check import check_network
+        from splitledger.crashes import check_in_child
         from splitledger.trunk.process import check_budget
 
-        check_network(self._job, self._findings, self._config.name)
+        check_in_child(self._job, self._findings, self._config.name)
         if role_of(self._config.name) == "trunk":
             check_budget(self._job, Path(self._config.job))
         return self._job.network.build

@@ -120,11 +120,12 @@ def _tried(job: Job) -> Job:
     """Builds the network, to find the files that it reads and whether it can be exported."""
     if job.network.build == STAND_IN:
         return job
+    from splitledger.crashes import in_child
     from splitledger.learning.network.building import listing_files
     from splitledger.results.export import export_warning
 
     try:
-        job = listing_files(job)
+        job = in_child(listing_files, job)
     except BadInputError as error:  # this machine need not have all that the code imports
         log.warning("%s\nSo the kits may lack files that it reads. `preflight` will tell.", error)
         return job

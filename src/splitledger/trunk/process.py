@@ -11,10 +11,10 @@ from msgspec.structs import replace
 from splitledger.concurrency import Waits, race
 from splitledger.config.job import Job, load_job
 from splitledger.config.node import NodeConfig
+from splitledger.crashes import check_in_child
 from splitledger.errors import BadInputError, DrainedError
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials
-from splitledger.learning.network.check import check_network
 from splitledger.learning.terms import own_terms
 from splitledger.learning.trunk import Trunk
 from splitledger.ledger.client import EtcdLedger
@@ -43,7 +43,7 @@ def check_budget(job: Job, path: Path) -> None:
 
 async def run_server(config: NodeConfig) -> None:
     job = load_job(Path(config.job))
-    check_network(job)
+    check_in_child(job)
     check_budget(job, Path(config.job))
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
     start, is_large = credentials.starting_weights(), config.threads > MOST_THREADS

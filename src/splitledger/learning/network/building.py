@@ -19,7 +19,7 @@ from torch import Tensor, nn
 
 from splitledger.config.job import Job
 from splitledger.config.network import NetworkChoice
-from splitledger.errors import BadInputError
+from splitledger.errors import BadInputError, is_passing
 from splitledger.learning import draws
 from splitledger.learning.network.definition import Setting, SplitNetwork
 from splitledger.learning.network.own_files import watched, with_files
@@ -27,6 +27,7 @@ from splitledger.learning.network.parts import Part
 from splitledger.learning.network.torch_draws import KeyedDraws
 from splitledger.learning.network.user_code import file_digest, load_function
 from splitledger.learning.products import reroute_products
+from splitledger.learning.shortcuts import guard_shortcuts
 from splitledger.learning.studies import Floats
 from splitledger.learning.tasks.task import Task
 from splitledger.learning.tensors import from_wire, to_wire
@@ -40,6 +41,7 @@ _WEIGHT_COPIES = 4  # a pass's version and its gradient, as tensors and as bytes
 
 def build_network(choice: NetworkChoice, setting: Setting) -> SplitNetwork:
     reroute_products()
+    guard_shortcuts()
     fix = "Fix the function, or `network.options`."
     for name in choice.files:
         file_digest(choice, name)  # first, so that another file is not taken for faulty code
@@ -120,6 +122,7 @@ class BuiltNetwork:
         network = build_network(self.choice, Setting(self.setting.findings, (self.seed, secret)))
         bottom = Part("bottom", network.bottom)
         bottom.is_random = self.bottom.is_random
+        bottom.takes_channels_last = self.bottom.takes_channels_last
         return bottom
 
     def images(self, scans: Floats) -> Tensor:
@@ -138,6 +141,18 @@ class BuiltNetwork:
 
     def _try(self, part: Part, inputs: Tensor, source: str) -> tuple[Tensor, list[int]]:
         """Returns the output, and the size of each block of memory that autograd kept for it."""
+        try:
+            tried = self._try_as_it_lies(part, inputs, source)
+            with blamed(self.choice, f"the {part.name} cannot score", "Fix its `forward`."):
+                part.infer(part.initial, inputs.clone())
+            return tried
+        except BadInputError as error:
+            if is_passing(error):  # a shortage must not choose the layout, and so the bits
+                raise
+        part.takes_channels_last = False
+        return self._try_as_it_lies(part, inputs, source)
+
+    def _try_as_it_lies(self, part: Part, inputs: Tensor, source: str) -> tuple[Tensor, list[int]]:
         kept: dict[int, int] = {}
 
         def keep(tensor: Tensor) -> Tensor:
@@ -205,8 +220,6 @@ def blamed(choice: NetworkChoice, problem: str, fix: str) -> Iterator[None]:
         raise
     except Exception as error:
         cause = f"{type(error).__name__}: {str(error).rstrip('.')}"
-        if "view size is not compatible" in cause:
-            fix = "Maps lie channels last here, so write `flatten(1)` or `reshape` for `view`."
         if isinstance(error, FileNotFoundError):
             fix = "Put it beside the code, and find it from `Path(__file__).parent`."
         raise fault(choice, f"{problem} ({cause}). {fix}") from error

@@ -6,11 +6,15 @@ copy of the module, and a pass lends it the tensors of the version that it reads
 Running statistics are weights too, and a pass may not change them. It reports what its own batch
 measured, beside its gradients and under the statistic's name. They are blended in when the step is
 applied, so a refused step leaves no trace in them.
+
+A part is given its input channels last, because convolutions are then up to a third quicker. A part
+that cannot take that, as one with `x.view(len(x), -1)` cannot, is given plain tensors instead.
 """
 
 import contextlib
 import copy
 import threading
+from collections.abc import Callable
 
 import torch
 from torch import Tensor, nn
@@ -22,6 +26,7 @@ from splitledger.learning.network.torch_draws import KeyedDraws
 from splitledger.learning.tensors import Tensors, pull_back
 
 _USUAL_MOMENTUM = 0.1  # for a layer that asks for a plain average, which would never forget
+_PLACE = "_place_in_network"  # an attribute of each layer, such as "trunk.norm1"
 
 
 class Part:
@@ -37,6 +42,9 @@ class Part:
         self.initial = {each: weight.detach() for each, weight in weights.items()}
         self.is_random = True  # until a pass has shown otherwise
         self.overwrites_input = False  # as a first layer with `inplace=True` does
+        self.takes_channels_last = True  # until a pass has shown otherwise
+        for place, layer in module.named_modules(prefix=name):
+            vars(layer)[_PLACE] = place
         # Code that reaches round its thread's copy must fail, and not compute with old weights.
         for weight in parameters.values():
             weight.data = torch.empty(0)
@@ -69,7 +77,9 @@ class Part:
         return modules[training]
 
     def _call(self, weights: Tensors, inputs: Tensor, training: bool) -> Tensor:
-        if self.overwrites_input:
+        if not self.takes_channels_last:
+            inputs = inputs.clone(memory_format=torch.contiguous_format)
+        elif self.overwrites_input:
             inputs = inputs.clone()
         lent = {each.partition(".")[2]: weights[each] for each in self.initial}
         output: Tensor = torch.func.functional_call(self.own_module(training), lent, (inputs,))
@@ -88,6 +98,26 @@ class PartPass:
     def gradients(self, of: Tensor, gradient: Tensor, **inputs: Tensor) -> Tensors:
         """Those of the weights and `inputs`, given that `of` the output or of what follows it."""
         return pull_back(of, gradient, self._trained | inputs) | self._statistics
+
+
+def follow_layers(tell: Callable[[str], None]) -> None:
+    """From now on this process tells of each layer of a part as it begins, forward or backward."""
+
+    def named(layer: nn.Module) -> str:
+        place = vars(layer).get(_PLACE, "outside the parts")
+        return f"`{place}`, {type(layer).__name__}({layer.extra_repr()})"
+
+    def before(layer: nn.Module, _: object) -> None:
+        tell(f"{named(layer)}, going forward")
+
+    def after(layer: nn.Module, _: object, output: object) -> None:
+        # A container's output is its last layer's, and that layer has the better claim.
+        if (node := getattr(output, "grad_fn", None)) and _PLACE not in node.metadata:
+            node.metadata[_PLACE] = words = f"{named(layer)}, going backward"
+            node.register_prehook(lambda _: tell(words))
+
+    nn.modules.module.register_module_forward_pre_hook(before)
+    nn.modules.module.register_module_forward_hook(after)
 
 
 def _take_over_statistics(part: str, module: nn.Module) -> dict[str, float]:
