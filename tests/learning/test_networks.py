@@ -220,6 +220,14 @@ def test_run_does_not_resume_with_changed_code(tmp_path) -> None:
     assert "before the code of mine:build changed. Give `--dir` a new folder" in said
 
 
+def test_a_run_inside_the_networks_package_is_no_part_of_its_code(tmp_path) -> None:
+    (tmp_path / "ours").mkdir()
+    shutil.copy(NETWORKS / "small.py", tmp_path / "ours/net.py")
+    job = write_job(tmp_path, 'studies = [64]\n[network]\nbuild = "ours.net:build"\npath = "."')
+    with prepared(job, folder := RunFolder(tmp_path / "ours/run")) as (_, logbook):
+        assert logbook.code == code_digest(folder.job().network)
+
+
 def test_run_refuses_a_wrong_cut_before_it_writes_anything(tmp_path) -> None:
     network = f'build = "networks:build"\npath = "{Path(__file__).parent}"'
     job = write_job(tmp_path, "studies = [64]\n[network]", network, 'options.spoilt = "narrow cut"')

@@ -14,7 +14,10 @@ from msgspec.structs import replace
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.network import NetworkChoice
+from splitledger.config.scans import Scans
+from splitledger.data.sources import datasets
 from splitledger.errors import FatalError
+from splitledger.learning.network.user_code import load_function
 from splitledger.protocol.entries import Begin
 from splitledger.results.export import export_warning
 from tests.alliance.kits import Kits
@@ -132,7 +135,35 @@ def test_a_network_that_cannot_be_exported_is_told_first_and_has_a_way_out(tmp_p
 
     torch.save(torch.ones(8, 16), tmp_path / "weights/last.pt")
     said = splitledger("run", job, "--dir", run, status=2).stderr
-    assert "last.pt, which the network reads, is not the job's" in said
+    assert "before weights/last.pt, which the network reads, changed" in said
+
+
+def test_a_run_outlasts_a_change_to_its_code_and_a_move_of_the_project(tmp_path: Path) -> None:
+    (project := tmp_path / "project").mkdir()
+    scans = make_scans(project, "--hospitals", 1, "--studies", 64)
+    write_code(project)
+    job = write_job(project, "trunk_servers = 1", scans.read_text(), NETWORK)
+    splitledger("run", job, "--dir", project / "run")
+    scores = splitledger("predict", project / "run", project / "new/scan-1.png").stdout
+
+    (project / "chest.py").write_text(f"{CHEST}\n# A comment.\n")
+    (project / "layers.py").unlink()
+    run = project.rename(tmp_path / "moved") / "run"
+    again = splitledger("predict", run, run.parent / "new/scan-1.png").stdout
+    assert [*table_of(again).values()] == [*table_of(scores).values()]
+    splitledger("export", run, "--out", tmp_path / "model.safetensors")
+    splitledger("replay", run)
+    assert "finished already" in splitledger("run", run / "job.toml", "--dir", run).stdout
+
+
+def test_a_dataset_is_read_where_it_lies_though_the_run_has_a_copy_of_its_file(tmp_path) -> None:
+    for place in ("copy", "original"):
+        (tmp_path / place).mkdir()
+        (tmp_path / place / "both.py").write_text("def where(*_): return [__file__]")
+    build = load_function(NetworkChoice(build="both:where", path=str(tmp_path / "copy")))
+    scans = Scans(dataset="both:where", path=str(tmp_path / "original"))
+    assert build() == [str(tmp_path / "copy/both.py")]
+    assert datasets(scans, "hospital-0", "")[0][2] == [str(tmp_path / "original/both.py")]
 
 
 @pytest.mark.parametrize("spoilt", [None, "lone scan"])

@@ -7,6 +7,7 @@ written last, so a folder that has it is whole, and one that has not has never h
 import contextlib
 import logging
 import math
+import shutil
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -18,7 +19,7 @@ from splitledger.cluster.logbook import Logbook, logbook_path
 from splitledger.cluster.machine import HOST, usable_cores
 from splitledger.config.files import write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
-from splitledger.config.job import Job, load_job
+from splitledger.config.job import Job, difference, load_job
 from splitledger.config.network import STAND_IN
 from splitledger.config.node import Member, role_of
 from splitledger.config.training import length_warning
@@ -26,7 +27,7 @@ from splitledger.data.opening import check_data, open_studies
 from splitledger.errors import BadInputError
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import write_private
-from splitledger.learning.network.user_code import code_digest, file_digest
+from splitledger.learning.network.user_code import code_digest, copy_code, folder_of, is_copied
 from splitledger.ledger.member.etcd import find_etcd
 from splitledger.operations.provision import node_config, write_node_file
 from splitledger.storage.files import exclusive
@@ -49,7 +50,7 @@ def prepared(job_file: Path, folder: RunFolder) -> Iterator[tuple[Job, Logbook]]
                 _check_scans(job, folder)
                 _warn(job)
             if not _is_the_folders(job_file, folder):
-                write_toml(folder.job_file, job)
+                _write_job(job, folder)
             if not logbook_path(folder).exists():
                 _create(job, folder, inherited)
             logbook = Logbook.load(folder)
@@ -80,6 +81,17 @@ def _tried(job: Job, job_file: Path, folder: RunFolder) -> Job:
         return in_child(tried, job)
     except BadInputError as error:
         raise BadInputError(f"{job_file}: {error}") from None
+
+
+def _write_job(job: Job, folder: RunFolder) -> None:
+    """With a copy of the network's code, which is what every node and later command runs."""
+    if is_copied(job.network):
+        if not logbook_path(folder).exists():  # an earlier preparation may have been cut short
+            shutil.rmtree(folder.code, ignore_errors=True)
+        if folder_of(job.network) != folder.code.resolve():
+            copy_code(job.network, folder.code)  # at each start, which mends a damaged copy
+        job = replace(job, network=replace(job.network, path=folder.code.name))
+    write_toml(folder.job_file, replace(job, written_in=str(folder.root.resolve())))
 
 
 def _is_the_folders(job_file: Path, folder: RunFolder) -> bool:
@@ -140,26 +152,35 @@ def _check_folder(job: Job, job_file: Path, folder: RunFolder) -> None:
         logbook = Logbook.load(folder)
         if logbook.job != job.identity():
             raise BadInputError(
-                f"{root} holds a run of another job than {job_file}. Give `--dir` a new folder, "
+                f"{root} holds a run of another job than {job_file}: "
+                f"{difference(logbook.job, job.identity())}. Give `--dir` a new folder, "
                 f"or resume that run with {folder.job_file}."
             )
         if logbook.code != code_digest(job.network):
-            for name, digest in folder.job().network.files.items():
-                file_digest(replace(job.network, files={name: digest}), name)
-            raise BadInputError(
-                f"{root} holds a run that was begun before the code of {job.network.build} "
-                "changed. Give `--dir` a new folder, or put the code back to resume that run."
-            )
+            raise BadInputError(_changed_code(job, job_file, folder))
     elif root.is_dir():
         own = [job_file, Path(job.data.npz or job_file)]
         if folder.launcher.exists():  # an earlier preparation was cut short
             own += [folder.launcher, folder.job_file, folder.credentials(OPERATOR).parent]
-            own += [folder.authorities, folder.cache(OPERATOR).parent]
+            own += [folder.code, folder.authorities, folder.cache(OPERATOR).parent]
         if foreign := {path.resolve() for path in root.iterdir()} - {p.resolve() for p in own}:
             raise BadInputError(
                 f"{root} holds {min(foreign).name}, and is not the folder of a run. "
                 "Give `--dir` a new or empty folder."
             )
+
+
+def _changed_code(job: Job, job_file: Path, folder: RunFolder) -> str:
+    began = folder.job().network
+    changed = [name for name, was in began.files.items() if job.network.files.get(name) != was]
+    way = f"resume that run with {folder.job_file}, which names the run's own copy of the code"
+    if _is_the_folders(job_file, folder) or not folder.code.exists():
+        way = "put the code back to resume that run"
+    what = f"{changed[0]}, which the network reads," if changed else f"the code of {began.build}"
+    return (
+        f"{folder.root} holds a run that was begun before {what} changed. "
+        f"Give `--dir` a new folder, or {way}."
+    )
 
 
 def _create(job: Job, folder: RunFolder, inherited: dict[Path, bytes]) -> None:

@@ -1,6 +1,7 @@
 """The folder of a run, or a node's kit: where each thing lies in it.
 
     job.toml                  the job, as it was last started
+    network/                  the code of its network, and the files that the code reads
     config/NAME.toml          each node's file, and the operator's
     credentials/NAME/         certificates and secrets, which outlast a lost disk
     nodes/NAME/               each node's state folder
@@ -36,6 +37,10 @@ class RunFolder:
     @property
     def job_file(self) -> Path:
         return self.root / "job.toml"
+
+    @property
+    def code(self) -> Path:
+        return self.root / "network"
 
     @property
     def launcher(self) -> Path:

@@ -1,7 +1,9 @@
 """The job file: what to train, on how many machines, and which faults to rehearse."""
 
 import fnmatch
+import functools
 import math
+import os
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated, Literal
@@ -22,6 +24,11 @@ from splitledger.errors import BadInputError
 USUAL_BATCH_SIZE = 32
 MEMBERS = ("ledger-0", "ledger-1", "ledger-2")
 LEDGER_MEMBERS = len(MEMBERS)
+
+_DECIDING = (
+    *("studies", "seed", "epochs", "batch_size", "in_flight", "trunk_servers"),
+    *("start", "network", "data", "privacy", "training"),
+)
 
 Count = Annotated[int, Meta(ge=1, le=10**9)]
 BatchSize = Annotated[int, Meta(ge=1, le=4096)]
@@ -89,6 +96,7 @@ class Job(Section, frozen=True, kw_only=True):
     timing: Timing = Timing()
     pace: tuple[Pace, ...] = ()
     event: tuple[Event, ...] = ()
+    written_in: str | None = None  # the folder of a `run`, at the time that it wrote this file
     # Who has come since the run began. The log says so, and never a job file: see `grown`.
     admitted: tuple[Count, ...] = ()  # the studies of each later hospital
     added_servers: int = 0
@@ -162,16 +170,44 @@ class Job(Section, frozen=True, kw_only=True):
         return studies_in(batch, self.studies_of(hospital), self.batch_size)
 
     def identity(self) -> str:
-        """A digest of all that decides what is learned. The rest may change when a run resumes."""
-        data = replace(self.data, npz=self.data.npz and Path(self.data.npz).name)
-        shape = (self.studies, self.seed, self.epochs, self.in_flight, self.trunk_servers)
-        described = msgspec.json.encode((shape, self.batch_size, data, self.privacy, self.training))
-        if self.network != NetworkChoice():
-            network = replace(self.network, path=None, files={})  # which the code's digest covers
-            described += msgspec.json.encode(network, order="sorted")
-        if self.start:
-            described += msgspec.json.encode((Path(self.start.run).name, self.start.snapshot))
-        return blake3(described).hexdigest(16)
+        """All that decides what is learned, as JSON. The rest may change when a run resumes."""
+        named = replace(
+            self,
+            data=replace(self.data, npz=self.data.npz and Path(self.data.npz).name),
+            network=replace(self.network, path=None, files={}),  # which the code's digest covers
+            start=self.start and replace(self.start, run=Path(self.start.run).name),
+        )
+        values: dict[str, object] = {}
+        for key in _DECIDING:
+            given = msgspec.to_builtins(getattr(named, key))
+            table = given if isinstance(given, dict) else {"": given}
+            values |= {f"{key}.{name}".rstrip("."): value for name, value in table.items()}
+        spelt = {key: _briefly(value) for key, value in values.items() if value is not None}
+        return msgspec.json.encode(spelt).decode()
+
+    def followed(self, folder: Path, path: str) -> str:
+        """Where a path has gone, if it was moved along with the run that now lies in `folder`."""
+        if self.written_in is None:
+            return path
+        moved = os.path.normpath(folder.resolve() / os.path.relpath(path, self.written_in))
+        there = (p for p in (path, moved) if Path(p.replace("{hospital}", "hospital-0")).exists())
+        return next(there, path)
+
+
+def difference(run: str, own: str) -> str:
+    """Names the first key in which two jobs' identities differ, with both values."""
+    try:
+        theirs, ours = (msgspec.json.decode(each, type=dict[str, str]) for each in (run, own))
+        key = next(key for key in theirs | ours if theirs.get(key) != ours.get(key))
+    except (msgspec.DecodeError, StopIteration):
+        return "it is of another release"
+    return f"`{key}` is {theirs.get(key, 'not set')} there, and {ours.get(key, 'not set')} here"
+
+
+def _briefly(value: object) -> str:
+    """A long value is cut short, and told from others by its digest."""
+    text = msgspec.json.encode(value, order="sorted").decode()
+    return text if len(text) <= 80 else f"{text[:40]}… ({blake3(text.encode()).hexdigest(16)})"
 
 
 def studies_in(batch: int, studies: int, batch_size: int) -> int:
@@ -199,10 +235,11 @@ def load_job(path: Path) -> Job:
             "Remove them, and use `splitledger admit` or `splitledger add-server` on the live run."
         )
     folder = path.parent.absolute()
+    followed = functools.partial(job.followed, folder)
     if job.data.npz is not None:
-        job = replace(job, data=replace(job.data, npz=str(folder / job.data.npz)))
+        job = replace(job, data=replace(job.data, npz=followed(str(folder / job.data.npz))))
     if job.scans is not None:
-        job = replace(job, scans=job.scans.within(folder))
+        job = replace(job, scans=job.scans.within(folder).with_paths(followed))
     if job.network.path is not None:
         job = replace(job, network=replace(job.network, path=str(folder / job.network.path)))
     if job.start is not None:

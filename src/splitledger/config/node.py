@@ -1,5 +1,6 @@
 """The node file: who one node is, where its things are, and how it reaches the others."""
 
+import functools
 import re
 from pathlib import Path
 from typing import Annotated
@@ -60,7 +61,8 @@ class NodeConfig(Section, frozen=True, kw_only=True):
                 f"{self.name}'s node file has `[scans]`, but {self.job} has no `data.findings`, "
                 "and so would not train on them. Ask for a job that has, or remove the table."
             )
-        return msgspec.structs.replace(job, scans=self.scans)
+        moved = functools.partial(job.followed, Path(self.job).parent)
+        return msgspec.structs.replace(job, scans=self.scans and self.scans.with_paths(moved))
 
     @property
     def history_path(self) -> Path:

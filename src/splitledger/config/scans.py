@@ -30,15 +30,15 @@ class Scans(Section, frozen=True, kw_only=True):
 
     def within(self, folder: Path) -> "Scans":
         """With its paths taken as relative to `folder`."""
-        return self._with_paths(lambda path: str((folder / path).resolve()))
+        return self.with_paths(lambda path: str((folder / path).resolve()))
 
     def of(self, hospital: str) -> "Scans":
-        return self._with_paths(lambda path: path.replace("{hospital}", hospital))
+        return self.with_paths(lambda path: path.replace("{hospital}", hospital))
 
     def cached_in(self, folder: Path) -> "Scans":
         """Unless it names a cache itself."""
         return replace(self, cache=self.cache or str(folder))
 
-    def _with_paths(self, change: Callable[[str], str]) -> "Scans":
+    def with_paths(self, change: Callable[[str], str]) -> "Scans":
         given = {field: getattr(self, field) for field in _PATHS}
         return replace(self, **{field: change(path) for field, path in given.items() if path})

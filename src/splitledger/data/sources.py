@@ -2,11 +2,9 @@
 
 import csv
 import functools
-import importlib
 import math
 import os
 import re
-import sys
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -17,6 +15,7 @@ from splitledger.config.scans import Scans
 from splitledger.data import images
 from splitledger.data.decoders import Decode, why
 from splitledger.errors import BadInputError
+from splitledger.learning.network.user_code import imported
 from splitledger.learning.studies import Floats, Shape
 from splitledger.protocol.steps import digest
 
@@ -137,10 +136,8 @@ def list_dataset(scans: Scans, hospital: str, findings: tuple[str, ...], shape: 
 def datasets(scans: Scans, hospital: str, origin: str) -> list[tuple[str, bool | None, Any]]:
     """Each comes after what its items are called, and whether they are held out."""
     module, _, function = str(scans.dataset).partition(":")
-    if scans.path and scans.path not in sys.path:
-        sys.path.append(scans.path)
     try:
-        made = getattr(importlib.import_module(module), function)(hospital)
+        made = getattr(imported(module, scans.path), function)(hospital)
         found: list[tuple[str, bool | None, Any]] = [("item", None, made)]
         if isinstance(made, tuple):
             training, held_out = made

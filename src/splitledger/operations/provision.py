@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from splitledger.config.alliance import Alliance, load_alliance
 from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
-from splitledger.config.job import MEMBERS, Job
+from splitledger.config.job import MEMBERS, Job, difference
 from splitledger.config.network import STAND_IN
 from splitledger.config.node import Member, NodeConfig, role_of, split_address
 from splitledger.config.policy import Policy
@@ -33,7 +33,7 @@ from splitledger.protocol.machines import FEWEST_MACHINES, Machines
 
 log = logging.getLogger(__name__)
 
-_CODE = "network"  # the folder in a kit for the code that `network.path` names
+_CODE = RunFolder(Path()).code.name
 _PLACES = ("credentials", "state", "history", "egress")  # a site may move these out of its kit
 
 
@@ -154,8 +154,9 @@ def _check_folder(folder: RunFolder, job: Job, alliance: Alliance) -> None:
             )
     elif folder.job_file.exists() and folder.job().identity() != job.identity():
         raise BadInputError(
-            f"{folder.root} was provisioned for another job than {alliance.job}. Name a new "
-            "folder. To add a node to this run, put it in `hosts` or `admitted` and leave the job."
+            f"{folder.root} was provisioned for another job than {alliance.job}: "
+            f"{difference(folder.job().identity(), job.identity())}. Name a new folder. "
+            "To add a node to this run, put it in `hosts` or `admitted` and leave the job."
         )
 
 

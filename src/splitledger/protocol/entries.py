@@ -9,6 +9,7 @@ from typing import Annotated
 
 import msgspec
 
+from splitledger.config.job import difference
 from splitledger.config.node import Address
 from splitledger.errors import FatalError
 from splitledger.protocol.models import RoundFacts
@@ -56,7 +57,8 @@ class Begin(Tagged, frozen=True):
             )
         if own.job != self.job:
             raise FatalError(
-                "The run was begun with another job. Give this node the same job file."
+                f"The run was begun with another job: {difference(self.job, own.job)}. "
+                "Give this node the same job file."
             )
         if own.code != self.code:
             raise FatalError(

@@ -9,6 +9,7 @@ import itertools
 from collections.abc import Iterator
 
 from splitledger.audit.log import Log
+from splitledger.config.job import difference
 from splitledger.protocol.entries import (
     Closed,
     Drain,
@@ -32,7 +33,8 @@ from splitledger.trunk.replicas.placement import FEWEST_REPLICAS
 
 def broken_promises(log: Log, cut: Cut) -> Iterator[str]:
     if log.state.terms and log.state.terms.job != log.job.identity():
-        yield "job.toml is not the job that the log was begun with"
+        differing = difference(log.state.terms.job, log.job.identity())
+        yield f"job.toml is not the job that the log was begun with: {differing}"
     yield from broken_in_a_feed(log)
     yield from _committed_within_the_lease(log)
     yield from _read_only_what_was_saved(log)

@@ -1,14 +1,24 @@
-"""Finds the code that a job's `[network]` names. It is installed at each party, and never sent."""
+"""Finds the code that a job's `[network]` names. It is installed at each party, and never sent.
 
+A kit has its own copy of that code, and so has the folder of a `run`. A module that lies in the
+folder which `network.path` names is taken from there, even if another of its name is installed or
+has been imported. So what the user does to the original changes nothing for the run.
+"""
+
+import functools
 import importlib
 import importlib.util
+import shutil
 import sys
 from collections.abc import Callable
+from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
+from types import ModuleType
 
 import msgspec
 from blake3 import blake3
 
+from splitledger.config.folder import RunFolder
 from splitledger.config.network import STAND_IN, NetworkChoice
 from splitledger.errors import BadInputError
 
@@ -40,12 +50,46 @@ def file_digest(choice: NetworkChoice, name: str) -> str:
 
 def load_function(choice: NetworkChoice) -> Callable[..., object]:
     module, _, name = choice.build.partition(":")
-    _extend_path(choice)
     try:
-        function: Callable[..., object] = getattr(importlib.import_module(module), name)
+        function: Callable[..., object] = getattr(imported(module, choice.path), name)
     except (ImportError, AttributeError) as error:
         raise _not_found(choice, str(error)) from None
     return function
+
+
+@functools.cache
+def imported(module: str, folder: str | None) -> ModuleType:
+    """Leaves in place any package of the same name that was imported from elsewhere."""
+    spec, package = _spec_in(folder, module), module.partition(".")[0]
+    if spec is None:
+        return importlib.import_module(module)
+
+    def taken_out() -> dict[str, ModuleType]:
+        names = [name for name in [*sys.modules] if name.partition(".")[0] == package]
+        return {name: sys.modules.pop(name) for name in names}
+
+    others = taken_out()
+    try:
+        sys.modules[package] = importlib.util.module_from_spec(spec)
+        if spec.loader:
+            spec.loader.exec_module(sys.modules[package])
+        return importlib.import_module(module)
+    except BaseException:
+        taken_out()
+        raise
+    finally:
+        if others:
+            taken_out()
+            sys.modules.update(others)
+
+
+def copy_code(choice: NetworkChoice, target: Path) -> None:
+    """Copies all that the digest covers."""
+    folder = folder_of(choice)
+    code = [path.relative_to(_roots(choice)[0].parent) for _, path in sources(choice)]
+    for name in [*code, *map(Path, choice.files)]:
+        (target / name).parent.mkdir(parents=True, exist_ok=True)
+        shutil.copyfile(folder / name, target / name)
 
 
 def package_of(choice: NetworkChoice) -> str:
@@ -61,13 +105,24 @@ def sources(choice: NetworkChoice) -> list[tuple[str, Path]]:
     roots = _roots(choice)
     if roots[0].is_file():
         return [(package_of(choice), roots[0])]
-    return sorted((p.relative_to(r).as_posix(), p) for r in roots for p in r.rglob("*.py"))
+    jobs = (job for root in roots for job in root.rglob("job.toml"))
+    copies = {RunFolder(job.parent).code for job in jobs if (job.parent / "credentials").exists()}
+    found = ((p.relative_to(r).as_posix(), p) for r in roots for p in r.rglob("*.py"))
+    # A run's folder may lie inside the package.
+    return sorted((name, path) for name, path in found if copies.isdisjoint(path.parents))
+
+
+def is_copied(choice: NetworkChoice) -> bool:
+    """Whether a run keeps the code. What pip has installed stays as it is until it is upgraded."""
+    if package_of(choice) == "splitledger" or len(_roots(choice)) > 1:
+        return False
+    return folder_of(choice).name not in ("site-packages", "dist-packages")
 
 
 def _roots(choice: NetworkChoice) -> list[Path]:
     """The folders of its package, or its lone module."""
-    _extend_path(choice)
-    spec = importlib.util.find_spec(package_of(choice))
+    spec = _spec_in(choice.path, choice.build.partition(":")[0])
+    spec = spec or importlib.util.find_spec(package_of(choice))
     if spec and spec.submodule_search_locations:
         return [*map(Path, spec.submodule_search_locations)]
     if spec and spec.has_location and spec.origin:
@@ -75,9 +130,20 @@ def _roots(choice: NetworkChoice) -> list[Path]:
     raise _not_found(choice, f"No module named {package_of(choice)!r}")
 
 
-def _extend_path(choice: NetworkChoice) -> None:
-    if choice.path and choice.path not in sys.path:
-        sys.path.append(choice.path)  # last, so that it can replace nothing that is installed
+def _spec_in(folder: str | None, module: str) -> ModuleSpec | None:
+    """That of the module's top-level package, if the module lies in the folder."""
+    if folder is None:
+        return None
+    if folder not in sys.path:
+        sys.path.append(folder)  # last, so that its other files replace nothing that is installed
+    place, package = Path(folder, *module.split(".")), module.partition(".")[0]
+    if not (place.with_suffix(".py").is_file() or (place / "__init__.py").is_file()):
+        return None
+    PathFinder.invalidate_caches()  # a run's copy may be newer than Python's list of the folder
+    spec = PathFinder.find_spec(package, [folder])
+    if spec and not spec.has_location:  # or it would gather its namesakes from all of `sys.path`
+        spec.submodule_search_locations = [str(Path(folder, package))]
+    return spec
 
 
 def _not_found(choice: NetworkChoice, why: str) -> BadInputError:
