@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import itertools
 import json
+import math
+import struct
 from collections.abc import Iterable
 from typing import Any
 
@@ -163,3 +165,8 @@ def under_next_id(save: Save) -> Save:
 def with_flipped_bit(weights: bytes) -> bytes:
     """The lowest bit of the last value."""
     return weights[:-4] + bytes([weights[-4] ^ 1]) + weights[-3:]
+
+
+def with_nan(weights: bytes) -> bytes:
+    """In place of the last value."""
+    return weights[:-4] + struct.pack("<f", math.nan)

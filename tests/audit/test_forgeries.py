@@ -4,6 +4,7 @@ import itertools
 import shutil
 
 import pytest
+import torch
 from msgspec.structs import replace
 
 from splitledger.audit.disks import find_blob
@@ -14,10 +15,13 @@ from splitledger.audit.sources.servers import TrunkServers
 from splitledger.audit.verify.command import verify
 from splitledger.config.folder import OPERATOR
 from splitledger.errors import BadInputError, FatalError
+from splitledger.learning.tensors import decode, encode
 from splitledger.protocol.entries import TRUNK, Closed, Refuse, Retire, Saved
 from splitledger.protocol.state import State
+from splitledger.protocol.steps import digest
+from splitledger.storage.blobs import blob_path
 from splitledger.storage.files import part_path
-from tests.audit.forger import Forger, problems, under_next_id, with_flipped_bit
+from tests.audit.forger import Forger, problems, under_next_id, with_flipped_bit, with_nan
 
 SITE = "hospital-0"
 
@@ -152,6 +156,31 @@ def test_only_replay_sees_wrong_weights_that_every_record_vouches_for(forger) ->
     forger.end_with(SITE, forger.weights_after(SITE, [second, first, *rest]), filed=True)
     assert not problems(forger)
     assert f"the part of {SITE} differs" in replayed(forger).differences[0]
+
+
+def test_weights_that_are_not_finite_although_every_record_vouches_for_them(forger) -> None:
+    forger.end_with(SITE, with_nan(forger.hospital_state(SITE).states[-1]), filed=True)
+    assert f"snapshot {forger.final} at {SITE}, is not finite" in problems(forger)
+
+
+def test_a_checkpoint_of_the_trunk_that_is_not_finite(forger) -> None:
+    last = forger.log.facts(Closed)[-1].round
+    state = with_nan(part_path(forger.folder.state("trunk-0"), forger.final).read_bytes())
+    forger.substitute(last, kept := replace(last, state_digest=digest(state)))
+    forger.publish()
+    for server in forger.log.job.servers:
+        blob_path(forger.folder.state(server), kept.state_blob).write_bytes(state)
+    assert f"the checkpoint of round {last.version} is not finite" in problems(forger)
+
+
+def test_a_trunk_that_has_skipped_rounds_is_noted(forger) -> None:
+    paths = [part_path(forger.folder.state(name), forger.final) for name in forger.log.job.servers]
+    state = encode(decode(paths[0].read_bytes()) | {"optimiser.skipped": torch.tensor([2])})
+    for path in paths:
+        path.write_bytes(state)
+    forger.substitute(part := forger.final_part(TRUNK), replace(part, digest=digest(state)))
+    forger.publish()
+    assert sum("skipped 2 of its rounds" in note for note in verify(forger.folder)[1].notes) == 1
 
 
 def test_replay_names_the_first_step_that_diverges(forger) -> None:

@@ -4,6 +4,7 @@ import asyncio
 import sys
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from splitledger import cli
@@ -59,6 +60,13 @@ def test_a_batch_that_never_succeeds_ends_in_an_error(tmp_path: Path) -> None:
     assert outcomes_of_bad_batch(Run(RunFolder(tmp_path / "run"))) == ["non-finite"] * 3
 
 
+def test_a_hospital_blames_its_studies_only_if_they_are_at_fault(tmp_path: Path) -> None:
+    for how, words in [("label", "Fix its studies"), ("trunk", "finite values by themselves")]:
+        (home := tmp_path / how).mkdir()
+        with pytest.raises(FatalError, match=f"(?s)hospital-0 .*{words}"):
+            train(home, how)
+
+
 def test_a_rebuild_from_changed_studies_names_the_step(tmp_path: Path) -> None:
     with pytest.raises(FatalError, match=rf"hospital-0/1/\d+ \(batch {BAD_BATCH}\) no longer"):
         train(tmp_path, "changed", event(0.8, "wipe", "hospital-0"))
@@ -66,10 +74,18 @@ def test_a_rebuild_from_changed_studies_names_the_step(tmp_path: Path) -> None:
 
 def spoil(how: str) -> None:
     numerics.pin()
+    from splitledger.hospital.boundary import Exchange
     from splitledger.learning.hospital import BottomAndHead
     from splitledger.learning.studies import Batch
 
     read, times_spoilt = BottomAndHead.read, 0
+
+    async def diverged(self: Exchange) -> memoryview:
+        return np.full(len(await features(self)) // 4, 1e30, np.float32).data.cast("B")
+
+    if how == "trunk":
+        features, Exchange.features = Exchange.features, diverged
+        return
 
     def spoilt(self: BottomAndHead, batch: int) -> Batch:
         nonlocal times_spoilt

@@ -30,6 +30,12 @@ from splitledger.transport.upkeep import keep_up
 
 log = logging.getLogger(__name__)
 
+_DIVERGED = (
+    "Its studies give finite values by themselves, so the cause is in the trunk or in weights that "
+    "have diverged. Ask the operator for a new run with lower learning rates, which can `start` "
+    "from a snapshot."
+)
+
 
 async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> None:
     job = config.own_job()
@@ -86,8 +92,7 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
     try:
         await live_in(state, train)
     except UntrainableError as error:
-        if not fingerprint:
-            raise
-        raise FatalError(
-            f"{error} It has {', '.join(fingerprint.names_in(error.batch))}."
-        ) from None
+        if model.is_finite_alone(error.batch):
+            raise FatalError(f"{error} {_DIVERGED}") from None
+        names = f" It has {', '.join(fingerprint.names_in(error.batch))}." if fingerprint else ""
+        raise FatalError(f"{error} Fix its studies and start again.{names}") from None

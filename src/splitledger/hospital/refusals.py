@@ -16,10 +16,11 @@ _FIXES: dict[Reason, str] = {
 
 
 class UntrainableError(FatalError):
+    """It does not say why. That may be the batch's studies, or weights that have diverged."""
+
     def __init__(self, batch: int) -> None:
         super().__init__(
-            f"Batch {batch} gave a non-finite loss or gradient {NON_FINITE_TRIES} times. Fix its "
-            "studies and start again, or start a run with lower learning rates."
+            f"Batch {batch} gave a non-finite loss or gradient {NON_FINITE_TRIES} times."
         )
         self.batch = batch
 

@@ -15,7 +15,7 @@ from splitledger.learning.network.parts import Part
 from splitledger.learning.optimisers import Rule
 from splitledger.learning.studies import Batch, Floats, Indices, Studies
 from splitledger.learning.tensors import Tensors, decode, encode, from_wire, require_finite, to_wire
-from splitledger.protocol.models import Buffer, HospitalPass, Measure, Scores
+from splitledger.protocol.models import Buffer, HospitalPass, Measure, NonFiniteError, Scores
 
 
 class HeldOut(NamedTuple):
@@ -80,6 +80,17 @@ class BottomAndHead:
     def begin(self, state: bytes, batch: int) -> HospitalPass:
         key = self.chance_key(batch)
         return _Pass(self._network, self._bottom, self.loss, decode(state), self.read(batch), key)
+
+    def is_finite_alone(self, batch: int) -> bool:
+        """Tries a batch on the first weights and with no trunk, so only its studies can fail."""
+        studies = self._job.batch_studies(self._name, batch)
+        try:
+            own = self.begin(self.initial_state(), batch)
+            own.turn(np.ones(studies * self.cut.feature_bytes // 4, np.float32).tobytes())
+            own.finish(own.activations)
+        except NonFiniteError:
+            return False
+        return True
 
     def chance_key(self, batch: int) -> tuple[draws.Key, ...]:
         """Of whatever bottom and head draw in a pass, as for dropout."""

@@ -28,6 +28,7 @@ from splitledger.learning.tensors import Tensors, decode, encode
 
 _KEPT = "optimiser."
 _UPDATES = f"{_KEPT}updates"
+_SKIPPED = f"{_KEPT}skipped"  # how many of the updates changed nothing
 _SQUARE_MOMENTUM = 0.999
 _VECTOR_SHARE = 0.15  # of Muon's learning rate, for the biases and gains that it leaves to Adam
 _NEWTON_SCHULZ = (3.4445, -4.7750, 2.0315)  # Keller Jordan's quintic
@@ -63,8 +64,18 @@ def update(
                 _step(state, name, gradient, rule, number)
 
 
+def skip(state: Tensors) -> None:
+    """Counts an update, in place, and changes nothing else."""
+    state[_UPDATES] = torch.tensor([updates_in(state) + 1])
+    state[_SKIPPED] = torch.tensor([skipped_in(state) + 1])
+
+
 def updates_in(state: Tensors) -> int:
     return int(state.get(_UPDATES, 0))
+
+
+def skipped_in(state: Tensors) -> int:
+    return int(state.get(_SKIPPED, 0))
 
 
 def weights_of(state: Tensors) -> Tensors:

@@ -64,6 +64,11 @@ def require_finite(what: str, tensors: Iterable[Tensor]) -> float:
     return math.sqrt(math.fsum(norm * norm for norm in norms))
 
 
+def first_non_finite(tensors: Tensors) -> str | None:
+    """The name of a tensor that holds a NaN or an infinity, if any does."""
+    return next((n for n, each in tensors.items() if not np.isfinite(each.numpy()).all()), None)
+
+
 def pull_back(output: Tensor, gradient: Tensor, inputs: Tensors) -> Tensors:
     """The gradients of `inputs`, given that of `output`. Frees what autograd kept."""
     if not inputs:

@@ -7,9 +7,14 @@ difference is the *lead*, and is kept with the optimiser's state.
 What all the studies of a batch ask of the features alike only shifts the logits. Stale gradients
 overshoot in that direction before any other, and a head's bias can do the same without delay. So a
 pass takes most of the batch's mean out of the features' gradient, which is called *centring*.
+
+Every version is finite, whatever the hospitals send. `advance` is the only place that makes one,
+and it *skips* a round whose result is not finite: the weights and the optimiser stay as they were.
+That depends on nothing but the round's inputs, so every server and every replay skips the same.
 """
 
 import contextlib
+import logging
 from collections.abc import Iterator
 
 import numpy as np
@@ -24,12 +29,17 @@ from splitledger.learning.tensors import (
     decode,
     decode_unaligned,
     encode,
+    first_non_finite,
     from_wire,
     require_finite,
     split,
     to_wire,
 )
 from splitledger.protocol.models import Buffer, ModelError, NonFiniteError, RoundFacts, TrunkPass
+
+log = logging.getLogger(__name__)
+
+_LEAST_WEIGHT = torch.finfo(torch.float32).tiny  # a round of less has lost its statistics' digits
 
 
 @contextlib.contextmanager
@@ -62,9 +72,7 @@ class Trunk:
         return optimisers.first_state(self._network.trunk.initial, self._start)
 
     def served(self, state: bytes) -> bytes:
-        tensors = decode_unaligned(state)
-        weights = optimisers.weights_of(tensors)
-        return encode({n: w + optimisers.kept(tensors, "lead", n) for n, w in weights.items()})
+        return encode(_ahead(decode_unaligned(state)))
 
     @_users_code()
     def forward(self, served: bytes, activations: Buffer) -> TrunkPass:
@@ -87,18 +95,25 @@ class Trunk:
 
     @_users_code()
     def advance(self, state: bytes, total: bytes, facts: RoundFacts) -> bytes:
-        tensors, sums, trunk = decode(state), decode_unaligned(total), self._network.trunk
+        tensors = decode(state)
+        self._update(tensors, decode_unaligned(total), facts)
+        if name := first_non_finite(tensors) or first_non_finite(_ahead(tensors)):
+            log.warning("skips round %d, which would make `%s` not finite", facts.number, name)
+            optimisers.skip(tensors := decode(state))
+        return encode(tensors)
+
+    def _update(self, tensors: Tensors, sums: Tensors, facts: RoundFacts) -> None:
+        trunk = self._network.trunk
         before = {name: tensors[name].clone() for name in trunk.trained}
         gradients = {name: sums[name] / self._job.round_steps for name in trunk.trained}
         rules = {"trunk": hyperparameters.trunk_rule(self._job, facts)}
         optimisers.update(tensors, gradients, [trunk], rules, self._network.optimisers)
-        if facts.weight:
+        if facts.weight > _LEAST_WEIGHT:
             measured = {name: sums[name] / facts.weight for name in trunk.momenta}
             trunk.blend_statistics(tensors, measured, facts.weight)
         ahead = hyperparameters.rounds_ahead(self._job, facts)
         for name, old in before.items():
             torch.sub(tensors[name], old, out=optimisers.kept(tensors, "lead", name)).mul_(ahead)
-        return encode(tensors)
 
     def _weights(self, served: bytes) -> Tensors:
         """Decoded once a version, and shared by its passes, which only read them."""
@@ -107,6 +122,12 @@ class Trunk:
             weights = decode(served)
             self._last_read = (served, weights)
         return weights
+
+
+def _ahead(state: Tensors) -> Tensors:
+    """The weights that are served. It works on a copy, since `kept` adds what it does not find."""
+    weights, state = optimisers.weights_of(state), dict(state)
+    return {name: each + optimisers.kept(state, "lead", name) for name, each in weights.items()}
 
 
 class _Pass:

@@ -7,6 +7,7 @@ from pathlib import Path
 from splitledger.audit import disks
 from splitledger.audit.findings import Findings
 from splitledger.audit.log import Log, read_facts
+from splitledger.audit.verify.parts import flaw_in
 from splitledger.config.folder import RunFolder
 from splitledger.protocol.entries import Closed
 from splitledger.protocol.rounds import checkpoint_of
@@ -33,6 +34,10 @@ def check_blobs(folder: RunFolder, log: Log, findings: Findings) -> None:
 
     check_replicas(log, holders, servers, findings)
     _check_gradients(folder, log, servers, findings)
+    for blob in filter(None, (closed.round.state_blob for closed in log.facts(Closed))):
+        state = disks.find_blob(folder, servers, blob)
+        if state and (wrong := flaw_in(state, int(blob.label))):
+            findings.problems.append(f"the checkpoint of round {blob.label} {wrong}")
 
 
 def _check_gradients(folder: RunFolder, log: Log, servers: list[str], findings: Findings) -> None:

@@ -3,7 +3,7 @@
 from splitledger.audit import disks
 from splitledger.audit.findings import Findings
 from splitledger.audit.log import Log
-from splitledger.audit.verify.parts import miscount
+from splitledger.audit.verify.parts import flaw_in
 from splitledger.config.folder import RunFolder
 from splitledger.hospital.state import HospitalState
 from splitledger.protocol.entries import Saved
@@ -40,7 +40,7 @@ def _unlike_feed(log: Log, name: str, state: HospitalState, secret: bytes) -> st
     saved = {item.fact.save.step.batch for item in heard if isinstance(item.fact, Saved)}
     if odd := saved ^ {*range(state.batches.below), *state.batches.above}:
         return f"and the log disagree on whether batch {min(odd)} is saved"
-    if wrong := miscount(state.states[-1], len(saved)):
+    if wrong := flaw_in(state.states[-1], len(saved)):
         return wrong
     for number, own in state.parts.items():
         if number >= len(log.state.snapshots):

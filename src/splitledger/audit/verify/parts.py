@@ -41,14 +41,29 @@ def check_parts(folder: RunFolder, log: Log, node: str, findings: Findings) -> N
             findings.problems.append(f"{what} does not have the digest in the log")
         elif found != expected:
             findings.problems.append(f"{what} belongs to snapshot {filed.index(found)}")
-        elif wrong := miscount(data, log.updates_at(number, party)):
+        elif wrong := flaw_in(data, log.updates_at(number, party)):
             findings.problems.append(f"{what} {wrong}")
+        elif party == TRUNK:
+            _note_skipped(data, number, findings)
 
 
-def miscount(weights: bytes, expected: int | None) -> str | None:
-    """Says so if a state's own count of its updates is not the log's."""
+def _note_skipped(state: bytes, snapshot: int, findings: Findings) -> None:
+    skipped = optimisers.skipped_in(tensors.decode_unaligned(state))
+    note = (
+        f"before snapshot {snapshot} the trunk skipped {skipped} of its rounds, which would have "
+        "made it not finite: check the learning rates and the trunk's optimiser"
+    )
+    if skipped and note not in findings.notes:
+        findings.notes.append(note)
+
+
+def flaw_in(state: bytes, expected: int | None) -> str | None:
+    """Says so if a state is not finite, or its own count of its updates is not the log's."""
     try:
-        updates = optimisers.updates_in(tensors.decode(weights))
+        held = tensors.decode_unaligned(state)
     except safetensors.SafetensorError as error:
         return f"is unreadable: {error}"
+    if name := tensors.first_non_finite(held):
+        return f"is not finite in `{name}`"
+    updates = optimisers.updates_in(held)
     return None if updates == expected else f"has had {updates} updates, but the log has {expected}"

@@ -1,0 +1,99 @@
+"""No round makes a trunk that is not finite, whatever the hospitals send."""
+
+import numpy as np
+import pytest
+import torch
+from msgspec.structs import replace
+
+from splitledger.audit.models import evaluate, train_step
+from splitledger.config.job import Data, Job
+from splitledger.config.network import NetworkChoice
+from splitledger.config.training import Training
+from splitledger.data.opening import open_hospital
+from splitledger.learning.tensors import decode, encode
+from splitledger.learning.trunk import Trunk
+from splitledger.protocol.models import RoundFacts
+
+PLAIN = Job(studies=(64,), training=Training(round_steps=1, schedule="constant"))
+BATCH_NORM = replace(
+    PLAIN, network=NetworkChoice(build="tests.learning.networks:build"), data=Data(held_out=32)
+)
+
+
+class Rounds:
+    """One honest hospital and the trunk, with rounds of one step."""
+
+    def __init__(self, job: Job) -> None:
+        self.hospital, self.trunk = open_hospital(job, "hospital-0", b"secret"), Trunk(job)
+        self.state, self._version = self.trunk.initial_state(), 0
+
+    @property
+    def served(self) -> bytes:
+        return self.trunk.served(self.state)
+
+    def honest_gradient(self) -> bytes:
+        own = self.hospital.initial_state()
+        return train_step(self.hospital, own, 0, self.trunk, self.served)[1]
+
+    def close_round(self, gradient: bytes, weight: float = 1.0, staleness: float = 0.0) -> None:
+        self._version += 1
+        facts = RoundFacts(self._version, 1, weight, staleness, 0.5)
+        self.state = self.trunk.advance(
+            self.state, self.trunk.add(None, [(weight, gradient)]), facts
+        )
+
+    def is_finite(self) -> bool:
+        tensors = [*decode(self.state).values(), *decode(self.served).values()]
+        return all(tensor.isfinite().all() for tensor in tensors)
+
+
+def filled(gradient: bytes, value: float) -> bytes:
+    return encode({name: torch.full_like(each, value) for name, each in decode(gradient).items()})
+
+
+@pytest.mark.parametrize("weight", [1e-40, 1e-45, 1e-47, 0.0])
+def test_a_round_of_steps_with_next_to_no_weight_leaves_the_statistics_alone(
+    weight: float, caplog: pytest.LogCaptureFixture
+) -> None:
+    run = Rounds(BATCH_NORM)
+    before = decode(run.state)["trunk.1.running_var"]
+    run.close_round(run.honest_gradient(), weight)
+    assert run.is_finite()
+    assert torch.equal(decode(run.state)["trunk.1.running_var"], before)
+    assert "skips" not in caplog.text
+
+
+@pytest.mark.parametrize("optimiser", ["muon", "adam", "sgd", "the network's own"])
+@pytest.mark.parametrize("value", [1e30, 3e38, np.inf, np.nan])
+def test_no_sum_makes_a_state_that_is_not_finite(optimiser: str, value: float) -> None:
+    chosen = replace(PLAIN, training=replace(PLAIN.training, optimiser=optimiser))
+    run = Rounds(BATCH_NORM if "own" in optimiser else chosen)
+    hostile = filled(run.honest_gradient(), value)
+    for _ in range(3):
+        run.close_round(hostile, staleness=100.0)
+        assert run.is_finite()
+
+
+def test_a_round_that_is_skipped_is_reported_and_training_goes_on(
+    caplog: pytest.LogCaptureFixture,
+) -> None:
+    run = Rounds(BATCH_NORM)
+    run.close_round(run.honest_gradient())
+    before = run.served
+    run.close_round(filled(run.honest_gradient(), 1e30))
+    assert run.served == before
+    assert "skips round 2" in caplog.text
+    run.close_round(run.honest_gradient())
+    assert run.served != before
+    assert "skips round 3" not in caplog.text
+
+
+def test_the_hugest_statistics_that_a_pass_lets_through_stop_no_training_and_fade() -> None:
+    run = Rounds(BATCH_NORM)
+    own, honest = run.hospital.initial_state(), decode(run.honest_gradient())
+    huge = {name: torch.full_like(honest[name], 9e18) for name in honest if "running" in name}
+    run.close_round(encode(honest | huge))
+    for _ in range(150):
+        run.close_round(run.honest_gradient())
+    assert evaluate(run.hospital, own, run.trunk, run.served).loss < 1
+    assert decode(run.state)["trunk.1.running_mean"].abs().max() < 10
