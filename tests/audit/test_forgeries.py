@@ -193,6 +193,17 @@ def test_replay_names_the_first_step_that_diverges(forger) -> None:
     assert {SITE, *forger.log.job.servers} <= set(differing(result))
 
 
+@pytest.mark.parametrize(
+    ("field", "words"), [("gradient_norm", "its gradient norm"), ("version_steps", "its staleness")]
+)
+def test_replay_trusts_no_number_by_which_a_step_is_weighed(forger, field, words) -> None:
+    save = forger.saved(SITE)[-1].save
+    forger.substitute(save, replace(save, **{field: getattr(save, field) + 1}))
+    forger.publish()
+    first = replayed(forger).differences[0]
+    assert first.startswith(f"step {save.step.id.text(forger.log.run)} ") and words in first
+
+
 def test_an_operator_finds_a_round_that_is_not_what_its_sum_gives(forger, monkeypatch) -> None:
     """Its servers are played by the forged disks."""
     folder, last = forger.folder, forger.log.facts(Closed)[-1].round

@@ -36,3 +36,21 @@ def test_replay_fails_on_a_checkpoint_that_is_damaged(kit) -> None:
     path = records_path(kit.state(SITE))
     path.write_bytes(b"damaged" * 1000)
     assert str(path) in splitledger("replay", kit.root, status=1).stdout
+
+
+FALSE_NORMS = """
+import sys
+if "trunk-" in sys.orig_argv[-1]:
+    from splitledger.trunk.passes import serving
+    save = serving.Save
+    serving.Save = lambda **fields: save(**fields | {"gradient_norm": 1e9})
+"""
+
+
+def test_replay_finds_servers_that_give_a_site_no_weight_by_false_norms(
+    tmp_path, monkeypatch, request
+) -> None:
+    (tmp_path / "sitecustomize.py").write_text(FALSE_NORMS)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    kit = request.getfixturevalue("kit")
+    assert "its gradient norm differs" in splitledger("replay", kit.root, status=1).stdout

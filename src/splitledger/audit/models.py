@@ -31,10 +31,17 @@ def train_step(
     model: HospitalModel, state: bytes, batch: int, trunk: TrunkModel, served: bytes
 ) -> tuple[bytes, bytes]:
     """One batch there and back. Returns the hospital's gradient and the trunk's."""
+    return measured_step(model, state, batch, trunk, served)[:2]
+
+
+def measured_step(
+    model: HospitalModel, state: bytes, batch: int, trunk: TrunkModel, served: bytes
+) -> tuple[bytes, bytes, float]:
+    """As `train_step`, and then the norm of the trunk's gradient."""
     outer = model.begin(state, batch)
     inner = trunk.forward(served, outer.activations)
     activation_gradient, trunk_gradient = inner.backward(outer.turn(inner.features))
-    return outer.finish(activation_gradient), trunk_gradient
+    return outer.finish(activation_gradient), trunk_gradient, inner.gradient_norm
 
 
 def held_out_results(

@@ -152,8 +152,8 @@ class Attempts:
         await self._store.record(attempt.step.id, gradient)
         reach("hospital.recorded")
         digest = self._store.digest(gradient)
-        read = exchange.version, attempt.private_version
-        vote = Vote(attempt.step, *read, exchange.trunk_digest, digest)
+        read = exchange.said.version, attempt.private_version
+        vote = Vote(attempt.step, *read, exchange.said.trunk_digest, digest)
         await exchange.vote(self._store.signer.signed(vote))
 
     async def _upload(self, attempt: Attempt, activations: Parcel, exchange: Exchange) -> None:

@@ -150,7 +150,7 @@ class Exchange:
         self._feature_bytes = studies * cut.feature_bytes
         self.is_granted = False
         # What the server says that it read and computed, once the pass has turned back.
-        self.version, self.trunk_digest = 0, b""
+        self.said = ActivationGradient(0, b"")
 
     async def ask(self, request: Ask | Recompute) -> Redirect | None:
         await self._outlet.send(request)
@@ -176,8 +176,7 @@ class Exchange:
         """Has the trunk run backward, and returns the activations' gradient."""
         await self._outlet.send(FeatureGradient(), Parcel.of(feature_gradient))
         reach("hospital.turned")
-        said = await self._channel.receive(ActivationGradient)
-        self.version, self.trunk_digest = said.version, said.trunk_digest
+        self.said = await self._channel.receive(ActivationGradient)
         activation_gradient = await self._channel.receive_payload(self._activation_bytes)
         reach("hospital.downloaded")
         return activation_gradient

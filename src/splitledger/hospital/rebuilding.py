@@ -16,14 +16,14 @@ from splitledger.hospital.boundary import Boundary, begin_pass
 from splitledger.hospital.home import HomeServer
 from splitledger.hospital.state import HospitalState
 from splitledger.protocol.entries import Save
-from splitledger.protocol.messages import Recompute
+from splitledger.protocol.messages import ActivationGradient, Recompute
 from splitledger.protocol.models import HospitalModel, NonFiniteError
 from splitledger.protocol.ports import Workers
 
 
 class Recomputed(NamedTuple):
     gradient: bytes
-    trunk_digest: bytes
+    said: ActivationGradient  # of the trunk's gradient
 
 
 @dataclass
@@ -79,9 +79,10 @@ class Rebuilder(contextlib.AbstractAsyncContextManager["Rebuilder"]):
                 await exchange.upload(activations)
                 feature_gradient = await run(own.turn, await exchange.features())
                 activation_gradient = await exchange.turn_back(feature_gradient)
-            return Recomputed(await run(own.finish, activation_gradient), exchange.trunk_digest)
+            return Recomputed(await run(own.finish, activation_gradient), exchange.said)
 
         try:
             return await self._home.insist("the trunk, to rebuild its weights", through)
         except NonFiniteError:
-            return Recomputed(b"", b"")  # it was finite at the time, so this matches no digest
+            # It was finite at the time, so this matches no digest.
+            return Recomputed(b"", ActivationGradient(0, b""))

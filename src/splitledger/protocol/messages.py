@@ -110,6 +110,7 @@ class ActivationGradient(Tagged, frozen=True):
 
     version: Number
     trunk_digest: Digest
+    gradient_norm: float = 0.0  # only after `Recompute`
 
 
 class Vote(Tagged, frozen=True):

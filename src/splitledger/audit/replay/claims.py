@@ -1,8 +1,11 @@
 """What a run has left, read as *claims* that some value has some digest.
 
-The log makes one for each gradient, round and part of a snapshot, and each disk for the weights
-that lie on it. Values have the names that `tasks.py` gives them, so a claim is checked by looking
-up the digest of what replay has computed under that name.
+The log makes one for each gradient and its norm, each round and each part of a snapshot, and each
+disk for the weights that lie on it. Values have the names that `tasks.py` gives them, so a claim is
+checked by looking up the digest of what replay has computed under that name.
+
+Every field of an entry that bears on the weights is either claimed here, or is a choice that the
+run was free to make: the order, the batches, the versions read, where rounds end and who adds up.
 """
 
 from collections.abc import Iterable, Iterator
@@ -15,7 +18,7 @@ from splitledger.audit.replay.tasks import gradients_of, served_at, state_of, su
 from splitledger.audit.sources.source import Source
 from splitledger.config.folder import RunFolder
 from splitledger.hospital.state import HospitalState
-from splitledger.protocol.entries import TRUNK, Closed, Filed, Saved
+from splitledger.protocol.entries import TRUNK, Closed, Filed, Saved, encode
 from splitledger.protocol.steps import digest, private_digest
 from splitledger.storage.blobs import blob_path
 from splitledger.storage.files import part_path
@@ -34,9 +37,12 @@ def in_log(log: Log) -> Iterator[Claim]:
         match item.fact:
             case Saved(save=save, index=index):
                 step = f"step {save.step.id.text(log.run)} (batch {save.step.batch}, {at})"
-                private, shared = gradients_of(index)
+                private, shared, norm = gradients_of(index)
                 yield Claim(private, save.private_digest, f"{step}: the hospital's gradient")
                 yield Claim(shared, save.trunk_digest, f"{step}: the trunk's gradient")
+                yield Claim(norm, digest(encode(save.gradient_norm)), f"{step}: its gradient norm")
+                steps, what = digest(encode(save.version_steps)), f"{step}: its staleness"
+                yield Claim(_steps_in(save.version), steps, what)
             case Closed(round=closing):
                 version, name = closing.version, f"round {closing.version} ({at})"
                 yield Claim(sum_through(closing.steps - 1), closing.sum_digest, f"{name}: its sum")
@@ -46,6 +52,16 @@ def in_log(log: Log) -> Iterator[Claim]:
             case Filed(part=part):
                 what = f"snapshot {part.snapshot} ({at}): the part of {part.party}"
                 yield Claim(part_of(log, part.snapshot, part.party), part.digest, what)
+
+
+def counted(log: Log) -> dict[str, bytes]:
+    """The digest of how many steps each version contains. A hospital's feed has no rounds."""
+    rounds = {closed.round.version: closed.round.steps for closed in log.facts(Closed)}
+    return {_steps_in(each): digest(encode(steps)) for each, steps in ({0: 0} | rounds).items()}
+
+
+def _steps_in(version: int) -> str:
+    return f"steps/{version}"
 
 
 def on_disk(source: Source, node: str) -> Iterator[Claim]:

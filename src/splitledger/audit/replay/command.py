@@ -46,6 +46,7 @@ def replay(folder: RunFolder, workers: int, on_step: OnStep) -> Replayed:
         else:
             steps, digests = _recompute(source, workers, on_step)
 
+    digests |= claims.counted(log)
     result = Replayed(steps, differences=source.findings.problems, notes=notes)
     is_partial = source.is_kit or log.state.retired  # so not all that the log claims is computed
     in_log = (claim for claim in claims.in_log(log) if claim.value in digests or not is_partial)

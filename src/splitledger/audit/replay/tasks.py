@@ -3,6 +3,9 @@
 The log says which versions each step read, so a step need wait for nothing else. Only the rounds
 and each hospital's updates form chains. No task reads anything that the run computed, except
 `Recall`, which stands in for the steps of a hospital that is gone, or for pruned history.
+
+A step's weight is the log's. It follows from the norms of the steps so far and from how stale the
+step was, and `claims.py` holds the log to both.
 """
 
 import collections
@@ -14,7 +17,7 @@ from typing import assert_never
 import msgspec
 
 from splitledger.audit.log import Log
-from splitledger.audit.models import train_step
+from splitledger.audit.models import measured_step
 from splitledger.protocol.entries import TRUNK, Closed, Saved, Tagged, encode
 from splitledger.protocol.models import HospitalModel, NonFiniteError, RoundFacts, TrunkModel
 from splitledger.protocol.rounds import by_partial_aggregator
@@ -38,9 +41,9 @@ def sum_through(index: int) -> str:
     return f"sum/{index}"
 
 
-def gradients_of(index: int) -> tuple[str, str]:
-    """Names the hospital's gradient and the trunk's."""
-    return f"private gradient/{index}", f"trunk gradient/{index}"
+def gradients_of(index: int) -> tuple[str, str, str]:
+    """Names the hospital's gradient, the trunk's, and the norm of the trunk's."""
+    return f"private gradient/{index}", f"trunk gradient/{index}", f"norm/{index}"
 
 
 class _Task(Tagged, frozen=True):
@@ -54,7 +57,7 @@ class Start(_Task, frozen=True):
 
 
 class Pass(_Task, frozen=True):
-    """Takes one batch forward and backward, to the hospital's gradient and the trunk's."""
+    """Takes one batch forward and backward, to the values that `gradients_of` names."""
 
     batch: int
 
@@ -180,7 +183,8 @@ class Performer:
                 return [self._hospitals[task.party].initial_state()]
             case Pass():
                 model, (state, served) = self._hospitals[task.party], needed
-                return [*train_step(model, state, task.batch, trunk, served)]
+                *gradients, norm = measured_step(model, state, task.batch, trunk, served)
+                return [*gradients, encode(norm)]
             case Update():
                 return [self._hospitals[task.party].apply(needed[0], needed[1], task.progress)]
             case Add():

@@ -19,8 +19,8 @@ from splitledger.hospital.servers import Servers
 from splitledger.hospital.state import HospitalState
 from splitledger.process import ThreadWorkers
 from splitledger.protocol.accounts import Batches
-from splitledger.protocol.entries import Saved
-from splitledger.protocol.steps import private_digest
+from splitledger.protocol.entries import Saved, encode
+from splitledger.protocol.steps import digest, private_digest
 
 OnStep = Callable[[int, int], None]  # is told the steps done, and their total
 Recomputed = tuple[int, dict[str, bytes]]  # how many steps, and the digest of every value
@@ -53,9 +53,10 @@ async def _train(log: Log, feed: Feed, state: HospitalState, on_step: OnStep) ->
     async with rebuilder:
         for done, saved in enumerate(steps, start=1):
             later = (each.save for each in steps[done : done + job.in_flight])
-            gradient, trunk_digest = await rebuilder.recompute(saved.save, later)
-            private, shared = gradients_of(saved.index)
-            digests |= {private: private_digest(secret, gradient), shared: trunk_digest}
+            gradient, said = await rebuilder.recompute(saved.save, later)
+            private, shared, norm = gradients_of(saved.index)
+            digests[private] = private_digest(secret, gradient)
+            digests |= {shared: said.trunk_digest, norm: digest(encode(said.gradient_norm))}
             if digests[private] != saved.save.private_digest:
                 return done, digests  # all that follows would differ, and so must not be sent
             after = await workers.run(feed.model.apply, state.states[-1], gradient, saved.progress)

@@ -189,7 +189,7 @@ class Passes:
         trunk_pass = await self._forward(granted, served, activations)
         del activations
         activation_gradient, gradient = await self._backward(granted, studies, trunk_pass)
-        said = ActivationGradient(served.version, digest(gradient))
+        said = ActivationGradient(served.version, digest(gradient), trunk_pass.gradient_norm)
         await granted.channel.send(said, activation_gradient)
 
     async def _infer(self, granted: Granted, served: Served, studies: int) -> None:
