@@ -45,6 +45,7 @@ def situation(batches: dict[str, Batches], waited_s: float = 50, **changes) -> S
         running=[],
         credits={"here": 100},
         most_running=100,
+        in_flight=4,
         batches=batches,
         started_s=dict.fromkeys(batches, NOW_S - waited_s),
         step_s=0.3,
@@ -73,6 +74,13 @@ def test_an_overdue_step_holds_no_credit_nor_do_the_later_steps_of_its_site() ->
     now = situation(EQUALS, running=running, most_running=2)
     assert not starting(now, NOW_S + 0.9 * OVERDUE_S)
     assert len(starting(now, NOW_S + 1.1 * OVERDUE_S)) == 2
+
+
+def test_no_site_runs_more_than_in_flight_over_all_servers_and_incarnations() -> None:
+    credits = {f"server-{number}": 100 for number in range(4)} | {"here": 100}
+    running = [Running(f"server-{n}", StepId(A, n, 0), NOW_S - 9) for n in range(4)]
+    assert A in starting(situation(EQUALS, running=running[:3], credits=credits))
+    assert A not in starting(situation(EQUALS, running=running, credits=credits))
 
 
 def test_one_site_cannot_fill_the_credits_against_another() -> None:
@@ -188,8 +196,8 @@ class Server:
         self.scheduler.note("here", report, now_s)
         return [step.request for step in self.scheduler.decide(self.state, now_s)]
 
-    def run_a_step(self, now_s: float, takes_s: float) -> None:
-        assert self.report(now_s, [request("hospital-0")])
+    def run_a_step(self, now_s: float, takes_s: float, hospital: str = "hospital-0") -> None:
+        assert self.report(now_s, [request(hospital)])
         self.report(now_s + takes_s)
 
 
@@ -260,9 +268,17 @@ def test_a_site_keeps_a_credit_no_longer_for_having_stalled_often() -> None:
     server = Server()
     for number in range(50):
         for second in range(3):
-            server.run_a_step(20.0 * number + second, takes_s=0.1)
+            server.run_a_step(20.0 * number + second, 0.1, f"hospital-{3 + second}")
         assert not holds_its_credit(server, 20.0 * number + 3, for_s=1.1 * OVERDUE_S)
         server.report(20.0 * number + 13)
+
+
+def test_a_site_has_one_voice_in_what_is_usual_however_many_steps_it_runs() -> None:
+    server = Server()
+    server.run_a_step(0.0, 0.1, "hospital-3")
+    for number in range(1, 100):
+        server.run_a_step(10.0 * number, 9.0, "hospital-1")
+    assert not holds_its_credit(server, 1000.0, for_s=1.1 * OVERDUE_S)
 
 
 def test_slow_steps_hold_credits_when_most_are_slow_but_not_when_few_are() -> None:

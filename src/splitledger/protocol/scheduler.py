@@ -6,6 +6,7 @@ coordinator runs `schedule`, which hands them out by four rules:
 
 1. **Few steps run at once.** Each server offers as many credits as it can use without a queue, and
    the job caps their total, because each step that is saved makes all those that run staler.
+   No site runs more than `in_flight`, over all servers and all its incarnations.
 2. **In proportion to work left.** Each site has a *spacing* between its starts, inversely as its
    steps left, and the site that has waited the most spacings goes first. So all finish together.
 3. **No faster than the largest site could go.** A site waits out its spacing even if credits are
@@ -16,6 +17,9 @@ coordinator runs `schedule`, which hands them out by four rules:
 
 A step that takes far longer than most is *overdue*, and so are the later steps of its site. They
 hold no credit. With that and rule 3, nobody waits for a site that is stalled or slow.
+
+What is *usual* is what the median site does. Each site has one voice in that, however many steps it
+runs, so no site can lengthen the time for which it may hold a credit, or the others' spacings.
 
 `Scheduler` keeps the books for it, from what the servers report. Outside this file, a step can wait
 for three more things:
@@ -42,7 +46,8 @@ FULL = 1.5  # a server runs up to this many steps for each of its credits, befor
 HEADROOM = 0.9  # of the usual cycle, so that an estimate that is a little high costs no speed
 EASY = 0.1  # of a lease: going forward or backward in no more than this is no threat to it
 FEWEST_RUNNING = 8  # that a job allows, however little staleness it bears
-_SAMPLES = 63
+_SAMPLES = 5  # of each site
+_LEAST_S = 0.001
 
 
 class Waiting(NamedTuple):
@@ -67,6 +72,7 @@ class Situation(NamedTuple):
     running: list[Running]
     credits: Mapping[str, int]  # that each server offers: see `TrunkServer._credits_to_offer`
     most_running: int  # the job's cap, of rule 1
+    in_flight: int  # each site's cap, of rule 1
     batches: Mapping[str, Batches]
     started_s: Mapping[str, float]  # when each site last started a step, as its spacing counts it
     step_s: float  # how long a credit is usually held
@@ -105,14 +111,15 @@ def _overdue_after_s(usual_s: float) -> float:
 def _due(now: Situation, slow: set[str], now_s: float) -> list[Waiting]:
     """One step of each site that has waited out its spacing, those that waited most first."""
     first = {step.request.step.hospital: step for step in reversed(now.waiting)}
-    active = {*first, *(step.hospital for step in now.running)}
+    running = collections.Counter(step.hospital for step in now.running)
+    active = {*first, *running}
     largest_left = _left_at_the_largest([now.batches[name] for name in active - slow or active])
     spacings: dict[Waiting, float] = {}
     for hospital, step in first.items():
         left = max(1, now.batches[hospital].left)
         spacing_s = min(LONGEST_SPACING_S, HEADROOM * now.cycle_s * largest_left / left)
         waited_s = now_s - now.started_s.get(hospital, -math.inf)
-        if waited_s >= spacing_s or left >= largest_left:
+        if (waited_s >= spacing_s or left >= largest_left) and running[hospital] < now.in_flight:
             spacings[step] = waited_s / spacing_s
     return sorted(spacings, key=spacings.__getitem__, reverse=True)
 
@@ -137,6 +144,22 @@ def _place(step: Waiting, loads: Mapping[str, int], shares: Mapping[str, float])
     return min(willing, key=lambda server: (loads[server] + 1) / shares[server])
 
 
+class _Usual:
+    """How long something takes at the median site, of those that have steps left."""
+
+    def __init__(self) -> None:
+        self._lately_s: dict[str, list[float]] = {}
+        self._voices_s: dict[str, float] = {}
+
+    def note(self, hospital: str, took_s: float) -> None:
+        self._lately_s[hospital] = [*self._lately_s.get(hospital, ()), took_s][-_SAMPLES:]
+        self._voices_s[hospital] = statistics.median_low(self._lately_s[hospital])
+
+    def among(self, batches: Mapping[str, Batches]) -> float:
+        heard = (name for name, of in batches.items() if of.left and name in self._voices_s)
+        return max(_LEAST_S, statistics.median_low([self._voices_s[name] for name in heard] or [0]))
+
+
 class Scheduler:
     def __init__(self, in_flight: int, staleness_steps: int) -> None:
         self._in_flight, self._staleness_steps = in_flight, staleness_steps
@@ -145,9 +168,9 @@ class Scheduler:
         self._answered: dict[str, dict[int, Running | None]] = collections.defaultdict(dict)
         self._started_s: dict[str, float] = {}
         self._uploading: set[str] = set()  # sites that have not asked again since their last credit
-        self._steps_s = collections.deque([0.001], maxlen=_SAMPLES)
+        self._steps, self._uploads = _Usual(), _Usual()
+        self._step_s = _LEAST_S  # as it was at the last decision
         self._step_s_at: dict[str, float] = {}  # a running mean
-        self._uploads_s = collections.deque([0.001], maxlen=_SAMPLES)
 
     def note(self, server: str, report: Report, now_s: float) -> None:
         self._reports[server], answered = report, self._answered[server]
@@ -161,7 +184,7 @@ class Scheduler:
                 request.ticket not in answered
             ):
                 self._uploading.remove(hospital)
-                self._uploads_s.append(now_s - self._started_s[hospital])
+                self._uploads.note(hospital, now_s - self._started_s[hospital])
 
     def forget(self, server: str) -> None:
         self._reports.pop(server, None)
@@ -171,8 +194,10 @@ class Scheduler:
         self._step_s_at.pop(server, None)
 
     def decide(self, state: State, now_s: float) -> dict[Waiting, str]:
+        batches = state.batches_by_hospital()
+        self._step_s = self._steps.among(batches)
         self._put_back_the_overdue(now_s)
-        starts = schedule(self._situation(state), now_s)
+        starts = schedule(self._situation(state, batches), now_s)
         for (asked_at, request), server in starts.items():
             hospital, running = request.step.hospital, None
             if server == asked_at:
@@ -183,7 +208,7 @@ class Scheduler:
 
     def _put_back_the_overdue(self, now_s: float) -> None:
         """A hung site's spacing counts from when its step fell overdue, or it would go first."""
-        overdue_after_s = _overdue_after_s(statistics.median(self._steps_s))
+        overdue_after_s = _overdue_after_s(self._step_s)
         for answered in self._answered.values():
             for step in filter(None, answered.values()):
                 if (overdue_s := step.since_s + overdue_after_s) < now_s:
@@ -192,12 +217,11 @@ class Scheduler:
 
     def _note_duration(self, ended: Running, now_s: float) -> None:
         """One step says little of its server, since its site may be what is slow."""
-        self._steps_s.append(took_s := max(0.001, now_s - ended.since_s))
-        usual_s = self._step_s_at.get(ended.server, statistics.median_high(self._steps_s))
+        self._steps.note(ended.hospital, took_s := max(_LEAST_S, now_s - ended.since_s))
+        usual_s = self._step_s_at.get(ended.server, max(took_s, self._step_s))
         self._step_s_at[ended.server] = usual_s + (min(took_s, 2 * usual_s) - usual_s) / 8
 
-    def _situation(self, state: State) -> Situation:
-        batches = state.batches_by_hospital()
+    def _situation(self, state: State, batches: Mapping[str, Batches]) -> Situation:
         waiting = [
             Waiting(server, request)
             for server, report in self._reports.items()
@@ -205,7 +229,6 @@ class Scheduler:
             if request.ticket not in self._answered[server] and request.step.hospital in batches
         ]
         answered = (step for steps in self._answered.values() for step in steps.values())
-        step_s = statistics.median(self._steps_s)
         # A step starts out stale by those that are in the log, but in no version yet.
         unsummed = len(state.unapplied) + sum(len(of.prepared) for of in state.accounts.values())
         return Situation(
@@ -213,9 +236,10 @@ class Scheduler:
             running=[step for step in answered if step and step.hospital in batches],
             credits={server: report.credits for server, report in self._reports.items()},
             most_running=max(FEWEST_RUNNING, self._staleness_steps - unsummed),
+            in_flight=self._in_flight,
             batches=batches,
             started_s=self._started_s,
-            step_s=step_s,
+            step_s=self._step_s,
             step_s_at=self._step_s_at,
-            cycle_s=max(0.001, statistics.median(self._uploads_s), step_s / self._in_flight),
+            cycle_s=max(self._uploads.among(batches), self._step_s / self._in_flight),
         )
