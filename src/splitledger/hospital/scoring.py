@@ -4,7 +4,7 @@ Their activations go through the trunk as a step's do, but only forward, while t
 """
 
 import collections
-import contextlib
+import logging
 from dataclasses import dataclass
 
 from splitledger.concurrency import Signal
@@ -17,6 +17,8 @@ from splitledger.protocol.entries import Score
 from splitledger.protocol.models import HospitalModel, NonFiniteError
 from splitledger.protocol.ports import Diary, Workers
 from splitledger.protocol.signatures import Signer
+
+log = logging.getLogger(__name__)
 
 _MOST_WAITING = 4  # if epochs end faster than they are scored, the oldest go without a score
 
@@ -61,7 +63,7 @@ class Scorer:
 
     async def _score(self, epochs: int, version: int, state: bytes, final: bool) -> None:
         """A bad held-out study, or a version that was pruned meanwhile, costs only a score."""
-        with contextlib.suppress(NonFiniteError, PrunedError):
+        try:
             batches = range(self._model.held_out_batches)
             results = [await self._results(version, state, batch) for batch in batches]
             scores = await self._workers.run(self._model.score, state, results)
@@ -69,6 +71,15 @@ class Scorer:
             if self._policy.share_scores and scores.mean is not None:
                 score = Score.of(self._hospital, epochs, scores.mean)
                 await self._home.share(self._signer.signed(score))
+        except NonFiniteError:
+            log.warning(
+                "has no score for epoch %d: version %d of the trunk gives values that are not "
+                "finite, because of its running statistics or of a held-out study",
+                epochs,
+                version,
+            )
+        except PrunedError:
+            log.info("has no score for epoch %d: version %d is pruned", epochs, version)
 
     async def _results(self, version: int, state: bytes, batch: int) -> bytes:
         activations = await self._workers.run(self._model.held_out_activations, state, batch)

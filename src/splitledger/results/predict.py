@@ -64,5 +64,8 @@ async def _score(model: TrainedModel, scans: Floats) -> list[list[float]]:
         answer = await model.trunk.features(model.chosen, activations)
         features = from_wire(answer, network.feature_shape)
     except NonFiniteError:
-        raise FatalError("The trunk's answer is not finite. Check the scans' scale.") from None
+        raise FatalError(
+            "The trunk's answer is not finite. Check the scans' scale. If it is as in training, "
+            "this snapshot's trunk is at fault: choose another snapshot."
+        ) from None
     return network.task.predict(network.head.infer(weights, features)).tolist()
