@@ -102,6 +102,7 @@ async def set_the_median(hoarder: Hoarder) -> None:
 
 
 async def hang_up_within_a_second(hoarder: Hoarder) -> None:
+    """It needs no say in the median, if a step may hold its credit for a second in any case."""
     while True:
         steps, _ = await asyncio.gather(hoarder.take(), asyncio.sleep(0.95))
         hang_up(steps)

@@ -6,12 +6,13 @@ import itertools
 import pytest
 
 from splitledger.config.job import Job
-from splitledger.config.timing import LONGEST_SPACING_S, OVERDUE_S
+from splitledger.config.timing import LONGEST_SPACING_S
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import Begin, Join
 from splitledger.protocol.messages import Health, Report, Request
 from splitledger.protocol.scheduler import (
     FEWEST_RUNNING,
+    OVERDUE_TIMES,
     Running,
     Scheduler,
     Situation,
@@ -22,7 +23,8 @@ from splitledger.protocol.state import State
 from splitledger.protocol.steps import StepId
 from tests.protocol.scripts import DIGEST, A, land, save, step
 
-NOW_S, CYCLE_S = 100.0, 0.1
+NOW_S, CYCLE_S, STEP_S = 100.0, 0.1, 0.3
+OVERDUE_S = OVERDUE_TIMES * STEP_S
 EQUALS = {f"hospital-{number}": Batches(10_000, 5000) for number in range(20)}
 UNEVEN = {"large": Batches(1000, 100), "twin": Batches(1000, 100), "small": Batches(100, 10)}
 JOB = Job(studies=(32_000,) * 20)
@@ -48,7 +50,7 @@ def situation(batches: dict[str, Batches], waited_s: float = 50, **changes) -> S
         in_flight=4,
         batches=batches,
         started_s=dict.fromkeys(batches, NOW_S - waited_s),
-        step_s=0.3,
+        step_s=STEP_S,
         step_s_at={},
         cycle_s=CYCLE_S,
     )._replace(**changes)
@@ -230,6 +232,13 @@ def test_a_new_coordinator_counts_the_steps_that_run_already() -> None:
     assert Server().report(0.0, [request("hospital-0")], running=[request("hospital-1")]) == []
 
 
+def test_a_new_coordinator_does_not_take_the_end_of_a_step_for_the_whole() -> None:
+    server = Server()
+    server.report(0.0, running=[request("hospital-0")])
+    server.report(0.01)
+    assert holds_its_credit(server, 0.02, for_s=STEP_S)
+
+
 def test_a_server_that_has_failed_is_given_no_steps() -> None:
     server = Server()
     server.report(0.0, [request("hospital-0"), request("hospital-1")])
@@ -243,7 +252,8 @@ def test_a_site_that_hangs_does_not_take_the_credit_twice_running() -> None:
     assert server.report(0.0, [request("hospital-1")])
     assert server.report(0.1, [hung, healthy := request("hospital-1")]) == [hung]
     assert server.report(0.2, [healthy, again], running=[hung]) == []
-    assert server.report(0.2 + OVERDUE_S, [healthy, again], running=[hung]) == [healthy]
+    overdue_s = 0.2 + OVERDUE_TIMES * 0.1  # as the first step took 0.1 s
+    assert server.report(overdue_s, [healthy, again], running=[hung]) == [healthy]
 
 
 def test_a_site_whose_step_is_lost_with_its_server_need_not_wait_for_another_turn() -> None:

@@ -27,7 +27,7 @@ EXPIRY_WARNING_EVERY_S = 3600.0
 
 # Steps.
 LONGEST_SPACING_S = 2.0  # no site is held back for longer between two steps, however small it is
-OVERDUE_S = 1.0  # no step is overdue sooner, however quick most are
+GUESSED_STEP_S = 0.33  # how long a step holds its credit, until a coordinator has timed one
 LONGEST_ASK_S = 30.0  # a step that has had no credit by then asks again
 MEMORY_WAIT_S = 5.0  # a pass waits this long for memory, or a lease if that is longer
 RECLAIM_REMEMBERED_S = 60.0  # a site whose passes were reclaimed so lately is given longer

@@ -35,7 +35,7 @@ import statistics
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from splitledger.config.timing import LONGEST_SPACING_S, OVERDUE_S
+from splitledger.config.timing import GUESSED_STEP_S, LONGEST_SPACING_S
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.messages import Report, Request
 from splitledger.protocol.state import State
@@ -59,6 +59,7 @@ class Running(NamedTuple):
     server: str
     step: StepId
     since_s: float
+    is_timed: bool = True  # or it began earlier, on another coordinator's credit
 
     @property
     def hospital(self) -> str:
@@ -82,7 +83,7 @@ class Situation(NamedTuple):
 
 def schedule(now: Situation, now_s: float) -> dict[Waiting, str]:
     """The steps that are to start, each with its server. One that is sent away must ask again."""
-    overdue_before_s = now_s - _overdue_after_s(now.step_s)
+    overdue_before_s = now_s - OVERDUE_TIMES * now.step_s
     slow = {step.hospital for step in now.running if step.since_s < overdue_before_s}
     overdue = [step for step in now.running if step.hospital in slow]
     free = min(now.most_running, sum(now.credits.values())) - len(now.running) + len(overdue)
@@ -102,10 +103,6 @@ def bearable(credits: int, computing_s: float, lease_s: float) -> int:
     """Fewer while a server's own computing is slow, or it would end no step within its lease."""
     strain = max(1.0, computing_s / (EASY * lease_s))
     return math.ceil(credits / strain**2)
-
-
-def _overdue_after_s(usual_s: float) -> float:
-    return max(OVERDUE_S, OVERDUE_TIMES * usual_s)
 
 
 def _due(now: Situation, slow: set[str], now_s: float) -> list[Waiting]:
@@ -147,7 +144,8 @@ def _place(step: Waiting, loads: Mapping[str, int], shares: Mapping[str, float])
 class _Usual:
     """How long something takes at the median site, of those that have steps left."""
 
-    def __init__(self) -> None:
+    def __init__(self, guess_s: float) -> None:
+        self._guess_s = guess_s
         self._lately_s: dict[str, list[float]] = {}
         self._voices_s: dict[str, float] = {}
 
@@ -156,8 +154,9 @@ class _Usual:
         self._voices_s[hospital] = statistics.median_low(self._lately_s[hospital])
 
     def among(self, batches: Mapping[str, Batches]) -> float:
-        heard = (name for name, of in batches.items() if of.left and name in self._voices_s)
-        return max(_LEAST_S, statistics.median_low([self._voices_s[name] for name in heard] or [0]))
+        training = (name for name, of in batches.items() if of.left)
+        heard_s = [self._voices_s[name] for name in training if name in self._voices_s]
+        return max(_LEAST_S, statistics.median_low(heard_s or [self._guess_s]))
 
 
 class Scheduler:
@@ -168,17 +167,17 @@ class Scheduler:
         self._answered: dict[str, dict[int, Running | None]] = collections.defaultdict(dict)
         self._started_s: dict[str, float] = {}
         self._uploading: set[str] = set()  # sites that have not asked again since their last credit
-        self._steps, self._uploads = _Usual(), _Usual()
-        self._step_s = _LEAST_S  # as it was at the last decision
+        self._steps, self._uploads = _Usual(GUESSED_STEP_S), _Usual(0.0)
+        self._step_s = GUESSED_STEP_S  # as it was at the last decision
         self._step_s_at: dict[str, float] = {}  # a running mean
 
     def note(self, server: str, report: Report, now_s: float) -> None:
         self._reports[server], answered = report, self._answered[server]
         for ticket in answered.keys() - {each.ticket for each in report.waiting + report.running}:
-            if ended := answered.pop(ticket):
+            if (ended := answered.pop(ticket)) and ended.is_timed:
                 self._note_duration(ended, now_s)
-        for request in report.running:  # on an earlier coordinator's credit, if it is not known
-            answered.setdefault(request.ticket, Running(server, request.step, now_s))
+        for request in report.running:
+            answered.setdefault(request.ticket, Running(server, request.step, now_s, False))
         for request in report.waiting:
             if (hospital := request.step.hospital) in self._uploading and (
                 request.ticket not in answered
@@ -208,10 +207,9 @@ class Scheduler:
 
     def _put_back_the_overdue(self, now_s: float) -> None:
         """A hung site's spacing counts from when its step fell overdue, or it would go first."""
-        overdue_after_s = _overdue_after_s(self._step_s)
         for answered in self._answered.values():
             for step in filter(None, answered.values()):
-                if (overdue_s := step.since_s + overdue_after_s) < now_s:
+                if (overdue_s := step.since_s + OVERDUE_TIMES * self._step_s) < now_s:
                     started_s = self._started_s.get(step.hospital, overdue_s)
                     self._started_s[step.hospital] = max(started_s, overdue_s)
 
