@@ -665,3 +665,27 @@ before it had noted that marker as durable. It then waited for that for good. It
 
 - **Symptom.** With three of six servers on one host, wiping that host lost a round's sum, and a hospital could never rebuild.
 - **Fix.** Replicas and copies of the log are [counted by machine](machines.md).
+
+## A stalled hospital cost the others more than 2 s
+
+- **Symptom.** Seeds 209829, 249299, 257769, 277069 and 368979 of 7d80738, and 615399 of 0090297. At a lone server with
+  memory for one pass, a healthy hospital waited 2.01 to 3.48 s for a saved step.
+- **Cause.** There were two. A site that had lost its memory won it again before every other site had had a turn,
+  because a site that waits for a credit is not yet in the queue for memory. And a site that kept losing its memory was
+  given twice as long each time, so that any hospital could earn the right to hold the others up for a whole lease.
+- **Fix.** The doubling is deleted. A site that has kept another waiting is turned away for `reclaim_s`. The six seeds
+  now have gaps of 1.04 to 1.34 s. A hospital that is always so slow says which settings to raise.
+
+## A hospital waited for its old self's lease
+
+- **Symptom.** Seeds 466871 and 514970 of 7d80738: saving did not resume within 15 s.
+- **Cause.** A hospital lost power in a pass, so nothing hung up. Its old self held the site's whole share of a small
+  budget, and memory was reclaimed only for a site that was within its share.
+- **Fix.** A silent pass gives way to any pass that waits, also of its own site.
+
+## Hospitals waited without saying why
+
+- **Symptom.** The simulator's new watchdog failed 5 of its first 1,200 seeds.
+- **Cause.** A hospital spoke of refusals only after eight in a row, which can take eight leases. It said nothing while
+  it waited for the trunk's part of the final snapshot.
+- **Fix.** It says both after 3 s.

@@ -229,6 +229,8 @@ FORGERIES = [
     ("obeyed", lambda e: e.obeyed.append({"command": ["admit", "hospital-2"]})),
     ("obeyed", lambda e: e.obeyed.append({"command": ["retire", "hospital-1"]})),
     ("pauses", lambda e: insert(e, ["Pause", 0])),
+    ("tapped", lambda e: e.lives.clear()),
+    ("tapped", lambda e: [life.lines.clear() for life in e.lives_of("hospital-1")]),
     ("stages", forget_a_server),
     ("draining", drain_unheeded),
     ("memory", shrink_the_budget),

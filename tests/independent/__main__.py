@@ -3,7 +3,7 @@
 python -m tests.independent sweep DIR SEED         plays them all, and random ones, several at once
 python -m tests.independent drill DIR [NAME ...]   plays schedules (all, by default) and checks them
 python -m tests.independent record JOB.toml DIR    runs any job with taps
-python -m tests.independent check DIR              checks a run's folder, with or without taps
+python -m tests.independent check DIR              checks the folder of a run with taps
 python -m tests.independent gaps DIR FAULTS        what the faults in that list cost; see gaps.py
 """
 

@@ -1,6 +1,7 @@
 """Holds a run's folder against every check."""
 
 from collections import Counter
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -60,10 +61,20 @@ class Verdict:
         return "\n".join(lines + [f"  note ({n}): {note}" for note, n in self.notes.items()])
 
 
+def tapped(evidence: Evidence, reading: Reading, _: Retraining) -> Iterator[str]:
+    """The checks of the taps would all pass a node of which nothing was recorded."""
+    frames = {life.node for life in evidence.lives if life.of("sent", "got")}
+    if not frames:
+        yield "no tap has recorded anything"
+    parties = {party for step in reading.saved for party in (step.hospital, step.save.server)}
+    for node in sorted(parties - frames):
+        yield f"{node} took part in a saved step, but its tap has recorded no frame"
+
+
 def judge(evidence: Evidence, reading: Reading, retraining: Retraining) -> Verdict:
     saved, refused = len(reading.saved), len(reading.decided) - len(reading.saved)
     verdict = Verdict(f"{saved} saved, {refused} refused, {len(evidence.lives)} processes tapped")
-    for check in OF_RECORDS + (OF_TAPS if evidence.lives else ()):
+    for check in (*OF_RECORDS, tapped, *OF_TAPS):
         for finding in check(evidence, reading, retraining):
             if isinstance(finding, Note):
                 verdict.notes[finding] += 1

@@ -80,18 +80,21 @@ def test_a_pass_that_waits_for_the_server_is_never_reclaimed() -> None:
     assert budget.to_reclaim(now_s=100) == []
 
 
-def test_a_site_that_is_only_slow_is_given_ever_more_time_and_then_forgotten() -> None:
+def test_a_silent_pass_gives_way_to_its_own_site_which_need_not_sit_out() -> None:
+    budget = for_passes(2, site_share=0.5)
+    old_self, _ = ask(budget, silent_s=timing().reclaim_s), ask(budget)
+    budget.grant(now_s=1)
+    assert budget.to_reclaim(now_s=1) == [old_self]
+    assert budget.may_ask("a", now_s=1)
+
+
+def test_a_site_that_has_kept_another_waiting_sits_out_for_as_long() -> None:
     budget = for_passes(1)
-
-    def loses_its_memory(now_s: float) -> bool:
-        slow = ask(budget)
-        budget.grant(now_s)
-        slow.awaited_since_s, other = now_s, ask(budget, "b")
-        reclaimed = budget.to_reclaim(now_s + 1.5 * timing().reclaim_s)
-        budget.release(slow)
-        budget.release(other)
-        return reclaimed == [slow]
-
-    assert all(loses_its_memory(now_s) for now_s in range(IN_FLIGHT + 1))
-    assert not loses_its_memory(now_s=10)
-    assert loses_its_memory(now_s=1000)
+    hung, queued = ask(budget), ask(budget)
+    budget.grant(now_s=1)
+    hung.awaited_since_s = 1
+    ask(budget, "b")
+    assert budget.to_reclaim(now_s=10) == [hung, queued]
+    assert not budget.may_ask("a", now_s=10 + 0.9 * timing().reclaim_s)
+    assert budget.may_ask("a", now_s=10 + timing().reclaim_s)
+    assert budget.may_ask("b", now_s=10)

@@ -12,8 +12,8 @@ from tests.simulation.run import STALLED, simulate
 
 
 def seed_range(text: str) -> range:
-    first, _, end = text.partition(":")
-    return range(int(first), int(end or int(first) + 1))
+    numbers = [int(number) for number in text.split(":")]
+    return range(*numbers) if len(numbers) > 1 else range(numbers[0], numbers[0] + 1)
 
 
 def sweep(seeds: range, jobs: int) -> bool:
@@ -48,7 +48,7 @@ def tell(seed: int) -> bool:
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m tests.simulation")
-    parser.add_argument("--seeds", type=seed_range, default="0:300", help="N, or FIRST:END")
+    parser.add_argument("--seeds", type=seed_range, default="0:300", help="N, or FIRST:END[:STEP]")
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="processes to use")
     parser.add_argument("--trace", action="store_true", help="print all that happens")
     options = parser.parse_args()

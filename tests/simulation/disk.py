@@ -6,12 +6,14 @@ a torn write into a lost one, by a checksum or a rename, so here it is lost whol
 """
 
 import asyncio
+import contextlib
 import enum
 import errno
 import functools
 import os
 from collections.abc import Callable, Hashable, Sequence
 
+from splitledger.concurrency import Waits
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.ports import DamagedError, Row
 from splitledger.protocol.steps import Blob, digest
@@ -84,6 +86,7 @@ class Disk:
         self.starved = 0  # of descriptors or of memory, or its reads give I/O errors
         self.errors: list[Exception] = []  # that this has caused
         self.was_damaged = False
+        self.waits = Waits()  # of the process that uses it
         self._sync_s = sync_s
 
     def delay_s(self) -> float:
@@ -103,6 +106,10 @@ class Disk:
         while self.starved and self.world.chance.random() < 0.3:
             self.world.seen[f"passing error in {port}"] += 1
             await asyncio.sleep(0.5)
+
+    def writing(self) -> contextlib.AbstractContextManager[None]:
+        """What `storage.files.insist` says meanwhile."""
+        return self.waits.on("its disk to take a write")
 
     def lose_power(self) -> None:
         for shelf in self.shelves:
@@ -160,10 +167,11 @@ class _Store:
             process.call_later(self._disk.delay_s() / 2, lambda: process.alive and step())
 
     async def _insist(self, change: Callable[[], Change]) -> None:
-        while self._disk.failing:
-            self._disk.world.seen["write waited for the disk"] += 1
-            await asyncio.sleep(0.5)
-        await self._commit(change)
+        with self._disk.writing():
+            while self._disk.failing:
+                self._disk.world.seen["write waited for the disk"] += 1
+                await asyncio.sleep(0.5)
+            await self._commit(change)
 
 
 class FakeRecords(_Store):

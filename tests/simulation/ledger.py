@@ -29,6 +29,8 @@ class FakeLedger:
         if not self._process.alive:
             raise asyncio.CancelledError
         log.onlooker.proposed(self._process, proposal)
+        if any(holds_up(proposal) for holds_up in log.delayers):
+            await self._give_up()
         if not self._in_touch() and chance.random() < 0.3:
             log.land_late(proposal)
         etcd = await self._get_in_touch()
@@ -135,7 +137,7 @@ class _Watch:
 
     def _take(self, etcd: Etcd, entries: list[bytes]) -> list[bytes]:
         if self._position < etcd.cluster.trimmed:
-            self._world.seen["log was trimmed"] += 1
+            self._world.seen["server fell behind the trimmed log"] += 1
             raise TrimmedError(etcd.cluster.trimmed)
         self._position += len(entries)
         return entries

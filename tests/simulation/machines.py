@@ -2,10 +2,9 @@
 
 import asyncio
 import contextlib
-import functools
 import random
 import traceback
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from typing import TypeVar
 
 from splitledger.concurrency import Waits, first_cause, now_s
@@ -103,6 +102,7 @@ class Machine:
         self.slowed_until_s = 0.0  # when the last work that began while they were slow will end
         self.is_gone = self.is_superseded = False
         self._alliance, self._world, self._oracle = alliance, alliance.world, alliance.oracle
+        self._applied = 0  # how many times a hospital's weights have changed
         self._outages = 0
         self._task: asyncio.Task[None] | None = None
         alliance.oracle.disks[name].append(self.disk)
@@ -112,6 +112,7 @@ class Machine:
         rate = self._world.chance.choice([1.0, 1.0, 0.8, 1.25])
         rate = 1.0 if self._alliance.shape.stalled else rate
         self.process = self._alliance.spawn(self.name, self.host, rate)
+        self.disk.waits = Waits()
         self._task = self.process.create_task(self._live(self.process))
 
     def go_down(self, power: bool) -> None:
@@ -130,6 +131,28 @@ class Machine:
     @property
     def has_finished(self) -> bool:
         return not self.process and not self._outages
+
+    @property
+    def progress(self) -> Hashable:
+        """A server's log grows even when the run is idle."""
+        return self.process, len(self.disk.records.durable) if self.is_server else self._applied
+
+    @property
+    def is_excused(self) -> bool:
+        replay = self._oracle.replay
+        if self.slowed_until_s > self._world.now_s:
+            return True
+        if self.is_server or self.name in replay.retired or replay.is_closing:
+            return False
+        return replay.saved_in_pause is not None or not replay.sites[self.name].untrained
+
+    def says(self) -> str:
+        with self.process.as_running():
+            return self.disk.waits.describe()
+
+    def _note_applied(self, state: bytes) -> None:
+        self._applied += 1
+        self._oracle.applied(self.name, state)
 
     def _end_process(self) -> None:
         if self.process:
@@ -198,7 +221,7 @@ class Machine:
             parts=FakeParts(process, disk),
             passes=self.passes(process),
             rounds=workers,
-            waits=Waits(),
+            waits=self.disk.waits,
         )
         model = TrunkHashes(alliance.overflows)
         await TrunkServer(self.name, RUN, shape.job, _TERMS, model, self.credits, ports).run()
@@ -214,11 +237,10 @@ class Machine:
             egress=FakeEgress(self.disk, alliance.shape.sync_s),
             passes=workers,
             updates=workers,
-            waits=Waits(),
+            waits=self.disk.waits,
             chance=random.Random(self._world.chance.getrandbits(64)),
         )
-        on_apply = functools.partial(self._oracle.applied, self.name)
-        model = HospitalHashes(job, self.name, alliance.overflows, on_apply)
+        model = HospitalHashes(job, self.name, alliance.overflows, self._note_applied)
         secret, voucher = secret_of(self.name), voucher_of(self.name, RUN)
         await Hospital(self.name, RUN, job, _TERMS, model, secret, voucher, ports, Policy()).run()
 
@@ -272,13 +294,14 @@ class FakeDiary:
 
     async def tell(self, lines: Sequence[HistoryLine], open_steps: bytes) -> None:
         machine = self._machine
-        await machine.disk.wait_out_errors("diary")
-        await asyncio.sleep(machine.disk.delay_s() / 2)
-        if self._process.alive:
-            machine.open_steps = open_steps
-            for line in lines:
-                self._oracle.reported(machine.name, machine.host, line.step_id, line.event)
-        await asyncio.sleep(machine.disk.delay_s() / 2)
+        with machine.disk.writing():
+            await machine.disk.wait_out_errors("diary")
+            await asyncio.sleep(machine.disk.delay_s() / 2)
+            if self._process.alive:
+                machine.open_steps = open_steps
+                for line in lines:
+                    self._oracle.reported(machine.name, machine.host, line.step_id, line.event)
+            await asyncio.sleep(machine.disk.delay_s() / 2)
 
     def note_loss(self, index: int, loss: float) -> None:
         pass

@@ -121,6 +121,14 @@ class Member:
             folder.held, folder.tail = chance.randint(folder.trimmed, folder.held), ()
         return image
 
+    @property
+    def progress(self) -> object:
+        return self.process
+
+    @property
+    def is_excused(self) -> bool:
+        return True
+
     def hears(self, other: "Member") -> bool:
         is_awake = other.process is not None and not other.process.pauses
         is_starved = self.log.wires.starved[self.host] or self.log.wires.starved[other.host]

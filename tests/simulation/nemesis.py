@@ -11,8 +11,9 @@ import copy
 import typing
 from collections.abc import Callable, Sequence
 
+from splitledger.protocol.entries import GroupCommit, Seal, decode_entry
 from splitledger.protocol.points import Point
-from splitledger.protocol.steps import Blob
+from splitledger.protocol.steps import Blob, StepId
 from tests.simulation.disk import Contents, Harm
 from tests.simulation.machines import Alliance, Machine
 from tests.simulation.members import Member
@@ -22,6 +23,9 @@ from tests.simulation.shape import Role
 
 POINTS: tuple[Point, ...] = typing.get_args(Point)
 STALL_S = 8.0
+_LASTS_S = [0.1, 1, 1, 3, 3, 12] * 4 + [
+    30
+]  # at most. The longest outlasts the watchdog's patience.
 Fault = Callable[[Machine], None]
 
 
@@ -34,7 +38,7 @@ class Nemesis:
         self._armed: dict[Point, Fault] = {}
         self._unmended = 0
         self._has_drained = False
-        self._images: dict[Machine, list[list[Contents]]] = {}
+        self._images: dict[Machine, list[list[Contents]]] = collections.defaultdict(list)
         self._last_loss: tuple[Machine, list[Blob], int] | None = None
         self._half_retired: Machine | None = None  # by an order that may still take effect
         self._member_images: dict[Member, list[list[Folder]]] = collections.defaultdict(list)
@@ -55,7 +59,7 @@ class Nemesis:
             ),
             *(self.admit, self.add_server, self.drain, self.pause_run, self.prune),
             *(self.retire_with_steps_on_their_way, self.starve, self.starve_the_servers),
-            self.outlast_a_lease,
+            *(self.outlast_a_lease, self.overtake_a_seal, self.lose_and_find, self.come_back),
         ]
         of_the_ledger = [self.strike_a_member, self.break_the_quorum, self.half_retire]
         if is_against_the_ledger:
@@ -71,10 +75,7 @@ class Nemesis:
         for _ in range(self._alliance.shape.faults):
             await self._wait_for_a_moment(gap_s)
             machines = self._alliance.in_the_run(self._alliance.servers + self._alliance.hospitals)
-            for machine in machines:
-                self._images.setdefault(machine, []).append(machine.disk.image())
-            for member in self._alliance.members:
-                self._member_images[member].append(member.image())
+            self._world.after(chance.expovariate(1 / gap_s), self._take_images)
             if chance.random() < 0.35:
                 self._armed[chance.choice(POINTS)] = chance.choice(kinds + self.stalls[:3])
             else:
@@ -121,6 +122,12 @@ class Nemesis:
             gap_s = min(gap_s, 0.05)
         await asyncio.sleep(self._chance.expovariate(1 / gap_s))
 
+    def _take_images(self) -> None:
+        for machine in self._alliance.servers + self._alliance.hospitals:
+            self._images[machine].append(machine.disk.image())
+        for member in self._alliance.members:
+            self._member_images[member].append(member.image())
+
     async def _calm_down(self) -> None:
         await asyncio.sleep(0.5)
         while self._unmended:
@@ -131,6 +138,7 @@ class Nemesis:
     def _strike(self, fault: Fault, machine: Machine) -> None:
         self._world.note("NEMESIS", fault.__name__, machine.host)
         self._world.seen[f"fault: {fault.__name__}"] += 1
+        self._take_images()
         fault(machine)
         self._wires.refresh()
 
@@ -142,7 +150,7 @@ class Nemesis:
 
         self._unmended += 1
         chance = self._chance
-        lasts_s = lasts_s or chance.uniform(0.3, 1) * chance.choice([0.1, 1, 1, 3, 3, 12])
+        lasts_s = lasts_s or chance.uniform(0.3, 1) * chance.choice(_LASTS_S)
         self._world.after(STALL_S if self._alliance.shape.stalled else lasts_s, end)
 
     def _for_a_while(self, thing: object, attribute: str, more: float, lasts_s: float = 0) -> None:
@@ -219,6 +227,21 @@ class Nemesis:
         elif len(self._staying()) == 1 or self._has_drained or self._chance.random() < 0.5:
             for gone in [server for server in servers if server.is_gone]:
                 self._later(lambda name=gone.name: self._operator.retire(name))
+
+    def come_back(self, machine: Machine) -> None:
+        """It vanishes and is retired. Long after, it starts again on the disk that it had."""
+
+        def start() -> None:
+            if machine.name in self._replay.retired and not machine.process:
+                self._world.seen["retired node came back"] += 1
+                machine.start()
+
+        if self._may_lose(machine):
+            machine.is_gone = True
+            machine.go_down(power=True)
+            for gone in [machine, *(each for each in self._alliance.servers if each.is_gone)]:
+                self._operator.retire(gone.name)
+            self._later(start, self._chance.uniform(1, 8))
 
     def retire(self, machine: Machine) -> None:
         """While it still runs."""
@@ -309,6 +332,31 @@ class Nemesis:
 
         self._armed["trunk.voted"] = stall
 
+    def overtake_a_seal(self, _: Machine) -> None:
+        """A hospital restarts while a `Seal` is held up, so that its `Join` lands first."""
+        log, held, fenced = self._alliance.log, list[bytes](), list[StepId]()
+
+        def holds_up(proposal: bytes) -> bool:
+            entry = decode_entry(proposal)
+            entries = entry.entries if isinstance(entry, GroupCommit) else ()
+            steps = [each.step for each in entries if isinstance(each, Seal)]
+            if steps and not fenced and not self._operator.is_calm:
+                fenced.append(steps[0])
+                for hospital in self._alliance.in_the_run(self._alliance.hospitals):
+                    if hospital.name == steps[0].hospital:
+                        self._world.after(0, self._strike, self.restart, hospital)
+                self._later(release, self._chance.uniform(0.3, 1))
+            if is_held := any(step in fenced for step in steps):
+                held.append(proposal)
+            return is_held
+
+        def release() -> None:
+            log.delayers.remove(holds_up)
+            for proposal in held:
+                log.land(proposal)
+
+        log.delayers.append(holds_up)
+
     def strike_a_member(self, _: Machine) -> None:
         faults = [self.kill, self.power, self.pause, self.isolate, self.cut_link, self.slow_link]
         faults += [self.fill_disk, self.slow_disk, self.take_descriptors, self.end_member]
@@ -348,9 +396,9 @@ class Nemesis:
 
         self._alliance.log.on_commit.append(lambda: self._world.after(after_s, unless_calm))
 
-    def restart(self, member: Member) -> None:
-        member.go_down(power=False)
-        member.come_up()
+    def restart(self, machine: Machine | Member) -> None:
+        machine.go_down(power=False)
+        machine.come_up()
 
     def oversleep(self, member: Member) -> None:
         """It wakes as the others found a cluster without it, or gives up waiting for that."""
@@ -437,18 +485,32 @@ class Nemesis:
         self._swap_disk(machine, [{} for _ in machine.disk.shelves])
 
     def roll_back(self, machine: Machine) -> None:
-        empty: list[Contents] = [{} for _ in machine.disk.shelves]
-        self._swap_disk(machine, self._chance.choice(self._images.get(machine, [empty])))
+        """To a disk of any earlier moment, also one that another has replaced since."""
+        self._swap_disk(machine, self._chance.choice(self._images[machine]))
+
+    def lose_and_find(self, machine: Machine) -> None:
+        """It goes on from an empty disk, and later comes back with the one that was lost."""
+
+        def find(tries: int) -> None:
+            if self._swap_disk(machine, lost):
+                self._world.seen[f"lost disk of a {machine.name.partition('-')[0]} found"] += 1
+            elif tries:  # the loss is not repaired yet
+                self._later(lambda: find(tries - 1), 2)
+
+        lost = machine.disk.image()
+        if self._swap_disk(machine, [{} for _ in lost]):
+            self._later(lambda: find(tries=5), self._chance.uniform(1, 6))
 
     def damage(self, machine: Machine) -> None:
         self._swap_disk(machine, machine.disk.damaged_image())
 
-    def _swap_disk(self, machine: Machine, image: list[Contents]) -> None:
-        if self._may_lose(machine):
+    def _swap_disk(self, machine: Machine, image: list[Contents]) -> bool:
+        if may_lose := self._may_lose(machine):
             machine.go_down(power=False)
             machine.disk.restore(image)
             self._alliance.lost_disks.add(machine.name)
             self._later(machine.come_up)
+        return may_lose
 
     def _may_lose(self, machine: Machine) -> bool:
         """Any hospital may lose its disk, and one trunk server between repairs."""

@@ -292,6 +292,7 @@ class Oracle:
             self._check_replicas(blob)
 
     def trimmed(self, through: int) -> None:
+        self._world.seen["log trimmed"] += 1
         self._require(
             self._logged_on(through) >= self._enough(3),
             f"durable: the ledger is trimmed through {through}, which too few disks have",

@@ -104,6 +104,7 @@ class Log:
         self.etcds: dict[str, Etcd] = {}  # each member's last
         self.outages = 0  # in which no server reaches any member
         self.flakiness = 0.0  # the share of appends that go wrong in each of three ways
+        self.delayers: list[Callable[[bytes], bool]] = []  # each may keep a proposal for later
         self.on_commit: list[Callable[[], None]] = []  # each is called once
         self.on_bootstrap: list[Callable[[], None]] = []  # likewise
         self.world.after(0, self._beat)

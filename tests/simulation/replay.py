@@ -105,6 +105,8 @@ class Replay:
                 self._world.seen[
                     f"Save of a step that is {outcome.word if outcome else 'fenced'}"
                 ] += 1
+            case Seal() if entry.step.incarnation < self.sites[entry.step.hospital].cursor[0]:
+                self._world.seen["Seal of a step that is fenced"] += 1
             case Join():
                 self._join(entry)
             case Round(aggregator=aggregator) if aggregator in self.retired:

@@ -11,6 +11,7 @@ from tests.simulation.machines import Alliance
 from tests.simulation.nemesis import Nemesis
 from tests.simulation.outsiders import Operator
 from tests.simulation.shape import Role, Shape
+from tests.simulation.watchdog import Watchdog
 from tests.simulation.world import World
 
 STALLED: dict[int, Role] = {8: "trunk", 9: "hospital"}  # by the seed's last digit
@@ -36,6 +37,7 @@ def simulate(seed: int, tracing: bool = False) -> Result:
     shape = Shape.draw(world.chance, STALLED.get(seed % 10), seed in LARGE_SEEDS)
     world.note("shape", shape)
     alliance = Alliance(world, shape)
+    Watchdog(alliance)
     operator = Operator(alliance)
     nemesis = Nemesis(alliance, operator, seed % 10 == AGAINST_THE_LEDGER)
     story = alliance.spawn("operator").create_task(_story(alliance, operator, nemesis))

@@ -12,6 +12,7 @@ from typing import Any
 import msgspec
 import pytest
 
+from splitledger.concurrency import Waits
 from splitledger.hospital.history import History
 from splitledger.hospital.home import HomeServer
 from splitledger.hospital.node import Hospital
@@ -173,7 +174,7 @@ def a_pause_not_heeded(patch: Patch) -> None:
         return true()
 
 
-@breaks("order", seeds=range(396, 4000))  # it is rare, so from where it was last found
+@breaks("order")
 def no_fence(patch: Patch) -> None:
     saves = {}
 
@@ -315,6 +316,24 @@ def hospital_never_asks_for_a_refusal(patch: Patch) -> None:
     async def _(true, self, entry, is_settled):
         if not isinstance(entry, Refuse):
             await true(entry, is_settled)
+
+
+@breaks("silence")
+def endless_retry_that_says_nothing(patch: Patch) -> None:
+    """It ends as soon as the fault does, so only the watchdog can tell."""
+
+    @around(patch, HomeServer, "insist")
+    async def _(true, self, what, request):
+        self._waits = Waits()
+        return await true(what, request)
+
+
+@breaks("silence")
+def server_waits_for_the_ledger_in_silence(patch: Patch) -> None:
+    @around(patch, LogReader, "__post_init__")
+    def _(true, self):
+        self._waits = Waits()
+        true()
 
 
 @pytest.mark.parametrize("plant", BUGS, ids=lambda plant: plant.__name__)

@@ -11,6 +11,7 @@ import pytest
 
 from splitledger.config.job import USUAL_BATCH_SIZE, Job
 from splitledger.config.training import Training
+from splitledger.hospital.boundary import Exchange
 from splitledger.protocol import points, scheduler
 from tests.signing import signing_by_hashes
 from tests.simulation.machines import Alliance
@@ -114,3 +115,40 @@ def test_a_hospital_whose_processors_hang_does_not_keep_the_memory_for_a_lease()
         saved_s = [*alliance.oracle.histories[healthy.name].saved_s, world.now_s]
     assert hung.slowness > 1
     assert max(b - a for a, b in itertools.pairwise(saved_s)) <= STALL_COST_S["hospital"]
+
+
+def test_a_hospital_that_hangs_in_every_step_never_stalls_another_twice_running() -> None:
+    """The server has memory for one pass and one credit, so the others seldom queue there."""
+    job = Job(studies=(32_000,) * 3, trunk_servers=1, trunk_memory_mib=1)
+    with training(job, credits=1) as alliance, pytest.MonkeyPatch.context() as patch:
+        world, (hung, *healthy), turn_back = alliance.world, alliance.hospitals, Exchange.turn_back
+
+        async def late(self: Exchange, gradient: bytes) -> memoryview:
+            await asyncio.sleep(5 if asyncio.get_running_loop() is hung.process else 0)
+            return await turn_back(self, gradient)
+
+        world.run(lambda: world.now_s > FROM_S)
+        patch.setattr(Exchange, "turn_back", late)
+        world.run(lambda: world.now_s > FROM_S + FOR_S)
+        for machine in healthy:
+            saved_s = [*alliance.oracle.histories[machine.name].saved_s, world.now_s]
+            assert max(b - a for a, b in itertools.pairwise(saved_s)) <= STALL_COST_S["hospital"]
+        assert "Raise `trunk_memory_mib` or `timing.reclaim_s`" in hung.says()
+
+
+def test_a_hospital_that_lost_power_in_a_pass_does_not_wait_out_its_old_lease() -> None:
+    """Its old self never hung up, and holds all of the site's share of the memory."""
+    job = Job(studies=(32_000,) * 2, in_flight=1, trunk_servers=1, trunk_memory_mib=1)
+    with training(job) as alliance, contextlib.ExitStack() as stack:
+        world, (machine, other) = alliance.world, alliance.hospitals
+        granted = list[points.Point]()
+        other.go_down(power=False)
+        world.run(lambda: world.now_s > FROM_S)
+        points.observers.append(granted.append)
+        stack.callback(points.observers.remove, granted.append)
+        world.run(lambda: "hospital.granted" in granted)
+        machine.go_down(power=True)
+        machine.come_up()
+        saved, lost_s = len(alliance.oracle.replay.steps), world.now_s
+        world.run(lambda: len(alliance.oracle.replay.steps) > saved)
+        assert world.now_s - lost_s < job.lease_s / 4

@@ -23,6 +23,9 @@ RECOVERIES = [
     "Save of a step that is refused",
     "Save of a step that is saved",
     "Save that landed after its lease",
+    "Seal of a step that is fenced",
+    "a hospital says what it waits for",
+    "a trunk says what it waits for",
     "command cut short",
     "command given twice",
     "committed entry lost at a bootstrap",
@@ -39,6 +42,8 @@ RECOVERIES = [
     "ledger bootstrapped by 3",
     "left open and fenced",
     "log copied from a peer",
+    "lost disk of a hospital found",
+    "lost disk of a trunk found",
     "member joined",
     "no descriptor for a connection",
     "node started again after a passing error",
@@ -50,12 +55,14 @@ RECOVERIES = [
     "refused: not-durable",
     "refused: not-ready",
     "refused: server-lost",
+    "retired node came back",
     "retired node stopped",
     "saved on two replicas",
     "second ledger disk lost",
     "second trunk disk lost",
     "server drained",
     "server enlisted",
+    "server fell behind the trimmed log",
     "state fetched",
     "step redirected",
     "sum fetched",
@@ -75,6 +82,7 @@ def test_every_seed_keeps_the_promises_and_every_recovery_runs() -> None:
     assert {result.seed: result.failure for result in results if result.failure} == {}
     seen = sum((result.seen for result in results), collections.Counter[str]())
     assert [recovery for recovery in RECOVERIES if not seen[recovery]] == []
+    assert sum("log trimmed" in result.seen for result in results) > len(SEEDS) / 2
 
 
 def test_some_seeds_are_as_large_as_the_main_job() -> None:

@@ -8,11 +8,12 @@ turn of a loop, which is where asyncio's races are.
 
 import asyncio
 import collections
+import contextlib
 import heapq
 import itertools
 import math
 import random
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
 from typing import Any
 
 _MOST_CALLS_AT_ONCE = 200_000
@@ -140,14 +141,20 @@ class Process(asyncio.AbstractEventLoop):
     def unwind(self) -> None:
         """Ends a dead process's coroutines now, or the garbage collector would at any time."""
         self.alive = False
-        asyncio._set_running_loop(self)
-        try:
+        with self.as_running():
             while tasks := asyncio.all_tasks(self):
                 for task in tasks:
                     task.cancel()
                 for _ in range(len(self._ready)):
                     if (call := self._ready.popleft()).callback is not None:
                         call.callback(*call.args)
+
+    @contextlib.contextmanager
+    def as_running(self) -> Iterator[None]:
+        """For code that reads this process's clock, from outside any process."""
+        asyncio._set_running_loop(self)
+        try:
+            yield
         finally:
             asyncio._set_running_loop(None)
 

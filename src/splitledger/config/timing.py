@@ -30,7 +30,6 @@ LONGEST_SPACING_S = 2.0  # no site is held back for longer between two steps, ho
 GUESSED_STEP_S = 0.33  # how long a step holds its credit, until a coordinator has timed one
 LONGEST_ASK_S = 30.0  # a step that has had no credit by then asks again
 MEMORY_WAIT_S = 5.0  # a pass waits this long for memory, or a lease if that is longer
-RECLAIM_REMEMBERED_S = 60.0  # a site whose passes were reclaimed so lately is given longer
 SCHEDULE_S_A_HOSPITAL = 25e-6  # between two looks at the queue, which take longer as it grows
 SCHEDULE_AT_LEAST_EVERY_S = 0.02  # while a step waits, as its spacing may run out
 

@@ -108,7 +108,7 @@ class Hospital:
         )
         self._rebuilder = Rebuilder(job, model, workers, state, boundary, home, waits)
         self._refusals = Refusals(changed, waits)
-        self._parts = OwnParts(name, ports.parts, store, home, changed)
+        self._parts = OwnParts(name, ports.parts, store, home, changed, waits)
         self._scorer = Scorer(
             name, job, policy, model, workers, state, store.signer, home, ports.diary, changed
         )
@@ -137,6 +137,7 @@ class Hospital:
                 self._follow(),
                 self._take_part(),
                 self._scorer.run(),
+                self._refusals.keep_telling(),
                 self._refusals.keep_explaining(),
             )
             for _, task in self._open.values():

@@ -11,6 +11,8 @@ NON_FINITE_TRIES = 3
 _WORTH_SAYING = 8  # refusals in a row
 _FIXES: dict[Reason, str] = {
     "lease-expired": ": raise `lease_s` in every job file, by as much as `preflight` says",
+    "hospital-silent": ": it keeps a server waiting while memory is short there. Raise "
+    "`trunk_memory_mib` or `timing.reclaim_s` in every job file",
     "model-failed": ": the trunk cannot take this batch, and the servers' logs say why",
 }
 
@@ -51,6 +53,13 @@ class Refusals:
             reason = collections.Counter(self._in_a_row).most_common(1)[0][0]
             with self._waits.on(f"a step that is not refused ({reason}{_FIXES.get(reason, '')})"):
                 await self._changed.until(lambda: not self._is_stuck())
+
+    async def keep_telling(self) -> None:
+        """Long before there are enough refusals to advise on, it says that there are some."""
+        while True:
+            await self._changed.until(lambda: self._in_a_row)
+            with self._waits.on("a step to be saved, as its last one was refused"):
+                await self._changed.until(lambda: not self._in_a_row)
 
     def _is_stuck(self) -> bool:
         return len(self._in_a_row) == _WORTH_SAYING

@@ -7,7 +7,7 @@ digest to the ledger until its feed says that the part is filed. Training goes o
 import logging
 from dataclasses import dataclass
 
-from splitledger.concurrency import Signal
+from splitledger.concurrency import Signal, Waits
 from splitledger.errors import FatalError
 from splitledger.hospital.home import HomeServer
 from splitledger.hospital.store import Store
@@ -25,6 +25,7 @@ class OwnParts:
     _store: Store
     _home: HomeServer
     _changed: Signal
+    _waits: Waits
 
     def __post_init__(self) -> None:
         self._unkept: set[int] = set()  # snapshots whose marker's checkpoint is yet to be durable
@@ -50,11 +51,21 @@ class OwnParts:
 
     async def keep_filing(self) -> None:
         state = self._store.state
+
+        def can_file() -> bool:
+            return bool(state.unfiled) and state.unfiled[0] not in self._unkept
+
         while True:
-            await self._changed.until(
-                lambda: state.unfiled and state.unfiled[0] not in self._unkept
-            )
-            await self._file(state.unfiled[0])
+            await self._changed.until(lambda: can_file() or self._awaits_the_trunk())
+            if can_file():
+                await self._file(state.unfiled[0])
+            else:
+                with self._waits.on("the trunk servers to file their part of the final snapshot"):
+                    await self._changed.until(lambda: can_file() or not self._awaits_the_trunk())
+
+    def _awaits_the_trunk(self) -> bool:
+        state = self._store.state
+        return state.final_snapshot is not None and state.final_version is None
 
     def note_filed(self, filed: Filed) -> None:
         state, part = self._store.state, filed.part

@@ -4,14 +4,17 @@ A pass is granted all the bytes that it will ever hold before any of them is sen
 short, sites take turns, and none holds more than its share unless one pass is more than that.
 
 A hospital that keeps a pass waiting loses its bytes if another site needs them, be it silent or
-only hung. One to which that keeps happening may simply be slow, and is given ever more time.
+only hung. It then sits out for as long as it was waited for, so that it cannot stall the others
+twice before each has had a turn. A silent pass also gives way to its own site, which may have
+restarted.
 """
 
 import collections
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from splitledger.config.timing import RECLAIM_REMEMBERED_S, timing
+from splitledger.config.timing import timing
 
 ROUND_COPIES = 56  # of the trunk's weights: the most that summing and closing rounds hold at once
 
@@ -30,6 +33,10 @@ class Claim:
     silent_s: Callable[[], float]
     awaited_since_s: float | None = None  # while it is the hospital's turn to speak
 
+    @property
+    def is_silent(self) -> bool:
+        return self.silent_s() >= timing().reclaim_s
+
 
 @dataclass
 class Budget:
@@ -42,14 +49,15 @@ class Budget:
 
     def __post_init__(self) -> None:
         self._granted_s: dict[str, float] = collections.defaultdict(float)  # last, to each site
-        self._reclaimed_s: dict[str, list[float]] = collections.defaultdict(list)
+        self._out_until_s: dict[str, float] = collections.defaultdict(lambda: -math.inf)
 
     @property
     def held_bytes(self) -> int:
         return sum(claim.size_bytes for claim in self.held)
 
-    def claims_of(self, hospital: str) -> int:
-        return sum(claim.hospital == hospital for claim in self.held + self.waiting)
+    def may_ask(self, hospital: str, now_s: float) -> bool:
+        claims = sum(claim.hospital == hospital for claim in self.held + self.waiting)
+        return claims < 2 * self.in_flight + 2 and now_s >= self._out_until_s[hospital]
 
     def release(self, claim: Claim) -> None:
         (self.held if claim in self.held else self.waiting).remove(claim)
@@ -63,15 +71,16 @@ class Budget:
 
     def to_reclaim(self, now_s: float) -> list[Claim]:
         """Call it after `grant`, so that whoever is next is short of bytes."""
-        if not (needy := self._next()):
+        if all(claim.is_silent for claim in self.waiting):
             return []
-        others = (claim for claim in self.held if claim.hospital != needy.hospital)
-        hung = [claim for claim in others if self._is_hung(claim, now_s)]
-        for claim in hung:
-            claim.awaited_since_s = None
-            self._reclaimed_s[claim.hospital].append(now_s)
-        return hung + [
-            each for each in self.held + self.waiting if each.silent_s() >= timing().reclaim_s
+        needy = self._next()
+        others = (claim for claim in self.held if needy and claim.hospital != needy.hospital)
+        stalled = [claim for claim in others if claim.is_silent or self._is_hung(claim, now_s)]
+        sites = {claim.hospital for claim in stalled}
+        self._out_until_s |= dict.fromkeys(sites, now_s + timing().reclaim_s)
+        return [
+            *(claim for claim in self.held if claim.is_silent or claim in stalled),
+            *(claim for claim in self.waiting if claim.is_silent or claim.hospital in sites),
         ]
 
     def _next(self) -> Claim | None:
@@ -86,7 +95,5 @@ class Budget:
         return not own_bytes or own_bytes + claim.size_bytes <= self.site_share * self.limit_bytes
 
     def _is_hung(self, claim: Claim, now_s: float) -> bool:
-        lately = self._reclaimed_s[claim.hospital]
-        lately[:] = [at_s for at_s in lately if now_s - at_s < RECLAIM_REMEMBERED_S]
-        patience_s: float = timing().reclaim_s * 2 ** (len(lately) // (self.in_flight + 1))
-        return claim.awaited_since_s is not None and now_s - claim.awaited_since_s >= patience_s
+        since_s = claim.awaited_since_s
+        return since_s is not None and now_s - since_s >= timing().reclaim_s

@@ -63,7 +63,7 @@ class Admission:
     @contextlib.asynccontextmanager
     async def admit(self, channel: Channel, size_bytes: int) -> AsyncIterator[Granted]:
         budget, claim = self.budget, Claim(channel.peer, size_bytes, channel.silent_s)
-        if budget.claims_of(channel.peer) >= 2 * budget.in_flight + 2:
+        if not budget.may_ask(channel.peer, now_s()):
             raise DeclinedError("no-room")
         budget.waiting.append(claim)
         try:
@@ -90,9 +90,9 @@ class Admission:
         self._changed.notify()
 
     def _why_ended(self, claim: Claim) -> Reason:
-        if claim not in self._deadlines:
-            return "hospital-silent"
-        return "lease-expired" if claim in self.budget.held else "no-room"
+        if claim not in self.budget.held:
+            return "no-room"
+        return "lease-expired" if claim in self._deadlines else "hospital-silent"
 
 
 def _free_buffers(error: BaseException | None) -> None:
