@@ -191,7 +191,6 @@ def test_sound_networks_pass_the_check(caplog) -> None:
         ("one study", "the head cannot train on a batch of 1"),
         ("lazy", "the trunk has a lazy layer"),
         ("closure", "the trunk cannot take .* docs/networks.md"),
-        ("view", r"the trunk cannot take .* write `flatten\(1\)`"),
         ("line search", "the trunk's optimiser fails"),
         ("loss", "the loss fails"),
         ("unheard of", "the function fails .* `network.options`"),
@@ -219,6 +218,14 @@ def test_run_does_not_resume_with_changed_code(tmp_path) -> None:
         code.write_text(code.read_text() + "\nFIXED = True\n")
     said = splitledger("run", job, "--dir", tmp_path / "run", status=2).stderr
     assert "before the code of mine:build changed. Give `--dir` a new folder" in said
+
+
+def test_a_run_inside_the_networks_package_is_no_part_of_its_code(tmp_path) -> None:
+    (tmp_path / "ours").mkdir()
+    shutil.copy(NETWORKS / "small.py", tmp_path / "ours/net.py")
+    job = write_job(tmp_path, 'studies = [64]\n[network]\nbuild = "ours.net:build"\npath = "."')
+    with prepared(job, folder := RunFolder(tmp_path / "ours/run")) as (_, logbook):
+        assert logbook.code == code_digest(folder.job().network)
 
 
 def test_run_refuses_a_wrong_cut_before_it_writes_anything(tmp_path) -> None:

@@ -25,6 +25,7 @@ SCOPES = {
     "protocol/accounts.py": Scope(RULES),
     "protocol/generations.py": Scope(["tests/trunk", "tests/ledger/test_rules.py"]),
     "protocol/lease.py": Scope(RULES),
+    "protocol/machines.py": Scope([*RULES, *SERVER]),
     "protocol/rights.py": Scope(RULES),
     "protocol/roster.py": Scope(RULES),
     "protocol/signatures.py": Scope(RULES),

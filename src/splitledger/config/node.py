@@ -1,5 +1,6 @@
 """The node file: who one node is, where its things are, and how it reaches the others."""
 
+import functools
 import re
 from pathlib import Path
 from typing import Annotated
@@ -40,6 +41,7 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     proxy: str | None = None  # through which trunk servers are dialled, by HTTP CONNECT
     threads: Annotated[int, Meta(ge=1)] = 2  # how many passes are computed at once
     credits: Annotated[int, Meta(ge=1)] | None = None  # servers only: steps run at once
+    trial: bool = False  # servers only: a run that this one begins may shrink to one machine
     policy: Policy | None = None  # hospitals only
     scans: Scans | None = None  # hospitals only
 
@@ -59,7 +61,8 @@ class NodeConfig(Section, frozen=True, kw_only=True):
                 f"{self.name}'s node file has `[scans]`, but {self.job} has no `data.findings`, "
                 "and so would not train on them. Ask for a job that has, or remove the table."
             )
-        return msgspec.structs.replace(job, scans=self.scans)
+        moved = functools.partial(job.followed, Path(self.job).parent)
+        return msgspec.structs.replace(job, scans=self.scans and self.scans.with_paths(moved))
 
     @property
     def history_path(self) -> Path:
@@ -102,3 +105,8 @@ def role_of(name: str) -> str:
 def split_address(address: str) -> tuple[str, int]:
     host, _, port = address.rpartition(":")
     return host, int(port)
+
+
+def host_of(address: str) -> str:
+    """Nodes with the same host share a machine. As in DNS, capitals make no difference."""
+    return split_address(address)[0].lower()

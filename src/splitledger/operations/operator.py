@@ -164,8 +164,12 @@ class Operator:
         """As it stands now."""
         return (await self.until(lambda now: len(now.snapshots) > number)).snapshots[number]
 
-    async def retire(self, node: str) -> None:
-        await self.propose(Retire(node), lambda status: node in status.retired)
+    async def retire(self, node: str) -> bool:
+        """Returns False if the run cannot spare that server's machine."""
+        after = await self.propose(
+            Retire(node), lambda now: node in now.retired or not now.roster.may_retire(node)
+        )
+        return node in after.retired
 
     async def propose(self, entry: Order, is_settled: Callable[[Status], bool]) -> Status:
         """A timeout means unknown, so this asks again until the log shows how it ended."""

@@ -9,6 +9,7 @@ from typing import Annotated
 
 import msgspec
 
+from splitledger.config.job import difference
 from splitledger.config.node import Address
 from splitledger.errors import FatalError
 from splitledger.protocol.models import RoundFacts
@@ -45,6 +46,8 @@ class Begin(Tagged, frozen=True):
     release: str = RELEASE
     authority: bytes = b""  # the certificate of the one that signs hospitals'
     metric: str = "score"  # the name of the number in a `Score`, which the network's task gives
+    hosts: dict[str, str] = {}  # of the trunk servers: see `machines.py`
+    fewest_machines: int = 1  # below which no drain or retirement may bring them
 
     def require(self, own: "Begin") -> None:
         if own.release != self.release:
@@ -54,7 +57,8 @@ class Begin(Tagged, frozen=True):
             )
         if own.job != self.job:
             raise FatalError(
-                "The run was begun with another job. Give this node the same job file."
+                f"The run was begun with another job: {difference(self.job, own.job)}. "
+                "Give this node the same job file."
             )
         if own.code != self.code:
             raise FatalError(

@@ -11,14 +11,15 @@ from msgspec.structs import replace
 from splitledger.concurrency import Waits, race
 from splitledger.config.job import Job, load_job
 from splitledger.config.node import NodeConfig
+from splitledger.crashes import check_in_child
 from splitledger.errors import BadInputError, DrainedError
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials
-from splitledger.learning.network.check import check_network
 from splitledger.learning.terms import own_terms
 from splitledger.learning.trunk import Trunk
 from splitledger.ledger.client import EtcdLedger
 from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in
+from splitledger.protocol.machines import FEWEST_MACHINES, Machines
 from splitledger.protocol.steps import digest
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles
@@ -43,13 +44,18 @@ def check_budget(job: Job, path: Path) -> None:
 
 async def run_server(config: NodeConfig) -> None:
     job = load_job(Path(config.job))
-    check_network(job)
+    check_in_child(job)
     check_budget(job, Path(config.job))
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
     start, is_large = credentials.starting_weights(), config.threads > MOST_THREADS
     model = ForkedTrunk(job, start, config.threads) if is_large else Trunk(job, start)
     authority = Certificate.read(credentials.edge_authority).der
-    terms = replace(own_terms(job, digest(model.initial_state())), authority=authority)
+    terms = replace(
+        own_terms(job, digest(model.initial_state())),
+        authority=authority,
+        hosts=Machines.at(config.servers).hosts,
+        fewest_machines=1 if config.trial else FEWEST_MACHINES,
+    )
     members = [member.client for member in config.members.values()]
     random.shuffle(members)  # so that the servers spread over them
     # A thread that waits for a busy fork must not keep work from an idle one.
