@@ -122,8 +122,8 @@ async def test_two_members_commit_nothing_while_a_third_changes_its_seat(tmp_pat
         rig.kill(joiner)
         through = Gateway(session, rig.members[leader].client)
         for _ in ("a process that dies as a learner", "its successor, which does too"):
-            await seats.be_admitted(joiner, rig.members, through)
             await asyncio.sleep(1)  # etcd makes a seat's ID from its address and the second
+            await seats.be_admitted(joiner, rig.members, through)
         rig.signal(signal.SIGSTOP, sleeper)
         with pytest.raises((TimeoutError, MemberError)):
             await asyncio.wait_for(through.probe(), 3)
