@@ -149,9 +149,10 @@ def read_another_log(evidence: Evidence) -> None:
         line["message"][4] = "00" * 16
 
 
-def tell_at_once(evidence: Evidence) -> None:
-    for life in evidence.lives_of("trunk"):
-        life.lines.sort(key=lambda line: line.get("message", "?")[0] != "News")
+def tell_before_writing(evidence: Evidence) -> None:
+    life = next(life for life in evidence.lives_of("trunk") if life.frames("sent", "News"))
+    items = next(news["message"][1] for news in life.frames("sent", "News") if news["message"][1])
+    items[-1][0] = max(line["position"] for line in life.of("archived")) + 1
 
 
 def ask_again_after_a_grant(evidence: Evidence) -> None:
@@ -217,7 +218,7 @@ FORGERIES = [
         lambda e: change(lines(e, "hospital", "recorded"), "at_s", lambda s: s + 9),
     ),
     ("final", lambda e: change(lines(e, "trunk", "archived"), "position", lambda p: p - 1)),
-    ("final", tell_at_once),
+    ("final", tell_before_writing),
     ("final", read_another_log),
     ("payloads", ask_again_after_a_grant),
     ("durable_at_the_trunk", report_a_save_without_its_vote),

@@ -6,6 +6,7 @@ import msgspec
 from playwright.sync_api import Page, expect
 
 from splitledger.config.job import Job
+from splitledger.console.web.chronicle import Event
 from splitledger.console.web.overview import Overview
 from splitledger.protocol.entries import Add, Elect, Join, Mark, Pause, Resume, Score
 from tests.console.made_up import DIGEST, MadeUp
@@ -118,6 +119,7 @@ def test_a_hostile_nodes_words_are_only_words(page: Page, tmp_path: Path) -> Non
     run.waiting = attack
     run.save("hospital-0")
     run.write(Add("trunk-3", f"{attack}:1"))
+    run.chronicle.note(Event("trunk", attack, 1, run.time, run.time))
     run.look()
     run.look()
     page.goto(run.write_page(tmp_path / "page.html"))
