@@ -62,7 +62,7 @@ def _ledger(overview: Overview) -> Iterator[Notice]:
     if names := [member.name for member in overview.members if member.trouble]:
         fix = "The ledger needs three of its four members. Start it again, or replace its machine."
         if len(names) > 1:
-            fix = "It needs two. If this outlasts an election, see that they are running."
+            fix = "It needs three. If this outlasts an election, see that they are running."
         yield Notice(False, f"{_are(names)} not voting", fix)
 
 
