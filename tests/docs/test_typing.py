@@ -83,6 +83,7 @@ def test_the_guides_to_running_an_alliance(tmp_path: Path) -> None:
         reader.follow(MACHINES, "Renew")
         assert "Pruned" in reader.follow(RUNBOOK, "Prune history")
 
+        assert "The ledger " in reader.follow(RUNBOOK, "Recover the ledger")
         kits.processes["ledger-2"].terminate()
         kits.processes["ledger-2"].wait()
         shutil.rmtree(kits.kit("ledger-2"))
