@@ -18,9 +18,10 @@ def test_no_step_is_saved_whose_vote_left_after_the_quorum_was_gone(tmp_path) ->
         async with launch(job, tmp_path / "run") as cluster:
             await cluster.until_saved(8)
             roles = {}
-            while sorted(roles.values()) != ["follower", "follower", "leader"]:
+            while sorted(roles.values()) != ["follower", "follower", "follower", "leader"]:
                 roles = await cluster.operator.raft_roles(await cluster.operator.survey())
             followers = [cluster.nodes[name] for name in roles if roles[name] == "follower"]
+            followers.pop()  # so that the leader is just one short of a commit
             for member in followers:
                 member.signal(signal.SIGSTOP)
             gone_at = time.time()
