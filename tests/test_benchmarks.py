@@ -37,8 +37,10 @@ def test_a_version_is_found_and_built_without_a_tag(
     transport = Path("src/splitledger/transport")
     (tmp_path / transport).mkdir(parents=True)
     (tmp_path / transport / "pump.c").touch()
+    module = f'{{name = "_pump", sources = ["{transport}/pump.c"]}}'
+    (tmp_path / "pyproject.toml").write_text(f"[tool.setuptools]\next-modules = [{module}]")
     git("init")
-    git("add", "src")
+    git("add", "src", "pyproject.toml")
     git("commit", "--no-gpg-sign", "--message=Begin")
     (versions := tmp_path / "versions.toml").write_text(f'"0.1" = "{git("rev-parse", "HEAD")}"')
     for name, value in {"ROOT": tmp_path, "BUILD": tmp_path, "VERSIONS": versions}.items():
