@@ -82,7 +82,7 @@ def test_preflight_names_each_fix(tmp_path: Path) -> None:
         with thin_link(address, mbit_s=8) as thin:
             kits.edit(SITE, address, thin)
             found = preflight(kits)
-        assert found["link"].startswith("failed") and "raise it to" in found["link"]
+        assert found["lease"].startswith("failed") and "raise it to" in found["lease"]
         assert "failed: The run was begun with another job" in found["numerics"]
 
         with blocked_port() as blocked:

@@ -30,6 +30,7 @@ from splitledger.identity.credentials import write_private
 from splitledger.learning.network.user_code import code_digest, copy_code, folder_of, is_copied
 from splitledger.ledger.member.etcd import find_etcd
 from splitledger.operations.provision import node_config, write_node_file
+from splitledger.protocol.lease import lease_for
 from splitledger.storage.files import exclusive
 
 log = logging.getLogger(__name__)
@@ -132,18 +133,21 @@ def _check_scans(job: Job, folder: RunFolder) -> None:
 
 def _check_links(job: Job, job_file: Path) -> None:
     from splitledger.learning.network.building import network_of
+    from splitledger.learning.stopwatch import time_trunk
 
     cut = network_of(job).cut
+    links_s = {}
     for hospital in job.hospitals:
         paces = [pace for pace in job.pace if pace.target in (hospital, "hospital-*")]
         if paces and (link_mbit_s := paces[-1].link_mbit_s):
             step_mbit = 2 * job.batch_studies(hospital, 0) * cut.activation_bytes * 8e-6
-            needed_s = step_mbit / link_mbit_s + 2 * paces[-1].rtt_ms / 1000
-            if needed_s >= job.lease_s:
-                raise BadInputError(
-                    f"{job_file}: `lease_s` is {job.lease_s:g}, but a step takes {needed_s:.1f} s "
-                    f"on {hospital}'s link alone. Raise it to {math.ceil(1.5 * needed_s)} or more."
-                )
+            links_s[hospital] = step_mbit / link_mbit_s + 2 * paces[-1].rtt_ms / 1000
+    hospital, link_s = max(links_s.items(), key=lambda each: each[1], default=("", 0.0))
+    if link_s >= job.lease_s:
+        raise BadInputError(
+            f"{job_file}: `lease_s` is {job.lease_s:g}, but a step takes {link_s:.1f} s on "
+            f"{hospital}'s link alone. Raise it to {lease_for(link_s + time_trunk(job).trunk_s)}."
+        )
 
 
 def _check_folder(job: Job, job_file: Path, folder: RunFolder) -> None:

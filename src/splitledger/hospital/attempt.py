@@ -41,6 +41,7 @@ class Attempt:
     private_version: int  # how many saved steps those hold
     loss: float = 0.0
     ask_s: float = 0.0  # how long it waited for its grant
+    granted_s: float = 0.0
     is_decided: bool = False
     # Steps ask and go up one at a time, in order. Then none holds a lease while an earlier one
     # waits for a credit, and a thin link carries one step up while it carries another down.
@@ -114,11 +115,11 @@ class Attempts:
         studies = self._job.batch_studies(step.id.hospital, step.batch)
         ask = self._store.signer.signed(Ask(step, self._store.state.position, may_move))
         try:
-            async with self._boundary.exchange(server, studies) as exchange:
+            async with self._boundary.exchange(server, studies, is_step=True) as exchange:
                 asked_s = now_s()
                 if redirect := await exchange.ask(ask):
                     return redirect
-                attempt.ask_s = now_s() - asked_s
+                attempt.granted_s, attempt.ask_s = now_s(), now_s() - asked_s
                 wait.close()
                 try:
                     async with asyncio.timeout(self._job.lease_s + timing().silence_s):

@@ -205,14 +205,17 @@ class Boundary:
         self._cut = cut
         self._policy = policy
         self._longest_s = 2 * lease_s + LONGEST_CONVERSATION_S
+        self._longest_unleased_s = self._longest_s
 
     @contextlib.asynccontextmanager
-    async def exchange(self, server: str, studies: int) -> AsyncIterator[Exchange]:
+    async def exchange(
+        self, server: str, studies: int, is_step: bool = False
+    ) -> AsyncIterator[Exchange]:
         payload_bytes: dict[type, int] = {
             Activations: studies * self._cut.activation_bytes,
             FeatureGradient: studies * self._cut.feature_bytes,
         }
-        async with self._dial(server, payload_bytes) as (outlet, channel):
+        async with self._dial(server, payload_bytes, is_unleased=not is_step) as (outlet, channel):
             try:
                 yield Exchange(outlet, channel, self._cut, studies)
             except DeclinedError as declined:
@@ -253,15 +256,21 @@ class Boundary:
 
     @contextlib.asynccontextmanager
     async def _dial(
-        self, server: str, payload_bytes: dict[type, int]
+        self, server: str, payload_bytes: dict[type, int], is_unleased: bool = False
     ) -> AsyncIterator[tuple[Outlet, Channel]]:
-        """Every conversation ends, even with a server that sends only keepalives for ever."""
+        """Every conversation ends, even with a server that sends only keepalives for ever.
+
+        Nothing says how long a pass without a lease should take, so the next gets twice as long.
+        """
         is_pass = bool(payload_bytes)
+        longest_s = self._longest_unleased_s if is_unleased else self._longest_s
         try:
-            async with asyncio.timeout(self._longest_s), self._network.dial(server) as channel:
+            async with asyncio.timeout(longest_s), self._network.dial(server) as channel:
                 yield Outlet(self._hospital, channel, self._egress, payload_bytes), channel
         except TimeoutError:
-            raise LinkError(f"{server} has not finished in {self._longest_s:g} s") from None
+            if is_unleased:
+                self._longest_unleased_s = max(self._longest_unleased_s, 2 * longest_s)
+            raise LinkError(f"{server} has not finished in {longest_s:g} s") from None
         except DeclinedError as declined:
             if declined.reason in ("non-finite", "pruned") and not is_pass:
                 raise LinkError(f"{server} says {declined.reason} of what is no pass") from None

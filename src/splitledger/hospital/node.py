@@ -24,6 +24,7 @@ from splitledger.hospital.attempt import Attempt, Attempts
 from splitledger.hospital.boundary import Boundary
 from splitledger.hospital.history import History
 from splitledger.hospital.home import FencedError, HomeServer, PrunedError
+from splitledger.hospital.overruns import Overruns
 from splitledger.hospital.rebuilding import Rebuilder
 from splitledger.hospital.refusals import Refusals
 from splitledger.hospital.scoring import Scorer
@@ -91,6 +92,7 @@ class Hospital:
         self._unheard: collections.deque[Item] = collections.deque()  # of the latest news
         self._is_caught_up = False
         self._has_joined = False
+        self._trunk_version = 0  # the newest that it has heard of
         self._open: dict[StepId, tuple[Attempt, asyncio.Task[None]]] = {}
 
         self._store = store = Store(name, run, job, model, secret, ports.records)
@@ -108,6 +110,7 @@ class Hospital:
         )
         self._rebuilder = Rebuilder(job, model, workers, state, boundary, home, waits)
         self._refusals = Refusals(changed, waits)
+        self._overruns = Overruns(job, model, workers, state, boundary, home, waits)
         self._parts = OwnParts(name, ports.parts, store, home, changed, waits)
         self._scorer = Scorer(
             name, job, policy, model, workers, state, store.signer, home, ports.diary, changed
@@ -149,7 +152,8 @@ class Hospital:
         while not self._has_joined:
             await self._join(self.state.incarnation)
         self._ports.accept_studies(self.state.batches)
-        await race(self._submit(), self._parts.keep_filing())
+        with self._overruns:
+            await race(self._submit(), self._parts.keep_filing())
 
     # Joining.
 
@@ -191,6 +195,10 @@ class Hospital:
         uplink_free.set()
         for sequence in itertools.count():
             await self._changed.until(self._may_submit)
+            if self._overruns.calls_for_a_trial:
+                await self._history.sync()  # as it may stop
+                await self._overruns.run_trial(self._name, self._next_batch(), self._trunk_version)
+                await self._changed.until(self._may_submit)
             step = Step(StepId(self._name, state.incarnation, sequence), self._next_batch())
             attempt = Attempt(step, state.states[-1], state.applied)
             self._history.submitted(step)
@@ -200,7 +208,7 @@ class Hospital:
             uplink_free = attempt.uplink_free
 
     def _may_submit(self) -> bool:
-        most = min(self._job.in_flight, self.state.batches.left)
+        most = min(self._overruns.in_flight, self.state.batches.left)
         return len(self._open) < most and not self.state.paused
 
     def _next_batch(self) -> int:
@@ -233,7 +241,7 @@ class Hospital:
             asked_s = now_s()
             await self._history.sync()
             news = await self._home.news(state.follow)
-            state.addresses = news.addresses
+            state.addresses, self._trunk_version = news.addresses, news.version
             self._ports.network.learn(news.addresses)
             self._servers.heard(news.ready)
             await self._hear(news.items)
@@ -307,11 +315,14 @@ class Hospital:
         if attempt := self._close(save.step, cancel=False):
             self._ports.diary.note_loss(saved.index, attempt.loss)
             self._refusals.note_saved()
+            self._overruns.note_saved(took_s=now_s() - attempt.granted_s)
             self._scorer.note_step(save.version)
 
     def _drop(self, refused: Refused) -> None:
         if self._close(refused.step, cancel=True):
             self._refusals.note_refused(refused)
+            if refused.reason == "lease-expired":
+                self._overruns.note_overrun(was_last_open=not self._open)
 
     def _close(self, step: Step, cancel: bool) -> Attempt | None:
         """Moves the cursor past a decided step. Returns its attempt, if this process made it."""

@@ -10,7 +10,6 @@ from splitledger.protocol.steps import Reason
 NON_FINITE_TRIES = 3
 _WORTH_SAYING = 8  # refusals in a row
 _FIXES: dict[Reason, str] = {
-    "lease-expired": ": raise `lease_s` in every job file, by as much as `preflight` says",
     "hospital-silent": ": it keeps a server waiting while memory is short there. Raise "
     "`trunk_memory_mib` or `timing.reclaim_s` in every job file",
     "model-failed": ": the trunk cannot take this batch, and the servers' logs say why",

@@ -9,6 +9,6 @@ implement `protocol/models.py`: pure functions from bytes to bytes. The rest ser
     the data        studies.py says what is needed, and privacy.py adds noise
     bytes           tensors.py for weights and gradients, wire.py for what crosses the cut
     the same bits   numerics.py pins the kernels, terms.py proves it, draws.py is all randomness
-    speed           products.py hands large matrix products to oneDNN
+    speed           products.py hands large matrix products to oneDNN; stopwatch.py times a step
     a crash         shortcuts.py keeps strided 1×1 convolutions away from a faulty kernel
 """

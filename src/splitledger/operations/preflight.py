@@ -7,7 +7,6 @@ and `BadInputError` or `FatalError` if it could not. One that rests on a failed 
 import asyncio
 import datetime
 import functools
-import math
 import os
 import shutil
 import socket
@@ -26,12 +25,14 @@ from splitledger.config.policy import Policy
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.credentials import RENEW, Credentials
 from splitledger.learning.network.user_code import code_digest
+from splitledger.learning.studies import Studies
 from splitledger.ledger.member.etcd import find_etcd
 from splitledger.operations.probe import Probed, probe
+from splitledger.protocol.lease import is_tight, lease_for
+from splitledger.protocol.models import ModelError, NonFiniteError
 from splitledger.storage.files import exclusive, make_folder, write_durably
 from splitledger.transport.trust import Trust
 
-_LEASE_MARGIN = 1.5  # for computing, and for a link that others use too
 _SLOW_SYNC_S = 0.05
 _LEAST_FREE_BYTES = 2 << 30
 
@@ -78,6 +79,8 @@ class _Machine:
         self._credentials = Credentials(Path(config.credentials))
         self._job: Job = config.own_job()
         self._findings: int | None = None
+        self._studies: Studies | None = None
+        self._pass_s = 0.0  # of a step's lease, as far as the checks have timed it
 
     def checks(self) -> dict[str, _Check]:
         """In order. The policy comes before all that imports the network's code."""
@@ -95,6 +98,8 @@ class _Machine:
             "export": _Check(self._export, hospital, ("network",)),
             "numerics": _Check(self._numerics, computing, ("connections", "network")),
             "link": _Check(self._link, hospital, ("connections", "network")),
+            "compute": _Check(self._compute, computing, ("data", "network")),
+            "lease": _Check(self._lease, computing, ("link", "compute")),
         }
 
     @functools.cached_property
@@ -183,7 +188,7 @@ class _Machine:
         job, name, kept = self._job, self._config.name, self._credentials.studies
         secret = self._credentials.secret() if kept.exists() else b""  # it may have none yet
         studies, fingerprint = open_held(job, name, secret, kept)
-        self._findings = len(studies.findings)
+        self._studies, self._findings = studies, len(studies.findings)
         if fingerprint and fingerprint.changes:
             heading = (
                 "these studies have changed. The hospital will accept them as it starts, if the "
@@ -229,13 +234,38 @@ class _Machine:
         if bytes_per_s is None:
             raise BadInputError("It broke off while it was timed. Check the VPN, and its MTU.")
         step_s = job.batch_studies(name, 0) * network_of(job).cut.activation_bytes / bytes_per_s
-        words = f"{16e-6 * bytes_per_s:,.0f} Mbit/s: a step is on it for {step_s:.2f} s"
-        if _LEASE_MARGIN * step_s < job.lease_s:
-            least = datetime.timedelta(seconds=round(job.steps_of(name) * step_s / 2))
-            return f"{words} of a lease of {job.lease_s:g} s, and all steps for {least} or more"
-        raise (DoubtError if step_s < job.lease_s else BadInputError)(
-            f"{words}, and `lease_s` is {job.lease_s:g}. Have the operator raise it to "
-            f"{math.ceil(_LEASE_MARGIN * step_s)} or more in every kit, or find a faster link."
+        self._pass_s += step_s
+        least = datetime.timedelta(seconds=round(job.steps_of(name) * step_s / 2))
+        return (
+            f"{16e-6 * bytes_per_s:,.0f} Mbit/s: a step is on it for {step_s:.2f} s, "
+            f"and all steps for {least} or more"
+        )
+
+    def _compute(self) -> str:
+        from splitledger.learning.hospital import BottomAndHead
+        from splitledger.learning.stopwatch import time_step, time_trunk
+
+        job, name = self._job, self._config.name
+        try:
+            if self._studies is None:
+                took = time_trunk(job)
+            else:  # any secret gives a bottom that takes as long
+                took = time_step(job, BottomAndHead(job, name, bytes(32), self._studies))
+        except (ModelError, NonFiniteError) as error:
+            raise BadInputError(f"A first step fails ({error}). Fix the network.") from None
+        self._pass_s += sum(took)
+        words = f"on one core of this machine, a step takes {took.trunk_s:.2f} s in the trunk"
+        own = f", and {took.hospital_s:.2f} s in the head and the bottom's backward pass"
+        return words + own if took.hospital_s else words
+
+    def _lease(self) -> str:
+        lease_s, pass_s = self._job.lease_s, self._pass_s
+        what = "a pass" if self._studies is not None else "a pass, without a hospital's link,"
+        words = f"{what} takes about {pass_s:.2f} s, and `lease_s` is {lease_s:g}"
+        if not is_tight(lease_s, pass_s):
+            return words
+        raise (DoubtError if pass_s < lease_s else BadInputError)(
+            f"{words}. Have the operator raise it to {lease_for(pass_s)} or more in every kit."
         )
 
 

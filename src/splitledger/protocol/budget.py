@@ -7,6 +7,9 @@ A hospital that keeps a pass waiting loses its bytes if another site needs them,
 only hung. It then sits out for as long as it was waited for, so that it cannot stall the others
 twice before each has had a turn. A silent pass also gives way to its own site, which may have
 restarted.
+
+Only a step has a lease. A pass that changes nothing takes as long as it needs, unless it has lasted
+a lease and another site is short of its bytes.
 """
 
 import collections
@@ -31,6 +34,8 @@ class Claim:
     hospital: str
     size_bytes: int
     silent_s: Callable[[], float]
+    is_step: bool = True
+    granted_s: float = 0.0
     awaited_since_s: float | None = None  # while it is the hospital's turn to speak
 
     @property
@@ -50,6 +55,7 @@ class Budget:
     def __post_init__(self) -> None:
         self._granted_s: dict[str, float] = collections.defaultdict(float)  # last, to each site
         self._out_until_s: dict[str, float] = collections.defaultdict(lambda: -math.inf)
+        self._cut_short_s: dict[str, float] = collections.defaultdict(float)  # after so long
 
     @property
     def held_bytes(self) -> int:
@@ -66,7 +72,7 @@ class Budget:
         while (claim := self._next()) and self._fits(claim):
             self.waiting.remove(claim)
             self.held.append(claim)
-            self._granted_s[claim.hospital] = now_s
+            self._granted_s[claim.hospital] = claim.granted_s = now_s
         self.peak_bytes = max(self.peak_bytes, self.held_bytes)
 
     def to_reclaim(self, now_s: float) -> list[Claim]:
@@ -82,6 +88,22 @@ class Budget:
             *(claim for claim in self.held if claim.is_silent or claim in stalled),
             *(claim for claim in self.waiting if claim.is_silent or claim.hospital in sites),
         ]
+
+    def overstayed(self, now_s: float, lease_s: float) -> list[Claim]:
+        """The passes without a lease that must make way. Call it after `grant` too.
+
+        For one of its own kind a pass makes way only after twice as long as its site had before.
+        Otherwise two slow sites could cut each other short for ever.
+        """
+        needy, overstayed = list(filter(self._is_within_share, self.waiting)), []
+        for claim in (claim for claim in self.held if not claim.is_step):
+            site, held_s = claim.hospital, now_s - claim.granted_s
+            others = [each for each in needy if each.hospital != site]
+            is_due = any(each.is_step for each in others) or held_s >= 2 * self._cut_short_s[site]
+            if others and held_s >= lease_s and is_due:
+                self._cut_short_s[site] = max(self._cut_short_s[site], held_s)
+                overstayed.append(claim)
+        return overstayed
 
     def _next(self) -> Claim | None:
         entitled = filter(self._is_within_share, self.waiting)

@@ -13,6 +13,20 @@ from splitledger.protocol.state import State
 from splitledger.protocol.steps import Step
 
 
+def lease_for(pass_s: float) -> int:
+    """A lease with room for steps beside this one, for the disks and for the ledger.
+
+    `pass_s` is what one pass takes alone, on the link and in computing. Every lease that a message
+    advises comes from here.
+    """
+    return math.ceil(3 * pass_s + 1)
+
+
+def is_tight(lease_s: float, pass_s: float) -> bool:
+    """Whether such a pass may overrun this lease with nothing else amiss."""
+    return lease_s < 2 * pass_s + 0.25
+
+
 @dataclass(frozen=True)
 class Lease:
     step: Step

@@ -149,6 +149,7 @@ class News(Tagged, frozen=True):
     more: bool
     ready: list[str]  # the servers that take steps
     addresses: dict[str, Address] = {}  # of the servers that were added to the run
+    version: Number = 0  # of the trunk, the newest
 
 
 class AskSnapshots(Tagged, frozen=True):

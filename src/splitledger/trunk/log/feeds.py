@@ -39,6 +39,7 @@ class Feeds:
             more=lengths[hospital] > follow.heard + len(items),
             ready=self._peers.line,
             addresses=archive.state.roster.addresses,
+            version=archive.state.version,
         )
 
     async def snapshots(self, hospital: str) -> Snapshots:

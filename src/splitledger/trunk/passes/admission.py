@@ -1,7 +1,7 @@
-"""Runs `protocol/budget.py` against the clock: a pass gets its memory, and with that its lease.
+"""Runs `protocol/budget.py` against the clock: a pass gets its memory, and a step its lease too.
 
 Each pass runs under one deadline, which is moved to the lease's end at the grant, and to the
-present if its memory is reclaimed.
+present if its memory is reclaimed. A pass that is no step has no deadline once it is granted.
 """
 
 import asyncio
@@ -24,7 +24,7 @@ log = logging.getLogger(__name__)
 
 @dataclass
 class Granted:
-    """A pass that has its memory, for one lease at most."""
+    """A pass that has its memory, for one lease at most if it is a step's."""
 
     channel: Channel
     expires_s: float
@@ -55,14 +55,17 @@ class Admission:
         while True:
             await self._changed.until(lambda: self.budget.waiting)
             await asyncio.sleep(timing().reclaim_s / 8)
-            for claim in self.budget.to_reclaim(now_s()):
+            overstayed = self.budget.overstayed(now_s(), self._lease_s)
+            for claim in self.budget.to_reclaim(now_s()) + overstayed:
                 if (deadline := self._deadlines.pop(claim, None)) and not deadline.expired():
                     log.warning("drops a pass of %s, which keeps others waiting", claim.hospital)
                     deadline.reschedule(now_s())
 
     @contextlib.asynccontextmanager
-    async def admit(self, channel: Channel, size_bytes: int) -> AsyncIterator[Granted]:
-        budget, claim = self.budget, Claim(channel.peer, size_bytes, channel.silent_s)
+    async def admit(
+        self, channel: Channel, size_bytes: int, is_step: bool = True
+    ) -> AsyncIterator[Granted]:
+        budget, claim = self.budget, Claim(channel.peer, size_bytes, channel.silent_s, is_step)
         if not budget.may_ask(channel.peer, now_s()):
             raise DeclinedError("no-room")
         budget.waiting.append(claim)
@@ -73,7 +76,7 @@ class Admission:
                 await self._changed.until(lambda: claim in budget.held)
                 expires_s = now_s() + self._lease_s
                 if claim in self._deadlines and not deadline.expired():
-                    deadline.reschedule(expires_s)
+                    deadline.reschedule(expires_s if is_step else None)
                 yield Granted(channel, expires_s, claim)
         except BaseException as error:
             _free_buffers(error)

@@ -171,7 +171,7 @@ class Passes:
         )
 
     async def recompute(self, channel: Channel, request: Recompute) -> None:
-        """It needs no credit, since it makes nothing stale."""
+        """It needs no credit, as it makes nothing stale, and no lease, as it saves nothing."""
         if channel.peer in self._log.state.retired:
             raise DeclinedError("fenced")
         if request.studies > self._log.state.batch_size:
@@ -180,7 +180,7 @@ class Passes:
         async with self._shares.remaking[channel.peer]:
             served = await self._versions.served_at(request.version)
         held_bytes = self._model.held_bytes(request.studies)
-        async with self._admission.admit(channel, held_bytes) as granted:
+        async with self._admission.admit(channel, held_bytes, is_step=False) as granted:
             run = self._pass_again if request.backward else self._infer
             await run(granted, served, request.studies)
 

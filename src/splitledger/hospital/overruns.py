@@ -1,0 +1,116 @@
+"""What a hospital does when its steps outlast their leases, so that it never tries for ever.
+
+First it runs one step at a time, as steps that share a link or a core slow each other. It runs more
+again as steps end with time to spare. If even a lone step overruns, the hospital times a *trial
+pass*, which changes nothing and so has no lease, and says what lease that calls for. It stops if
+trial after trial shows that the lease is too short.
+"""
+
+import collections
+import contextlib
+from dataclasses import dataclass
+
+from splitledger.concurrency import Waits, now_s
+from splitledger.config.job import Job
+from splitledger.config.timing import TOO_SLOW_AT_FIRST_S, TOO_SLOW_LATER_S
+from splitledger.errors import FatalError
+from splitledger.hospital.boundary import Boundary, begin_pass
+from splitledger.hospital.home import HomeServer, PrunedError
+from splitledger.hospital.state import HospitalState
+from splitledger.protocol.lease import is_tight, lease_for
+from splitledger.protocol.messages import Recompute
+from splitledger.protocol.models import HospitalModel, NonFiniteError
+from splitledger.protocol.ports import Workers
+
+_TRIALS = 3  # in a row, before it stops
+
+
+@dataclass
+class Overruns(contextlib.AbstractContextManager["Overruns"]):
+    _job: Job
+    _model: HospitalModel
+    _workers: Workers
+    _state: HospitalState
+    _boundary: Boundary
+    _home: HomeServer
+    _waits: Waits
+
+    def __post_init__(self) -> None:
+        self.in_flight = self._job.in_flight  # how many steps may be open for now
+        self._in_a_row = 0  # those that were open together count as one
+        self._slow_passes_s = collections.deque[float](maxlen=_TRIALS)
+        self._slow_since_s = 0.0
+        self._advice = ""
+        self._wait = contextlib.ExitStack()
+
+    def __exit__(self, *_: object) -> None:
+        self._advise("")
+
+    def note_saved(self, took_s: float) -> None:
+        """Another step beside it could have doubled its time, which must still leave a margin."""
+        if 3 * took_s < self._job.lease_s:
+            self.in_flight = min(self.in_flight + 1, self._job.in_flight)
+        self._in_a_row = 0
+        self._slow_passes_s.clear()
+        self._advise("")
+
+    def note_overrun(self, was_last_open: bool) -> None:
+        self.in_flight = 1
+        self._in_a_row += was_last_open
+
+    @property
+    def calls_for_a_trial(self) -> bool:
+        return self._in_a_row > 1
+
+    async def run_trial(self, hospital: str, batch: int, version: int) -> None:
+        """Raises `FatalError` if the lease is too short for this batch."""
+        with contextlib.suppress(NonFiniteError, PrunedError):
+            self._judge(await self._time_pass(hospital, batch, version))
+
+    def _judge(self, pass_s: float) -> None:
+        lease_s, slow_s = self._job.lease_s, self._slow_passes_s
+        if not is_tight(lease_s, pass_s):
+            slow_s.clear()
+            self._advise(
+                "a pass fits the lease, so look for a slow disk or link at the servers or the "
+                "ledger, and for a shorter `lease_s` in the servers' job files"
+            )
+            return
+        if not slow_s:
+            self._slow_since_s = now_s()
+        slow_s.append(pass_s)
+        fix = f"raise `lease_s` in every job file to {lease_for(max(slow_s))}"
+        self._advise(fix)
+        # The first batch is as large as any. If that was saved, what is slow now may recover.
+        patience_s = TOO_SLOW_LATER_S if self._state.batches.below else TOO_SLOW_AT_FIRST_S
+        if len(slow_s) == _TRIALS and now_s() - self._slow_since_s >= patience_s:
+            raise FatalError(
+                f"Every step overruns its lease. A pass through the trunk takes {pass_s:.1f} s "
+                f"from this hospital, and `lease_s` is {lease_s:g}. To go on, {fix}, and start "
+                "the trunk servers and this hospital again."
+            )
+
+    def _advise(self, advice: str) -> None:
+        if advice != self._advice:
+            self._advice = advice
+            self._wait.close()
+            if advice:
+                what = f"a step that is not refused (lease-expired: {advice})"
+                self._wait.enter_context(self._waits.on(what))
+
+    async def _time_pass(self, hospital: str, batch: int, version: int) -> float:
+        """From its grant on, as a lease is timed."""
+        run, studies = self._workers.run, self._job.batch_studies(hospital, batch)
+
+        async def through(server: str) -> float:
+            own, activations = await run(begin_pass, self._model, self._state.states[-1], batch)
+            async with self._boundary.exchange(server, studies) as exchange:
+                await exchange.ask(Recompute(version, studies, backward=True))
+                granted_s = now_s()
+                await exchange.upload(activations)
+                feature_gradient = await run(own.turn, await exchange.features())
+                activation_gradient = await exchange.turn_back(feature_gradient)
+            await run(own.finish, activation_gradient)
+            return now_s() - granted_s
+
+        return await self._home.insist("the trunk, to time a pass", through)
