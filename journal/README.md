@@ -36,6 +36,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Public TLS](public-tls.md) | one C module on the system's OpenSSL | Intel's AES as a provider; private bindings; `ssl`; pyOpenSSL's public calls |
 | [Workers](workers.md) | a large server forks a process for each pass that it computes at once | threads alone |
 | [Long links](long-links.md) | keep to the connection that is up to speed, and ask ahead | overlapping uploads; larger buffers |
+| [Shortages](shortages.md) | a spoilt thread or a lost fork is replaced | starting the whole node again |
 | [Memory](memory.md) | a heap of their own for large blocks | keeping all freed memory, none, or an allowance |
 | [Resuming](resuming.md) | the ledger comes back while servers import PyTorch | one after the other |
 | [Holding](holding.md) | hold the autograd graph | computing it again |

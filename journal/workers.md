@@ -43,8 +43,8 @@ so often that a pass spent 17 ms in the kernel. With slots of their own and twic
 ## What it costs
 
 Memory: with eight forks the processes came to 992 MiB together (PSS), where eight threads had a peak RSS of
-about 840. A server's reported RSS is that of its first process alone. A fork that is killed stops the server, as
-a thread would. With four threads or fewer, as in the main job, nothing changes.
+about 840. A server's reported RSS is that of its first process alone. At first a fork that was killed stopped the server, and
+[now it is replaced](shortages.md). With four threads or fewer, as in the main job, nothing changes.
 
 ## The target is missed
 

@@ -4,7 +4,8 @@ import errno
 import os
 
 _PASSING = (errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOSPC, errno.EAGAIN, errno.EIO)
-_SHORTAGES = ("can't start new thread", "can't allocate memory")  # in Python's words, and PyTorch's
+_SHORTAGES = ("can't start new thread", "can't allocate memory", "std::bad_alloc")
+_ONEDNN_SHORTAGES = ("could not create a primitive", "could not execute a primitive")  # and no more
 _LOADER_SHORTAGES = ("failed to map segment", *map(os.strerror, _PASSING))  # it gives no number
 
 
@@ -25,7 +26,7 @@ def is_passing(error: BaseException | None) -> bool:
     if isinstance(error, BadInputError):
         return is_passing(error.__context__)
     if isinstance(error, RuntimeError):
-        return any(words in str(error) for words in _SHORTAGES)
+        return str(error) in _ONEDNN_SHORTAGES or any(each in str(error) for each in _SHORTAGES)
     if isinstance(error, OSError) and error.errno:
         return error.errno in _PASSING
     if isinstance(error, OSError | ImportError):

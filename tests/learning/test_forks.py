@@ -9,10 +9,10 @@ import psutil
 import pytest
 
 from splitledger.config.job import Job
-from splitledger.errors import FatalError
 from splitledger.learning.trunk import Trunk
-from splitledger.protocol.models import NonFiniteError
+from splitledger.protocol.models import ModelError, NonFiniteError
 from splitledger.trunk.forks import ForkedTrunk
+from tests.clusters import wait_until
 
 JOB = Job(studies=(32,))
 
@@ -21,11 +21,11 @@ JOB = Job(studies=(32,))
 def forks() -> Iterator[tuple[ForkedTrunk, list[psutil.Process]]]:
     others = set(psutil.Process().children())
     trunk = ForkedTrunk(JOB, None, forks=2)
-    processes = list(set(psutil.Process().children()) - others)
-    yield trunk, processes
-    for process in processes:
-        process.kill()
-        process.wait()
+    [nursery] = set(psutil.Process().children()) - others
+    wait_until(lambda: len(nursery.children()) == 2)
+    yield trunk, nursery.children()
+    nursery.kill()
+    nursery.wait()
 
 
 def floats(size_bytes: int, seed: int) -> memoryview:
@@ -60,7 +60,24 @@ def test_a_pass_that_fails_or_is_dropped_leaves_its_slot_and_a_lost_fork_is_told
         trunk.forward(served, floats(size_bytes, seed))
         with pytest.raises(NonFiniteError, match="activations"):
             trunk.forward(served, memoryview(bytearray(b"\xff" * size_bytes)))
+    held = trunk.forward(served, floats(size_bytes, 0))
     for process in processes:
         os.kill(process.pid, signal.SIGKILL)
-    with pytest.raises(FatalError, match="is lost"):  # without a slot it would not have been asked
-        trunk.forward(served, floats(size_bytes, 0))
+    with pytest.raises(ModelError, match="is lost"):  # without a slot it would not have been asked
+        held.backward(floats(len(held.features), 0))
+
+
+def test_a_killed_fork_fails_only_its_own_pass_and_its_successor_has_the_same_bits(forks) -> None:
+    trunk, processes = forks
+    served, size_bytes = trunk.served(trunk.initial_state()), trunk.cut.activation_bytes
+    held = [trunk.forward(served, floats(size_bytes, seed)) for seed in range(2)]  # one in each
+    processes[0].kill()
+    failures = 0
+    for each in held:
+        try:
+            each.backward(floats(len(each.features), 0))
+        except ModelError:
+            failures += 1
+    assert failures == 1
+    assert side_by_side(trunk, 6) == side_by_side(Trunk(JOB), 6)
+    assert len(processes[1].parent().children()) == 2

@@ -5,9 +5,11 @@ PyTorch's above all, cannot be tried again. Once it runs, `process.live_in` does
 """
 
 import contextlib
+import mmap
 import os
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Iterator
 
@@ -15,10 +17,13 @@ from splitledger.concurrency import first_cause
 from splitledger.errors import is_passing
 
 _APART_S = 1.0
+_THREAD_BYTES = 1 << 20  # more than a thread needs beside its stack
+_start_thread = threading.Thread.start
 
 
 @contextlib.contextmanager
 def shortages_outlasted() -> Iterator[None]:
+    threading.Thread.start = _start_if_there_is_memory  # type: ignore[assignment, method-assign]
     try:
         yield
     except Exception as error:
@@ -34,3 +39,15 @@ def shortages_outlasted() -> Iterator[None]:
                 trial = [sys.executable, "-P", "-c", f"import {__name__}"]
                 subprocess.run(trial, check=True, capture_output=True)
                 os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
+
+
+def _start_if_there_is_memory(thread: threading.Thread) -> None:
+    """Python's own `start` waits for ever for a thread that gets a used stack and then no memory.
+
+    Any pool may start a thread from the event loop, and asyncio does as it ends.
+    """
+    try:
+        mmap.mmap(-1, _THREAD_BYTES, mmap.MAP_PRIVATE).close()
+    except OSError:
+        raise RuntimeError("can't start new thread") from None
+    _start_thread(thread)

@@ -4,16 +4,23 @@ PyTorch hands over Python's lock for every tensor, some hundreds of times a pass
 a few threads those hand-overs are all that a process does (journal/workers.md). So here a thread
 only passes the work on and waits. The activations, and then their gradient, lie in a *slot* of
 memory that one fork shares with the server. A pass goes backward in the fork that went forward.
+
+A fork that ends, or runs short of memory, fails the passes that it holds, and another takes its
+place. A server with threads and locks cannot safely fork, so all forks come from the *nursery*: a
+process that was forked at the start and does nothing else.
 """
 
 import collections
 import contextlib
+import logging
 import mmap
 import os
+import select
 import signal
 import socket
 import threading
 import weakref
+from collections.abc import Callable
 from pathlib import Path
 from typing import NoReturn, TypeVar
 
@@ -21,13 +28,15 @@ import msgspec
 import numpy as np
 
 from splitledger.config.job import Job
-from splitledger.errors import FatalError
 from splitledger.learning.trunk import Trunk
-from splitledger.process import PASS_NICENESS, dying_with_us
+from splitledger.process import PASS_NICENESS, dying_with_us, spoils_thread
 from splitledger.protocol.models import Buffer, ModelError, NonFiniteError, TrunkPass
+
+log = logging.getLogger(__name__)
 
 MOST_THREADS = 4  # that can share an interpreter to any profit
 _SLOTS = 4  # of each fork. With none free, a pass is computed by the server itself
+_CLOSED = -1  # a closed socket's number
 _ERRORS = {error.__name__: error for error in (ModelError, NonFiniteError)}
 
 T = TypeVar("T")
@@ -45,15 +54,21 @@ class _Answer(msgspec.Struct, array_like=True):
     data: bytes  # the features, the trunk's gradient, or what went wrong
     gradient_norm: float = 0.0
     error: str = ""
+    is_spoilt: bool = False  # the fork can compute no more
 
 
 class _Fork:
-    def __init__(self, line: socket.socket, memory: memoryview) -> None:
-        self.memory = memory
+    def __init__(self, nursery: socket.socket, size_bytes: int) -> None:
+        """Its memory is new, since a fork that was given up may still be writing to its own."""
+        line, theirs = socket.socketpair()
+        with theirs, os.fdopen(os.memfd_create("slots"), "r+b") as file:
+            file.truncate(size_bytes)
+            self.memory = memoryview(mmap.mmap(file.fileno(), size_bytes))
+            socket.send_fds(nursery, [b"."], [theirs.fileno(), file.fileno()])
         # The last to be freed is the next to be used, so the others' pages are never touched.
-        self.free = list(range(0, len(memory), len(memory) // _SLOTS))
+        self.free = list(range(0, size_bytes, size_bytes // _SLOTS))
         self._ended: collections.deque[int] = collections.deque()
-        self._line, self._lock, self._served = line, threading.Lock(), b""
+        self.line, self._lock, self._served = line, threading.Lock(), b""
 
     def release(self, start: int) -> None:
         """Any thread may come here at any moment, so it takes no lock."""
@@ -66,14 +81,13 @@ class _Fork:
                 data, self._served = b"" if data is self._served else data, data
             ended = [self._ended.popleft() for _ in range(len(self._ended))]
             try:
-                _send(self._line, _Order(start, size_bytes, is_forward, data, ended))
-                answer = _receive(self._line, _Answer)
+                _send(self.line, _Order(start, size_bytes, is_forward, data, ended))
+                answer = _receive(self.line, _Answer)
             except (OSError, MemoryError) as error:
-                self._line.close()  # or the next pass could be given this one's answer
-                raise FatalError(
-                    f"A process that computes passes is lost ({error!r}). "
-                    "Start this server again, with fewer `threads` if memory is short."
-                ) from None
+                words = f"a process that computes passes is lost: {error!r}"
+                answer = _Answer(words.encode(), error=ModelError.__name__, is_spoilt=True)
+            if answer.is_spoilt:
+                self.line.close()  # or the next pass could be given this one's answer
         if answer.error:
             raise _ERRORS[answer.error](answer.data.decode())
         return answer
@@ -87,10 +101,14 @@ class ForkedTrunk(Trunk):
         pages = -(-job.batch_size * self.cut.activation_bytes // mmap.PAGESIZE)
         self._slot_bytes = pages * mmap.PAGESIZE
         self._choosing = threading.Lock()
+        self._nursery, theirs = socket.socketpair()
+        with theirs:
+            _run_in_child("nursery", self._nursery, lambda: self._rear(theirs))
         self._forks = [self._fork() for _ in range(forks)]
 
     def forward(self, served: bytes, activations: Buffer) -> TrunkPass:
         with self._choosing:
+            self._replace_the_lost()
             fork = max(self._forks, key=lambda each: len(each.free))
             start = fork.free.pop() if fork.free and len(activations) <= self._slot_bytes else None
         if start is None:
@@ -100,22 +118,38 @@ class ForkedTrunk(Trunk):
         slot[:] = np.frombuffer(activations, np.uint8)
         return _ForkedPass(fork, start, slot.data, served)
 
-    def _fork(self) -> _Fork:
-        (ours, theirs), die_with_us = socket.socketpair(), dying_with_us()
-        memory = memoryview(mmap.mmap(-1, _SLOTS * self._slot_bytes))
-        if os.fork():
-            theirs.close()
-            return _Fork(ours, memory)
-        with contextlib.suppress(BaseException):
-            die_with_us()
-            signal.signal(signal.SIGINT, signal.SIG_IGN)
-            os.nice(PASS_NICENESS)
-            with contextlib.suppress(OSError):
-                Path("/proc/self/comm").write_text("passes")  # for `top`
-            self._serve(theirs, memory)
-        os._exit(1)
+    def _replace_the_lost(self) -> None:
+        lines, ended = [fork.line.fileno() for fork in self._forks], select.poll()
+        for line in set(lines) - {_CLOSED}:
+            ended.register(line, select.POLLHUP)
+        lost = {_CLOSED, *dict(ended.poll(0))}
+        for place, line in enumerate(lines):
+            if line in lost:
+                log.warning("replaces a process that computed its passes")
+                self._forks[place] = self._fork()
 
-    def _serve(self, line: socket.socket, memory: memoryview) -> NoReturn:
+    def _fork(self) -> _Fork:
+        try:
+            return _Fork(self._nursery, _SLOTS * self._slot_bytes)
+        except ConnectionError:
+            log.error("its nursery of forks has been killed, so it ends, to be started again")
+            signal.raise_signal(signal.SIGKILL)  # an exit status would ask for a person
+            raise
+
+    def _rear(self, orders: socket.socket) -> None:
+        """Makes a fork for each line and memory that the server sends."""
+        os.nice(PASS_NICENESS)
+        signal.signal(signal.SIGINT, signal.SIG_IGN)
+        signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # so that the kernel reaps the forks
+        while files := socket.recv_fds(orders, 1, 2)[1]:
+            with contextlib.suppress(OSError):  # the server will find the line closed, and ask anew
+                _run_in_child("passes", orders, lambda: self._serve(*files))
+            for file in files:
+                os.close(file)
+
+    def _serve(self, line_file: int, memory_file: int) -> NoReturn:
+        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+        line, memory = socket.socket(fileno=line_file), memoryview(mmap.mmap(memory_file, 0))
         passes: dict[int, TrunkPass] = {}
         served = b""
         while True:
@@ -132,6 +166,7 @@ class ForkedTrunk(Trunk):
                     answer = _go_backward(passes.pop(order.start), order.data, slot)
             except (ModelError, NonFiniteError) as error:
                 answer = _Answer(str(error).encode(errors="replace"), error=type(error).__name__)
+                answer.is_spoilt = spoils_thread(error)
             _send(line, answer)
 
 
@@ -147,6 +182,19 @@ class _ForkedPass:
         answer = self._fork.ask(self._start, len(self._slot), False, bytes(feature_gradient))
         self.gradient_norm = answer.gradient_norm
         return self._slot, answer.data
+
+
+def _run_in_child(name: str, parents_own: socket.socket, work: Callable[[], object]) -> None:
+    die_with_us = dying_with_us()
+    if os.fork():
+        return
+    with contextlib.suppress(BaseException):
+        die_with_us()
+        parents_own.close()
+        with contextlib.suppress(OSError):
+            Path("/proc/self/comm").write_text(name)  # for `top`
+        work()
+    os._exit(1)
 
 
 def _go_backward(trunk_pass: TrunkPass, feature_gradient: bytes, slot: memoryview) -> _Answer:
