@@ -44,6 +44,22 @@ number of machines.
 The price is that an alliance with two trunk machines stops training while one is down, and must add a server before it
 can retire the last of that machine. Going on alone would have been the old bug again.
 
+## When a whole machine stalls
+
+Safety was not the end of it. A healthy hospital may wait at most 5 s because of one stalled server. We held a stalled
+machine to the same limit, with 2 to 5 servers on each of three machines, and 36 of 200 simulated runs failed, by up to 9.4 s.
+Almost every cause was something that tried the machine's servers one after another.
+
+| after this change | runs over 5 s |
+|---|---|
+| none | 36 of 200 |
+| placement does not replace an overdue server by another on its machine | 24 of 200 |
+| a hospital turns to another machine after a failure | 14 of 200 |
+| a server that is cut off stops offering a replica to every other, and unready servers are asked last | 4 of 400 |
+| a slow machine is waited for only briefly, and steps at a deaf server do not use up their site's cap | 0 of 600 |
+
+The longest wait is now 5.0 s, with hung disks, so that limit has no margin.
+
 ## A wrong guess
 
 We first counted by machine wherever a server waits for the log to be on other disks. A new server then waited for a

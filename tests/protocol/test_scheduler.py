@@ -297,3 +297,11 @@ def test_slow_steps_hold_credits_when_most_are_slow_but_not_when_few_are() -> No
         for number in range(40):
             server.run_a_step(10.0 * number, 4.0 if number % 4 < slow_in_four else 0.3)
         assert holds_its_credit(server, 400.0, for_s=3.0) == holds
+
+
+def test_a_step_at_a_server_that_offers_no_credits_does_not_use_up_its_sites_cap() -> None:
+    stuck = [runs("large", NOW_S)._replace(server="deaf")]
+    site = {"large": UNEVEN["large"]}
+    for credits, starts in (1, 0), (0, 1):
+        now = situation(site, running=stuck, in_flight=1, credits={"here": 9, "deaf": credits})
+        assert len(schedule(now, NOW_S)) == starts

@@ -5,6 +5,7 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 
+from splitledger.concurrency import now_s
 from splitledger.config.timing import SLOW_S
 from splitledger.errors import FatalError
 from splitledger.protocol.entries import Drain
@@ -80,3 +81,17 @@ async def test_a_server_stops_if_its_file_has_moved_it_in_with_another(server: L
     moved = dataclasses.replace(server.reader, _terms=replace(TERMS, hosts={T0: "b", T1: "b"}))
     with pytest.raises(FatalError, match="puts it on b with trunk-1"):
         await moved.run()
+
+
+@alone
+async def test_a_slow_machine_is_waited_for_once_and_not_once_for_each_server(server: Lone) -> None:
+    async def kept_in_s(blob: Blob) -> float:
+        began_s = now_s()
+        await server.replicas.keep_for_good(blob, DATA)
+        return round((now_s() - began_s) / SLOW_S, 1)
+
+    begin_on(server, "abccc")
+    for name in T2, T3, T4:
+        server.others[name].delay_s = 50 * SLOW_S
+    assert await kept_in_s(SUM) <= 1.2
+    assert await kept_in_s(Blob("state", "5", digest(DATA))) <= 0.3

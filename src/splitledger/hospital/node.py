@@ -243,7 +243,7 @@ class Hospital:
             news = await self._home.news(state.follow)
             state.addresses, self._trunk_version = news.addresses, news.version
             self._ports.network.learn(news.addresses)
-            self._servers.heard(news.ready)
+            self._servers.heard(news.ready, news.together)
             await self._hear(news.items)
             if not news.more:
                 self._is_caught_up = True

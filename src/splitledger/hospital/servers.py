@@ -3,6 +3,8 @@
 Any server can do anything. The hospital follows the log through one, its *home*, for as long as
 that answers. A step asks at the server that has just finished another, because on a long link only
 a connection that is in constant use runs at full speed. If that is full, it is redirected.
+
+Servers that share a machine often fail together, so after a failure it turns to another machine.
 """
 
 import logging
@@ -21,20 +23,21 @@ class Servers:
         self._network = network
         self._chance = chance
         self._ready: list[str] = []
+        self._together: list[list[str]] = []
         self._failed_s: dict[str, float] = {}
         self._vacated: list[str] = []  # one for each step that has ended and has no successor yet
         self.home = chance.choice(network.servers)
 
-    def heard(self, ready: list[str]) -> None:
+    def heard(self, ready: list[str], together: list[list[str]]) -> None:
         if not self._ready:
             self._failed_s.clear()  # no server is to blame for not being up before the first news
-        self._ready = ready
+        self._ready, self._together = ready, together
 
     def failed(self, server: str, why: object) -> None:
         if server in self._trusted():
             log.warning("turns away from %s for a while: %s", server, why)
         self._failed_s[server] = now_s()
-        if server == self.home:
+        if server == self.home or (self.home in self._beside_failures() and self._apart()):
             self.home = self._any()
 
     def vacate(self, server: str) -> None:
@@ -42,7 +45,8 @@ class Servers:
 
     def choose(self, named: str | None = None) -> str:
         wanted = named or (self._vacated.pop() if self._vacated else None)
-        if wanted is not None and wanted in self._trusted():
+        acceptable = self._trusted() if named else self._apart() or self._trusted()
+        if wanted is not None and wanted in acceptable:
             return wanted
         return self._any()
 
@@ -50,8 +54,21 @@ class Servers:
         longest_ago = min(
             self._network.servers, key=lambda name: self._failed_s.get(name, -math.inf)
         )
-        return self._chance.choice(self._trusted() or [longest_ago])
+        return self._chance.choice(self._apart() or self._trusted() or [longest_ago])
 
     def _trusted(self) -> list[str]:
-        since_s, known = now_s() - AVOID_S, set(self._network.servers)
-        return [s for s in self._ready if s in known and self._failed_s.get(s, -math.inf) < since_s]
+        known = set(self._network.servers)
+        return [s for s in self._ready if s in known and not self._has_failed(s)]
+
+    def _apart(self) -> list[str]:
+        """The trusted servers on whose machine no other has failed lately."""
+        beside = self._beside_failures()
+        return [server for server in self._trusted() if server not in beside]
+
+    def _beside_failures(self) -> set[str]:
+        return {
+            s for servers in self._together if any(map(self._has_failed, servers)) for s in servers
+        }
+
+    def _has_failed(self, server: str) -> bool:
+        return self._failed_s.get(server, -math.inf) >= now_s() - AVOID_S

@@ -31,6 +31,13 @@ class Machines(msgspec.Struct):
     def count(self, servers: Iterable[str]) -> int:
         return len(set(map(self.of, servers)))
 
+    def shared(self) -> list[list[str]]:
+        """The servers of each machine that has several."""
+        by_host = collections.defaultdict(list)
+        for server, host in self.hosts.items():
+            by_host[host].append(server)
+        return [servers for servers in by_host.values() if len(servers) > 1]
+
     def are_enough(self, holders: Collection[str], copies: int, among: Collection[str]) -> bool:
         """Whether the holders have so many copies, as far as the servers `among` could."""
         servers, machines = min(copies, len(among)), min(copies, self.count(among))

@@ -150,6 +150,7 @@ class News(Tagged, frozen=True):
     ready: list[str]  # the servers that take steps
     addresses: dict[str, Address] = {}  # of the servers that were added to the run
     version: Number = 0  # of the trunk, the newest
+    together: list[list[str]] = []  # the servers of each machine that has several
 
 
 class AskSnapshots(Tagged, frozen=True):

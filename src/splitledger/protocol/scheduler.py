@@ -108,8 +108,9 @@ def bearable(credits: int, computing_s: float, lease_s: float) -> int:
 def _due(now: Situation, slow: set[str], now_s: float) -> list[Waiting]:
     """One step of each site that has waited out its spacing, those that waited most first."""
     first = {step.request.step.hospital: step for step in reversed(now.waiting)}
-    running = collections.Counter(step.hospital for step in now.running)
-    active = {*first, *running}
+    # A server that has gone deaf offers no credits, and cannot learn that its steps are over.
+    running = collections.Counter(step.hospital for step in now.running if now.credits[step.server])
+    active = {*first, *(step.hospital for step in now.running)}
     largest_left = _left_at_the_largest([now.batches[name] for name in active - slow or active])
     spacings: dict[Waiting, float] = {}
     for hospital, step in first.items():

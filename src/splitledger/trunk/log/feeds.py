@@ -40,6 +40,7 @@ class Feeds:
             ready=self._peers.line,
             addresses=archive.state.roster.addresses,
             version=archive.state.version,
+            together=archive.state.roster.machines.shared(),
         )
 
     async def snapshots(self, hospital: str) -> Snapshots:

@@ -79,9 +79,13 @@ class Peers:
         return self.best_first(server for server in known if server not in gone)
 
     def best_first(self, servers: Iterable[str]) -> list[str]:
-        """In the same order, but with the suspected last, and after those the ones not live."""
-        unique = dict.fromkeys(servers)
-        return sorted(unique, key=lambda name: (not self.is_live(name), self.is_suspected(name)))
+        """In the same order, but with the suspected or unready last, and then those not live."""
+
+        def rank(server: str) -> tuple[bool, bool]:
+            is_unready = server in self._healths and not self._healths[server].ready
+            return not self.is_live(server), is_unready or self.is_suspected(server)
+
+        return sorted(dict.fromkeys(servers), key=rank)
 
     def is_draining(self, server: str) -> bool:
         return self._roster.stage_of(server) == "draining"

@@ -14,9 +14,9 @@ import contextlib
 import logging
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import NamedTuple, NoReturn
 
-from splitledger.concurrency import both, now_s
+from splitledger.concurrency import both, now_s, race
 from splitledger.config.job import studies_in
 from splitledger.config.timing import ANSWER_S, KEEPALIVE_S, LONGEST_ASK_S
 from splitledger.protocol.entries import Save
@@ -149,7 +149,7 @@ class Passes:
         said = ActivationGradient(served.version, blob.digest)
         _, shard = await both(
             granted.channel.send(said, activation_gradient),
-            self._replicas.keep_gradient(blob, gradient),
+            self._keep_while_in_touch(blob, gradient),
         )
         return _Kept(served.version, served.steps, blob, trunk_pass.gradient_norm, shard)
 
@@ -235,6 +235,16 @@ class Passes:
         self._require_in_touch()
         if not await self._log.until(has_read_enough, ANSWER_S):
             raise DeclinedError("not-ready")
+
+    async def _keep_while_in_touch(self, blob: Blob, gradient: bytes) -> tuple[str, ...]:
+        """A server that is cut off would otherwise offer a replica to every other in turn."""
+
+        async def watch() -> NoReturn:
+            while True:
+                await asyncio.sleep(KEEPALIVE_S)
+                self._require_in_touch()
+
+        return await race(self._replicas.keep_gradient(blob, gradient), watch())
 
     def _require_in_touch(self) -> None:
         """Or the hospital had better turn to another server."""

@@ -111,7 +111,7 @@ class Replicas:
         try:
             while not machines.are_enough(holders, REPLICAS, ring):
                 on_time = [server for server in writes.values() if server not in overdue]
-                if server := self._next_to_try(ring, tried, holders + on_time):
+                if server := self._next_to_try(ring, tried, holders + on_time, overdue):
                     tried.append(server)
                     writes[asyncio.create_task(self._store_on(server, blob, data))] = server
                     continue
@@ -119,7 +119,7 @@ class Replicas:
                 if not writes or (is_safe and not on_time):
                     break
                 # A server that is known to be slow is not waited for in full again and again.
-                is_brief = is_safe and all(map(peers.is_suspected, on_time))
+                is_brief = is_safe and all(self._seems_slow(each, holders) for each in on_time)
                 wait_s = patience_s(len(data)) / (10 if is_brief else 1)
                 done, _ = await asyncio.wait(writes, timeout=wait_s, return_when=FIRST_COMPLETED)
                 holders += [server for write, server in writes.items() if _succeeded(write)]
@@ -135,20 +135,36 @@ class Replicas:
             raise DeclinedError("not-durable")
         return tuple(sorted(holders, key=ring.index))
 
-    def _next_to_try(self, ring: list[str], tried: list[str], expected: list[str]) -> str | None:
-        """The best server that would add to the `expected` holders, on a new machine if it can."""
+    def _next_to_try(
+        self, ring: list[str], tried: list[str], expected: list[str], overdue: set[str]
+    ) -> str | None:
+        """The best server that would add to the `expected` holders, on a new machine if it can.
+
+        The servers of a machine are often slow together, so they are not waited for one by one.
+        """
         peers, machines = self._peers, self._peers.machines
-        taken = set(map(machines.of, expected))
+        taken, late = set(map(machines.of, expected)), set(map(machines.of, overdue))
 
         def is_worth_it(server: str) -> bool:
-            if peers.is_live(server):
-                return machines.would_add(server, expected, REPLICAS)
-            # What is known of who is live may be out of date, so two are tried in any case.
-            return machines.would_add(server, tried, FEWEST_REPLICAS)
+            if not peers.is_live(server):  # which may be out of date, so two are tried in any case
+                return machines.would_add(server, tried, FEWEST_REPLICAS)
+            copies = FEWEST_REPLICAS if machines.of(server) in late else REPLICAS
+            return len(expected) < REPLICAS or machines.would_add(server, expected, copies)
+
+        def rank(server: str) -> tuple[bool, ...]:
+            return not peers.is_live(server), *(
+                machines.of(server) in some for some in (late, taken)
+            )
 
         untried = peers.best_first(server for server in ring if server not in tried)
-        untried.sort(key=lambda server: (not peers.is_live(server), machines.of(server) in taken))
-        return next(filter(is_worth_it, untried), None)
+        return min(filter(is_worth_it, untried), key=rank, default=None)
+
+    def _seems_slow(self, server: str, holders: list[str]) -> bool:
+        """It is suspected, or another on its machine is and none there has yet stored this blob."""
+        peers, machine = self._peers, self._peers.machines.of(server)
+        beside = [each for each in peers.ring(0) if peers.machines.of(each) == machine]
+        is_proven = any(each in holders for each in beside)
+        return any(map(peers.is_suspected, [server] if is_proven else [server, *beside]))
 
     async def _fetch_from(self, server: str, blob: Blob) -> bytes | None:
         if server == self._peers.name:
