@@ -51,7 +51,7 @@ class Poisoned(Simulation):
 
     def weigh(self, site: Site, gradient: bytes) -> float:
         norm = float(np.linalg.norm(split(gradient)[1]))
-        bound = norm_bound(sorted(self.usual.values()))
+        bound = norm_bound(sorted(self.usual.values()), len(self.sites) - len(self.usual))
         self.usual[id(site)] = usual_norm(self.usual.get(id(site)), min(norm, bound))
         by_rule = {"none": 1, "fixed": min(1, 100 / norm), "median": norm_weight(norm, bound)}
         if site is not self.hostile:

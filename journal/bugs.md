@@ -689,3 +689,21 @@ before it had noted that marker as durable. It then waited for that for good. It
 - **Cause.** A hospital spoke of refusals only after eight in a row, which can take eight leases. It said nothing while
   it waited for the trunk's part of the final snapshot.
 - **Fix.** It says both after 3 s.
+
+## Five steps of one hospital put NaN into the trunk
+
+- **Symptom.** A round whose steps had next to no weight divided 0 by 0 for BatchNorm's statistics. Honest hospitals
+  stopped and blamed their studies, and `verify` passed.
+- **Fix.** [A round whose result is not finite is skipped](finite.md), and `verify` reads every stored state.
+
+## Replay trusted the numbers by which a step is weighed
+
+- **Symptom.** Servers that logged a gradient norm of 10⁹ kept one hospital out of the trunk, and `replay` passed. Going
+  through every field of every entry showed one more such number: the count of steps from which staleness follows.
+- **Fix.** Both are claims, which replay holds to what it computes. On separate machines the hospital's replay checks the
+  norm, which a server now sends with a recomputed pass, and the operator's replay checks the count.
+
+## One hospital starved the others through the scheduler
+
+- **Symptom.** It set the median duration of steps, and then held every credit.
+- **Fix.** [One voice and a cap for each site](scheduler.md#a-site-that-hoards-credits).

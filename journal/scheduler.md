@@ -77,6 +77,29 @@ The simulator found each of these, in seeds that stall one node and time everybo
 After these, 8,000 such seeds passed. The longest gap at a healthy site was 4.4 s when a server was struck, and
 1.4 s when a hospital was.
 
+## A site that hoards credits
+
+A review cut three honest sites from 80 steps a second to as few as 3. The usual time of a step was the median of the
+last 63, whoever ran them. A site joined again and again, ran 72 steps at once, and ended half of them late. The median
+was then its own, and its other steps held every credit without being overdue.
+
+Each site now has one voice, which is the median of its last five steps, and runs at most `in_flight` steps (f00da5d).
+Then we tried a simpler attack, which hangs up after 0.95 s. It still worked where credits are few, because no step was
+overdue within 1 s. So that floor is deleted (0861ec8). These are the steps that three honest sites saved in 15 simulated
+seconds, on three servers (`pytest -s tests/boundary/test_hoarding.py`). Without the attacker they save about 1,010 with 2
+credits a server, and about 1,170 with 8.
+
+| attack | credits a server | 0090297 | one voice and a cap | **and no floor** |
+|---|---|---|---|---|
+| sets the median | 8 | 82 | 1,142 | 1,135 |
+| | 2 | 665 | 917 | 957 |
+| hangs up after 0.95 s | 8 | 1,159 | 1,132 | 1,132 |
+| | 2 | 319 | 443 | 850 |
+
+We feared that without the floor a busy machine would make honest steps overdue, and so staler. With eight sites, three
+servers and `examples/networks/small.py` on six shared cores, the median staleness was 13 steps either way. Two runs made
+67 and 66 steps a second with the floor, and two made 63 and 68 without it. The main job was not measured.
+
 ## What is tested
 
 `tests/simulation/test_scheduling.py` runs each figure with the scheduler, and with every request granted at

@@ -168,3 +168,13 @@ def test_a_site_with_enormous_gradients_can_neither_use_them_nor_move_the_bound(
     assert weight(A, 0, 0.5) == 1
     assert [weight(B, number, 40) for number in range(1, 12)] == pytest.approx([0.01] * 11)
     assert weight(A, 1, 3.9) == 1
+
+
+@pytest.mark.parametrize("is_alone", [False, True])
+def test_a_site_that_begins_first_raises_the_bound_only_if_it_is_alone(is_alone: bool) -> None:
+    state = State.initial(Job(studies=(3200, 3200)), "run")
+    land(state, Begin("job", "numerics"), Join(A, 1, DIGEST, ()), *[Retire(B)] * is_alone)
+    for number in range(16):
+        entry = prepare(step(number), private_version=number)
+        [saved] = land(state, sealed(msgspec.structs.replace(entry, gradient_norm=1e4)))
+    assert saved.weight == pytest.approx(1 if is_alone else 1e-4)

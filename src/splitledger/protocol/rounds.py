@@ -37,14 +37,18 @@ def by_partial_aggregator(steps: list[Saved]) -> list[list[Saved]]:
     return list(shares.values())
 
 
-def norm_bound(usual_norms: list[float]) -> float:
+def norm_bound(usual_norms: list[float], silent: int) -> float:
     """Each site has one say however many steps it saves, so only half of them could move this.
 
-    The norms must be in order.
+    The norms must be in order. The `silent` sites, which have saved no step yet, vote against any
+    bound above the first. Or a site that came early could raise it until its steps wreck the trunk.
     """
     if not usual_norms:
         return _FIRST_NORM_BOUND
-    return max(_LEAST_NORM_BOUND, _NORM_LEEWAY * usual_norms[(len(usual_norms) - 1) // 2])
+    of_the_heard = _NORM_LEEWAY * usual_norms[(len(usual_norms) - 1) // 2]
+    place = (len(usual_norms) - 1 - silent) // 2
+    of_all = _NORM_LEEWAY * usual_norms[place] if place >= 0 else 0.0
+    return max(_LEAST_NORM_BOUND, min(of_the_heard, _FIRST_NORM_BOUND), of_all)
 
 
 def norm_weight(norm: float, bound: float) -> float:

@@ -234,7 +234,8 @@ class State(msgspec.Struct):
 
     def _weigh(self, save: Save, account: Account) -> float:
         """The step's weight in the trunk, by `rounds.py`. It also moves its site's usual norm."""
-        bound = norm_bound(self.usual_norms)
+        silent = (name for name, of in self.accounts.items() if of.usual_norm is None)
+        bound = norm_bound(self.usual_norms, sum(name not in self.retired for name in silent))
         if account.usual_norm is not None:
             del self.usual_norms[bisect.bisect_left(self.usual_norms, account.usual_norm)]
         account.usual_norm = usual_norm(account.usual_norm, min(save.gradient_norm, bound))
