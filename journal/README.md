@@ -34,9 +34,11 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [One scheduler](scheduler.md) | credits from one place, taken before any weights are read | sixteen rules that each saw a part |
 | [One coordinator](coordinator.md) | a coordinator named in the log | duties that each server derives |
 | [Transport](transport.md) | OpenSSL on our own buffers, and two loops in C | Python's `ssl`; gRPC |
+| [Waits that never ended](endless-waits.md) | no lease where nothing is saved; a timed trial pass names the lease | smaller batches for scoring; advice from the link alone |
 | [Public TLS](public-tls.md) | one C module on the system's OpenSSL | Intel's AES as a provider; private bindings; `ssl`; pyOpenSSL's public calls |
 | [Workers](workers.md) | a large server forks a process for each pass that it computes at once | threads alone |
 | [Long links](long-links.md) | keep to the connection that is up to speed, and ask ahead | overlapping uploads; larger buffers |
+| [Shortages](shortages.md) | a spoilt thread or a lost fork is replaced | starting the whole node again |
 | [Memory](memory.md) | a heap of their own for large blocks | keeping all freed memory, none, or an allowance |
 | [Resuming](resuming.md), since deleted | the ledger comes back while servers import PyTorch | one after the other |
 | [Holding](holding.md) | hold the autograd graph | computing it again |
@@ -70,6 +72,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Label protection](label-protection.md) | randomised response, fitted by likelihood | noise on the gradient; secret heads; a second head |
 | [Leakage](leakage.md) | attack what servers really received; noise on scans | noise on activations |
 | [Hostile peers](hostile-peers.md) | weigh a gradient by its size; a share for each site | clipping at a fixed size |
+| [A finite trunk](finite.md) | skip a round whose result is not finite | refusing it; mending one division |
 | [Signatures](signatures.md) | a hospital signs, and the log's rule checks | a check at the hospital alone; trusting the first `Join` |
 | [Revocation](revocation.md) | a signed list | an entry in the log |
 

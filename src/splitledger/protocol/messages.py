@@ -149,6 +149,8 @@ class News(Tagged, frozen=True):
     more: bool
     ready: list[str]  # the servers that take steps
     addresses: dict[str, Address] = {}  # of the servers that were added to the run
+    version: Number = 0  # of the trunk, the newest
+    together: list[list[str]] = []  # the servers of each machine that has several
 
 
 class AskSnapshots(Tagged, frozen=True):

@@ -42,6 +42,8 @@ class Feeds:
             more=lengths[hospital] > follow.heard + len(items),
             ready=self._peers.line,
             addresses=archive.state.roster.addresses,
+            version=archive.state.version,
+            together=archive.state.roster.machines.shared(),
         )
 
     async def snapshots(self, hospital: str) -> Snapshots:
