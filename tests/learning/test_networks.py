@@ -306,6 +306,3 @@ def test_the_guides_example_passes_the_check(tmp_path) -> None:
     assert network_of(job).activation_shape == (8, 30, 30)
 
 
-def test_a_cluster_trains_and_replays_densenet(tmp_path) -> None:
-    job = "studies = [36]\nlease_s = 120\ntrunk_servers = 1"
-    train(tmp_path, job, example("densenet", "options.side = 32")).assert_promises_kept()

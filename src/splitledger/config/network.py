@@ -15,11 +15,14 @@ class NetworkChoice(Section, frozen=True, kw_only=True):
     build: Annotated[str, Meta(pattern=r"^\w+(\.\w+)*:\w+$")] = STAND_IN  # package.module:function
     path: str | None = None  # a folder to import it from, if it is not installed
     options: dict[str, Any] = {}  # passed to the function by keyword
+    cut_after: tuple[str, str] | None = None  # a whole model's last layers of bottom and trunk
+    weights: str | None = None  # a file beside the code, from which a whole model starts
     # Each file beside the code that it reads, with its digest. `run` and `provision` fill this in.
     files: dict[str, str] = {}
     cut: CutFormat = "float32"  # how activations and their gradient travel
 
     def __post_init__(self) -> None:
-        for name in self.files:
-            if name.startswith("/") or ".." in name.split("/"):
-                raise ValueError(f"`files` has {name}. Give a path within the code's folder.")
+        for key, names in {"files": [*self.files], "weights": [self.weights or ""]}.items():
+            for name in names:
+                if name.startswith("/") or ".." in name.split("/"):
+                    raise ValueError(f"`{key}` has {name}. Give a path within the code's folder.")

@@ -11,7 +11,7 @@ from splitledger.config.job import Job
 from splitledger.learning import draws, hyperparameters, optimisers, privacy
 from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.network.definition import Loss
-from splitledger.learning.network.parts import Part
+from splitledger.learning.network.parts import Part, PartPass
 from splitledger.learning.optimisers import Rule
 from splitledger.learning.studies import Batch, Floats, Indices, Studies
 from splitledger.learning.tensors import Tensors, decode, encode, from_wire, require_finite, to_wire
@@ -112,13 +112,14 @@ class BottomAndHead:
             part.blend_statistics(state, gradients, steps=1)
 
     def held_out_activations(self, state: bytes, batch: int) -> memoryview:
-        scans = privacy.noisy_scans(self._held_out(batch).scans, self._job.privacy, self._secret)
-        images = self._network.images(scans)
+        images = self._images(self._held_out(batch))
         return self._network.wire.pack(self._bottom.infer(decode(state), images))
 
     def held_out_results(self, state: bytes, batch: int, features: bytes) -> bytes:
-        network, labels = self._network, torch.tensor(self._held_out(batch).labels)
-        logits = network.head.infer(decode(state), from_wire(features, network.feature_shape))
+        network, weights, studies = self._network, decode(state), self._held_out(batch)
+        skips = self._bottom.skips(weights, self._images(studies)) if self._bottom.has_skips else ()
+        logits = network.head.infer(weights, from_wire(features, network.feature_shape), skips)
+        labels = torch.tensor(studies.labels)
         losses = network.loss(logits, labels).expand(len(labels))
         # In double precision, or the probabilities of sure findings would all be 1.
         predictions = self.task.predict(logits.double())
@@ -141,6 +142,10 @@ class BottomAndHead:
         guesses = self.task.predict(torch.zeros(len(labels), *self._network.logit_shape))
         return self.task.measure(guesses.numpy(), labels, self.findings)
 
+    def _images(self, held_out: Batch) -> torch.Tensor:
+        scans = privacy.noisy_scans(held_out.scans, self._job.privacy, self._secret)
+        return self._network.images(scans)
+
     def _held_out(self, batch: int) -> Batch:
         first, count = batch * self._job.batch_size, self._studies.held_out_count
         return self._studies.held_out(np.arange(first, min(first + self._job.batch_size, count)))
@@ -162,6 +167,7 @@ class _Pass:
         of_bottom = [weights[name] for name in bottom.initial]
         require_finite("a scan or a weight of the bottom is", [images, *of_bottom])
         self._bottom = bottom.train(weights, images, *key)
+        self._head: PartPass | None = None
         self._head_gradients: Tensors = {}
         self.activations = network.wire.pack(self._bottom.output)
         self.loss = math.nan
@@ -169,17 +175,17 @@ class _Pass:
     def turn(self, features: Buffer) -> bytes:
         network = self._network
         received = from_wire(features, network.feature_shape).requires_grad_()
-        head = network.head.train(self._weights, received, *self._key)
+        head = network.head.train(self._weights, received, *self._key, skips=self._bottom.skips)
         loss = self._loss(head.output, self._targets)
         gradients = head.gradients(loss, torch.ones(()), features=received)
         require_finite("the loss or its gradient is", [loss, *gradients.values()])
         self.loss = loss.item()
         feature_gradient = gradients.pop("features")
-        self._head_gradients = gradients
+        self._head, self._head_gradients = head, gradients
         return bytes(to_wire(feature_gradient))
 
     def finish(self, activation_gradient: Buffer) -> bytes:
         received = self._network.wire.unpack(activation_gradient)
-        gradients = self._bottom.gradients(self._bottom.output, received)
+        gradients = self._bottom.gradients(self._bottom.output, received, self._head)
         require_finite("the bottom's gradient is", gradients.values())
         return encode(gradients | self._head_gradients)

@@ -69,11 +69,12 @@ def first_non_finite(tensors: Tensors) -> str | None:
     return next((n for n, each in tensors.items() if not np.isfinite(each.numpy()).all()), None)
 
 
-def pull_back(output: Tensor, gradient: Tensor, inputs: Tensors) -> Tensors:
-    """The gradients of `inputs`, given that of `output`. Frees what autograd kept."""
+def pull_back(outputs: list[tuple[Tensor, Tensor]], inputs: Tensors) -> Tensors:
+    """The gradients of `inputs`, given each output with its own. Frees what autograd kept."""
     if not inputs:
         return {}
-    seeded = _Seed.apply(output, gradient)  # type: ignore[no-untyped-call]
+    seeded = [_Seed.apply(*pair) for pair in outputs]  # type: ignore[no-untyped-call]
+    seeded = [each for each in seeded if each.requires_grad] or seeded  # a layer may be frozen
     gradients = torch.autograd.grad(seeded, list(inputs.values()), materialize_grads=True)
     return dict(zip(inputs, gradients, strict=True))
 

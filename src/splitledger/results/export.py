@@ -7,6 +7,7 @@ compared with the model before it is handed out.
 """
 
 import contextlib
+import dataclasses
 import io
 import json
 import logging
@@ -42,21 +43,24 @@ def export_warning(job: Job) -> str | None:
         return None
     network = network_of(job)
     try:
-        _program(_untrained(network, b"made up"), network, {})
+        _program(joined(_untrained(network, b"made up")), network, {})
     except UnexportableError as error:
         return f"{error} It can be trained and used with `predict` all the same, and {WAY_OUT}"
     return None
 
 
 def as_program(model: TrainedModel, trunk_part: bytes) -> bytes:
-    return _program(_trained(model, trunk_part), model.network, _about(model))
+    return _program(joined(_trained(model, trunk_part)), model.network, _about(model))
 
 
 def as_weights(model: TrainedModel, trunk_part: bytes) -> bytes:
-    choice, whole = model.job.network, _trained(model, trunk_part)
+    """Of a model that was given whole, they are its `state_dict`."""
+    choice, trained = model.job.network, _trained(model, trunk_part)
+    whole = joined(trained)
+    held = tensors_of(whole) if trained.model is None else trained.model.state_dict()
     recipe = {"build": choice.build, "options": choice.options, "seed": model.job.seed}
     about = msgspec.json.encode(_about(model) | recipe).decode()
-    tensors = {name: each.detach().contiguous().clone() for name, each in tensors_of(whole).items()}
+    tensors = {name: each.detach().contiguous().clone() for name, each in held.items()}
     fix = "Keep whatever the bottom draws at random in a tensor of one of its modules."
     with blamed(choice, "its tensors alone do not give the trained model", fix):
         build = cast(Callable[..., SplitNetwork], load_function(choice))
@@ -65,18 +69,22 @@ def as_weights(model: TrainedModel, trunk_part: bytes) -> bytes:
     return safetensors.torch.save(tensors, {"about.json": about})
 
 
-def _untrained(network: BuiltNetwork, secret: bytes) -> nn.Module:
+def _untrained(network: BuiltNetwork, secret: bytes) -> SplitNetwork:
     common = build_network(network.choice, network.setting)
     own = build_network(network.choice, Setting(network.setting.findings, (network.seed, secret)))
-    return joined(own.bottom, common)
+    if common.model is None:
+        return dataclasses.replace(common, bottom=own.bottom)
+    fill(common.parts["bottom"], tensors_of(own.parts["bottom"]))  # which are the model's own
+    return common
 
 
-def _trained(model: TrainedModel, trunk_part: bytes) -> nn.Module:
-    whole = _untrained(model.network, model.secret)
+def _trained(model: TrainedModel, trunk_part: bytes) -> SplitNetwork:
+    network = _untrained(model.network, model.secret)
     # The trunk as it is served, with its lead: that is what the hospital was scored through.
     weights = decode(model.own_part) | decode(Trunk(model.job).served(trunk_part))
-    fill(whole, {name: weights[name] for part in model.network.parts for name in part.initial})
-    return whole
+    names = (name for part in model.network.parts for name in part.initial)
+    fill(nn.ModuleDict(network.parts), {name: weights[name] for name in names})
+    return network
 
 
 def _program(whole: nn.Module, network: BuiltNetwork, about: dict[str, Any]) -> bytes:

@@ -59,7 +59,8 @@ async def predict(
 async def _score(model: TrainedModel, scans: Floats) -> list[list[float]]:
     network, weights = model.network, decode(model.own_part)
     noisy = privacy.noisy_scans(scans, model.job.privacy, model.secret)
-    activations = network.wire.pack(model.bottom.infer(weights, network.images(noisy)))
+    given = network.images(noisy)
+    activations = network.wire.pack(model.bottom.infer(weights, given))
     try:
         answer = await model.trunk.features(model.chosen, activations)
         features = from_wire(answer, network.feature_shape)
@@ -68,4 +69,5 @@ async def _score(model: TrainedModel, scans: Floats) -> list[list[float]]:
             "The trunk's answer is not finite. Check the scans' scale. If it is as in training, "
             "this snapshot's trunk is at fault: choose another snapshot."
         ) from None
-    return network.task.predict(network.head.infer(weights, features)).tolist()
+    logits = network.head.infer(weights, features, model.bottom.skips(weights, given))
+    return network.task.predict(logits).tolist()

@@ -32,6 +32,7 @@ from splitledger.learning.draws import Key
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.network.definition import Loss
+from splitledger.learning.network.parts import Skips
 from splitledger.learning.studies import Batch, Indices
 from splitledger.learning.tasks.findings import auroc
 from splitledger.learning.tensors import Tensors, decode, from_wire
@@ -95,9 +96,10 @@ def _windows(victim: Victim) -> Iterator[tuple[Seen, Seen]]:
     def see(step: Overheard) -> tuple[Seen, Seen]:
         truth = torch.tensor(bare.read(step.batch).labels)
         features = from_wire(step.features, network.feature_shape)
-        public = _Head(network, victim.loss, network.head.initial, features)
+        given = features, victim.skips(step)  # more than an attacker has, if there are skips
+        public = _Head(network, victim.loss, network.head.initial, *given)
         own = _Head(
-            network, victim.loss, decode(step.state), features, *victim.chance_key(step.batch)
+            network, victim.loss, decode(step.state), *given, *victim.chance_key(step.batch)
         )
 
         def seen(truth: Tensor, sent: bytes) -> Seen:
@@ -121,10 +123,16 @@ class _Head:
     """A study's gradient is a sum of one direction a finding, each scaled by that one's error."""
 
     def __init__(
-        self, network: BuiltNetwork, loss: Loss, weights: Tensors, features: Tensor, *key: Key
+        self,
+        network: BuiltNetwork,
+        loss: Loss,
+        weights: Tensors,
+        features: Tensor,
+        skips: Skips,
+        *key: Key,
     ) -> None:
         features = features.detach().requires_grad_()
-        logits = network.head.train(weights, features, *key).output
+        logits = network.head.train(weights, features, *key, skips=skips).output
         slope = functools.partial(torch.autograd.grad, retain_graph=True)
         directions = [slope(logit.sum(), features)[0].flatten(1) for logit in logits.T]
         self._inverse = torch.linalg.pinv(torch.stack(directions, 2).double())

@@ -24,6 +24,7 @@ from splitledger.config.job import Privacy
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import build_network, network_of
 from splitledger.learning.network.definition import Setting
+from splitledger.learning.network.recording import tensors_in
 from splitledger.learning.tensors import decode
 
 Network = Callable[[Tensor], Tensor]
@@ -61,11 +62,11 @@ def attack_scans(victim: Victim) -> ScanLeak:
 
     weights, key = decode(steps[0].state), victim.chance_key(steps[0].batch)
     target = overheard[0]
-    own = build_network(job.network, Setting(network.findings, (job.seed, b"attacker"))).bottom
+    attackers = build_network(job.network, Setting(network.findings, (job.seed, b"attacker")))
     with torch.random.fork_rng():
         torch.manual_seed(job.seed)
         inverted = _invert(lambda x: network.bottom.train(weights, x, *key).output, target, public)
-        imitation = _imitate(own, _scaled(torch.cat(overheard)), public)
+        imitation = _imitate(attackers.parts["bottom"], _scaled(torch.cat(overheard)), public)
         decoded = _train_decoder(imitation, public)(_scaled(target)).detach()
     artefacts = (_power(decoded) - _power(public.scans)).clamp(min=0)
     made = {
@@ -118,7 +119,7 @@ def _imitate(bottom: nn.Module, overheard: Tensor, public: _Public) -> Network:
     mean, covariance = _moments(overheard)
 
     def imitation(scans: Tensor) -> Tensor:
-        return _scaled(bottom(scans))
+        return _scaled(tensors_in(bottom(scans))[0])
 
     def miss() -> Tensor:
         own_mean, own_covariance = _moments(imitation(public.draw(16)[1]))

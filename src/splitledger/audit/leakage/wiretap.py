@@ -28,8 +28,10 @@ from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.credentials import Credentials
 from splitledger.learning import draws
 from splitledger.learning.hospital import BottomAndHead
+from splitledger.learning.network.parts import Skips
 from splitledger.learning.network.user_code import code_digest
 from splitledger.learning.studies import Studies
+from splitledger.learning.tensors import decode
 from splitledger.learning.terms import own_terms
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.entries import Closed, Saved
@@ -61,6 +63,13 @@ class Victim(BottomAndHead):
             self.overheard[batch] = Overheard(batch, state, features, gradient)
 
         return _Tapped(super().begin(state, batch), note)
+
+    def skips(self, step: Overheard) -> Skips:
+        """What the head took from the bottom, which no trunk server sees."""
+        if not self._bottom.has_skips:
+            return ()
+        images, key = self._network.images(self.read(step.batch).scans), self.chance_key(step.batch)
+        return self._bottom.train(decode(step.state), images, *key).skips
 
     def steps(self) -> list[Overheard]:
         return sorted(self.overheard.values())

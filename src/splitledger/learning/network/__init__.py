@@ -4,6 +4,10 @@ definition.py    what that function is given and returns: the public API
 user_code.py     finds the function, and digests its code
 own_files.py     finds the files beside that code that it reads
 building.py      calls it, and measures the network that it returns
+recording.py     writes down what a whole model's `forward` does
+cutting.py       cuts that in three, after two layers
+agreement.py     shows that the three compute what the whole model does
+pretrained.py    starts a whole model from a file of weights
 parts.py         makes each of its three modules a pure function of named weights
 torch_draws.py   makes dropout and initial weights a pure function of a key
 check.py         tries a user's network for what would spoil a run

@@ -7,6 +7,7 @@ asks for a common start. A trunk that knows a bottom can solve the activations f
 """
 
 import contextlib
+import dataclasses
 import functools
 import math
 import re
@@ -21,11 +22,13 @@ from splitledger.config.job import Job
 from splitledger.config.network import NetworkChoice
 from splitledger.errors import BadInputError, is_passing
 from splitledger.learning import draws
+from splitledger.learning.network.cutting import CutError, cut
 from splitledger.learning.network.definition import Setting, SplitNetwork
 from splitledger.learning.network.own_files import watched, with_files
-from splitledger.learning.network.parts import Part
+from splitledger.learning.network.parts import Part, Skips
+from splitledger.learning.network.pretrained import load_weights
 from splitledger.learning.network.torch_draws import KeyedDraws
-from splitledger.learning.network.user_code import file_digest, load_function
+from splitledger.learning.network.user_code import file_digest, folder_of, load_function
 from splitledger.learning.products import reroute_products
 from splitledger.learning.shortcuts import guard_shortcuts
 from splitledger.learning.studies import Floats
@@ -40,6 +43,24 @@ _WEIGHT_COPIES = 4  # a pass's version and its gradient, as tensors and as bytes
 
 
 def build_network(choice: NetworkChoice, setting: Setting) -> SplitNetwork:
+    """The result has a bottom, a trunk and a head, however the function gave them."""
+    network = as_defined(choice, setting)
+    if network.model is None:
+        if choice.cut_after or choice.weights:
+            problem = "`cut_after` and `weights` are for a whole model, but it gives three modules."
+            raise fault(choice, f"{problem} Remove the keys, or return `SplitNetwork(model=...)`.")
+        return network
+    if choice.cut_after is None:
+        raise CutError("it is missing", "Name the bottom's last layer and the trunk's there.")
+    with blamed(choice, "the model cannot take `input_shape`", "Make the two agree."):
+        bottom, trunk, head = cut(network.model, tuple(network.input_shape), choice.cut_after)
+    if choice.weights:
+        load_weights(network.model, [bottom, trunk], folder_of(choice) / choice.weights)
+    return dataclasses.replace(network, bottom=bottom, trunk=trunk, head=head)
+
+
+def as_defined(choice: NetworkChoice, setting: Setting) -> SplitNetwork:
+    """What the function returns."""
     reroute_products()
     guard_shortcuts()
     fix = "Fix the function, or `network.options`."
@@ -50,21 +71,9 @@ def build_network(choice: NetworkChoice, setting: Setting) -> SplitNetwork:
         with KeyedDraws("initial weights", *setting.key):
             network = function(setting, **choice.options)
     if not isinstance(network, SplitNetwork):
-        raise fault(choice, f"it returns a {type(network).__name__}. Return a `SplitNetwork`.")
-    owners: dict[int, str] = {}
-    for name in ("bottom", "trunk", "head"):
-        module = getattr(network, name)
-        if not isinstance(module, nn.Module):
-            raise fault(choice, f"the {name} is a {type(module).__name__}. Make it an `nn.Module`.")
-        if any((p.dtype, p.device.type) != (torch.float32, "cpu") for p in module.parameters()):
-            raise fault(choice, f"the {name} has other weights than float32 ones. Convert them.")
-        for weight in module.parameters():
-            if nn.parameter.is_lazy(weight):
-                raise fault(choice, f"the {name} has a lazy layer. Give every layer its sizes.")
-            if (owner := owners.setdefault(id(weight), name)) != name:
-                raise fault(
-                    choice, f"the {owner} and the {name} share a weight. Give each its own."
-                )
+        wanted = "`SplitNetwork(model=..., input_shape=...)`"
+        raise fault(choice, f"it returns a {type(network).__name__}. Return {wanted}.")
+    _check_modules(choice, network)
     if unknown := set(network.optimisers) - {"bottom", "trunk", "head"}:
         raise fault(choice, f"`optimisers` names {min(unknown)!r}. Use bottom, trunk or head.")
     if not isinstance(network.task, Task):
@@ -76,6 +85,25 @@ def build_network(choice: NetworkChoice, setting: Setting) -> SplitNetwork:
     return network
 
 
+def _check_modules(choice: NetworkChoice, network: SplitNetwork) -> None:
+    modules = network.parts | ({} if network.model is None else {"model": network.model})
+    if [*modules] not in (["model"], ["bottom", "trunk", "head"]):
+        raise fault(choice, "give `SplitNetwork` either `model`, or `bottom`, `trunk` and `head`.")
+    owners: dict[int, str] = {}
+    for name, module in modules.items():
+        if not isinstance(module, nn.Module):
+            raise fault(choice, f"the {name} is a {type(module).__name__}. Make it an `nn.Module`.")
+        if any((p.dtype, p.device.type) != (torch.float32, "cpu") for p in module.parameters()):
+            raise fault(choice, f"the {name} has other weights than float32 ones. Convert them.")
+        for weight in module.parameters():
+            if nn.parameter.is_lazy(weight):
+                raise fault(choice, f"the {name} has a lazy layer. Give every layer its sizes.")
+            if (owner := owners.setdefault(id(weight), name)) != name:
+                raise fault(
+                    choice, f"the {owner} and the {name} share a weight. Give each its own."
+                )
+
+
 class BuiltNetwork:
     """All that is the same at every party. `bottom` is a hospital's only in a common start."""
 
@@ -85,9 +113,9 @@ class BuiltNetwork:
         self.input_shape = tuple(network.input_shape)
         self.task, self.optimisers = network.task, network.optimisers
         self.loss = network.loss or network.task.loss
-        self.bottom = Part("bottom", network.bottom)
-        self.trunk = Part("trunk", network.trunk)
-        self.head = Part("head", network.head)
+        self.bottom = Part("bottom", network.parts["bottom"])
+        self.trunk = Part("trunk", network.parts["trunk"])
+        self.head = Part("head", network.parts["head"])
         self.parts = (self.bottom, self.trunk, self.head)
 
         activations, _ = self._try(self.bottom, self.made_up_scans(_TRIAL_STUDIES), "`input_shape`")
@@ -120,7 +148,7 @@ class BuiltNetwork:
 
     def secret_bottom(self, secret: bytes) -> Part:
         network = build_network(self.choice, Setting(self.setting.findings, (self.seed, secret)))
-        bottom = Part("bottom", network.bottom)
+        bottom = Part("bottom", network.parts["bottom"])
         bottom.is_random = self.bottom.is_random
         bottom.takes_channels_last = self.bottom.takes_channels_last
         return bottom
@@ -139,12 +167,18 @@ class BuiltNetwork:
     def made_up_scans(self, studies: int) -> Tensor:
         return self.images(draws.uniform((studies, *self.input_shape), "made-up scans") - 0.5)
 
+    def made_up_skips(self, part: Part, studies: int) -> Skips:
+        """What the part takes from the bottom, beside its input."""
+        if part is not self.head or not self.bottom.has_skips:
+            return ()
+        return self.bottom.skips(self.bottom.initial, self.made_up_scans(studies))
+
     def _try(self, part: Part, inputs: Tensor, source: str) -> tuple[Tensor, list[int]]:
         """Returns the output, and the size of each block of memory that autograd kept for it."""
         try:
             tried = self._try_as_it_lies(part, inputs, source)
             with blamed(self.choice, f"the {part.name} cannot score", "Fix its `forward`."):
-                part.infer(part.initial, inputs.clone())
+                part.infer(part.initial, inputs.clone(), self.made_up_skips(part, len(inputs)))
             return tried
         except BadInputError as error:
             if is_passing(error):  # a shortage must not choose the layout, and so the bits
@@ -163,12 +197,13 @@ class BuiltNetwork:
         problem = f"the {part.name} cannot take {source}, which is {shape} for each study"
         fix = f"Make {source} and the {part.name}'s layers agree: see docs/networks.md."
         part.is_random, given = False, inputs.clone()
+        skips = self.made_up_skips(part, len(inputs))
         with (
             blamed(self.choice, problem, fix),
             torch.autograd.graph.saved_tensors_hooks(keep, lambda tensor: tensor),
             KeyedDraws() as chance,
         ):
-            output = part.train(part.initial, given).output
+            output = part.train(part.initial, given, skips=skips).output
         part.is_random, part.overwrites_input = chance.has_drawn, given._version > 0
         is_batch = isinstance(output, Tensor) and output.dim() > 1 and len(output) == len(inputs)
         if not is_batch or output.dtype != torch.float32:

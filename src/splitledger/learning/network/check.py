@@ -15,10 +15,12 @@ from torch import Tensor
 from splitledger.config.job import Job
 from splitledger.config.network import STAND_IN, NetworkChoice
 from splitledger.learning import draws, optimisers
+from splitledger.learning.network.agreement import check_agreement
 from splitledger.learning.network.building import (
     BuiltNetwork,
     as_received,
     blamed,
+    build_network,
     fault,
     network_of,
 )
@@ -56,6 +58,9 @@ def check_network(job: Job, findings: int | None = None, node: str = "") -> None
         _check_short_batch(network, part, inputs[torch.arange(fewest) % len(inputs)])
         inputs = _check_pure(network, part, inputs)
         _check_optimiser(network, part)
+    if job.network.cut_after:
+        with blamed(job.network, "the model fails on a batch", "Fix its `forward`."):
+            check_agreement(build_network(job.network, network.setting), (fewest, job.batch_size))
     _check_loss(network, inputs)
     if job.data.findings:
         _check_missing_labels(network, inputs)
@@ -88,18 +93,21 @@ def _check_initial_weights(network: BuiltNetwork) -> None:
 def _check_short_batch(network: BuiltNetwork, part: Part, inputs: Tensor) -> None:
     problem = f"the {part.name} cannot train on a batch of {len(inputs)}, as a site's last one is"
     with blamed(network.choice, problem, "Use GroupNorm there, or change `studies` by one."):
-        part.train(part.initial, inputs.detach().clone())
+        skips = network.made_up_skips(part, len(inputs))
+        part.train(part.initial, inputs.detach().clone(), skips=skips)
 
 
 def _check_pure(network: BuiltNetwork, part: Part, inputs: Tensor) -> Tensor:
     """Returns the part's output, as the next part would receive it."""
 
+    skips = network.made_up_skips(part, len(inputs))
+
     def results(scale: float) -> Tensors:
         given = (inputs.detach() * scale).requires_grad_(part.name != "bottom")
-        forward = part.train(part.initial, given, "check")
+        forward = part.train(part.initial, given, "check", skips=skips)
         wanted = {"inputs": given} if given.requires_grad else {}
-        gradients = forward.gradients(forward.output, forward.output.detach(), **wanted)
-        scored = part.infer(part.initial, inputs.detach() * scale)
+        gradients = forward.gradients(forward.output, forward.output.detach(), None, **wanted)
+        scored = part.infer(part.initial, inputs.detach() * scale, skips)
         return gradients | {"output": forward.output, "scored": scored}
 
     def surroundings() -> object:

@@ -39,16 +39,26 @@ def _findings() -> Task:
 
 @dataclass(frozen=True, kw_only=True)
 class SplitNetwork:
-    """Three plain modules, such that `head(trunk(bottom(scans)))` gives the task's logits."""
+    """A whole `model` that gives the task's logits, which is cut where the job's `cut_after` says.
 
-    bottom: nn.Module
-    trunk: nn.Module
-    head: nn.Module
+    Or else three modules, such that `head(trunk(bottom(scans)))` gives them.
+    """
+
+    model: nn.Module | None = None
+    bottom: nn.Module | None = None
+    trunk: nn.Module | None = None
+    head: nn.Module | None = None
     input_shape: tuple[int, int, int]  # of one scan: channels, height, width
     task: Task = field(default_factory=_findings)
     loss: Loss | None = None  # in place of the task's own
     # A part that is left out follows the job's `[training]` table.
     optimisers: Mapping[PartName, OptimiserFactory] = field(default_factory=dict)
+
+    @property
+    def parts(self) -> dict[str, nn.Module]:
+        """The three modules. A whole model has them once it has been cut."""
+        given = {"bottom": self.bottom, "trunk": self.trunk, "head": self.head}
+        return {name: module for name, module in given.items() if module is not None}
 
 
 @dataclass(frozen=True)

@@ -41,20 +41,26 @@ def restored(
     setting = Setting(len(about["findings"]), (about["seed"],))
     with KeyedDraws("initial weights", *setting.key):
         network = build(setting, **about["options"])
-    model = joined(network.bottom, network)
+    model = joined(network)
+    if network.model is not None:
+        network.model.load_state_dict(tensors)
+        return model
     if differing := tensors_of(model).keys() ^ tensors.keys():
         raise ValueError(f"Only one of them has {min(differing)}. Use {about['build']} as it was.")
     fill(model, tensors)
     return model
 
 
-def joined(bottom: nn.Module, rest: SplitNetwork) -> nn.Module:
+def joined(network: SplitNetwork) -> nn.Module:
+    """From scans to predictions. A model that was given whole is run as it was written."""
     from torch import nn
 
+    from splitledger.learning.network.cutting import Logits
     from splitledger.learning.tasks.task import Predicting
 
-    parts = OrderedDict(bottom=bottom, trunk=rest.trunk, head=rest.head, task=Predicting(rest.task))
-    return nn.Sequential(parts).eval().requires_grad_(False)
+    layers = network.parts if network.model is None else {"logits": Logits(network.model)}
+    in_order = OrderedDict(**layers, task=Predicting(network.task))
+    return nn.Sequential(in_order).eval().requires_grad_(False)
 
 
 def tensors_of(model: nn.Module) -> dict[str, Tensor]:
@@ -62,7 +68,7 @@ def tensors_of(model: nn.Module) -> dict[str, Tensor]:
     from torch import Tensor
 
     plain = {
-        f"{place}.{name}": value
+        f"{place}.{name}".lstrip("."): value
         for place, module in model.named_modules()
         for name, value in vars(module).items()
         if isinstance(value, Tensor)

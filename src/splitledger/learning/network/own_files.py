@@ -59,6 +59,7 @@ def files_read(choice: NetworkChoice) -> list[str]:
     found = _read[_key(choice)] | set(_beside(folder, named))
     if _NOT_THE_USERS.fullmatch(folder.name):  # its neighbours are other installed packages
         found = {name for name in found if name.startswith(f"{package_of(choice)}/")}
+    found |= {choice.weights} if choice.weights else set()
     return sorted(found - set(_beside(folder, set(map(str, code)))))
 
 

@@ -9,21 +9,27 @@ applied, so a refused step leaves no trace in them.
 
 A part is given its input channels last, because convolutions are then up to a third quicker. A part
 that cannot take that, as one with `x.view(len(x), -1)` cannot, is given plain tensors instead.
+
+A bottom that was cut from a whole model may also give *skips*: tensors for the head, which do not
+leave the hospital. The head's pass finds their gradients, and the bottom's pass is handed those.
 """
 
 import contextlib
 import copy
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import torch
 from torch import Tensor, nn
 from torch.nn.modules.batchnorm import _NormBase
 
 from splitledger.learning import draws
+from splitledger.learning.network.cutting import Piece
 from splitledger.learning.network.definition import PartName
 from splitledger.learning.network.torch_draws import KeyedDraws
 from splitledger.learning.tensors import Tensors, pull_back
+
+Skips = Sequence[Tensor]
 
 _USUAL_MOMENTUM = 0.1  # for a layer that asks for a plain average, which would never forget
 _PLACE = "_place_in_network"  # an attribute of each layer, such as "trunk.norm1"
@@ -40,6 +46,7 @@ class Part:
         buffers = dict(module.named_buffers(name))
         weights = parameters | {each: buffers[each] for each in self.momenta}
         self.initial = {each: weight.detach() for each, weight in weights.items()}
+        self.has_skips = isinstance(module, Piece) and module.has_skips
         self.is_random = True  # until a pass has shown otherwise
         self.overwrites_input = False  # as a first layer with `inplace=True` does
         self.takes_channels_last = True  # until a pass has shown otherwise
@@ -51,17 +58,27 @@ class Part:
         self._hollow = module
         self._threads = threading.local()
 
-    def train(self, weights: Tensors, inputs: Tensor, *key: draws.Key) -> "PartPass":
+    def train(
+        self, weights: Tensors, inputs: Tensor, *key: draws.Key, skips: Skips = ()
+    ) -> "PartPass":
         """Runs forward in training mode. Whatever it draws is a function of `key`."""
         trained = {each: weights[each].detach().requires_grad_() for each in self.trained}
         statistics = {each: weights[each].clone() for each in self.momenta}
+        taken = [skip.detach().requires_grad_(skip.requires_grad) for skip in skips]
         with self._chance(key):
-            output = self._call(weights | trained | statistics, inputs, training=True)
-        return PartPass(output, trained, statistics)
+            outputs = self._call(weights | trained | statistics, inputs, taken, training=True)
+        return PartPass(outputs, trained, statistics, taken)
 
-    def infer(self, weights: Tensors, inputs: Tensor) -> Tensor:
+    def infer(self, weights: Tensors, inputs: Tensor, skips: Skips = ()) -> Tensor:
         with torch.no_grad(), self._chance(()):
-            return self._call(weights, inputs, training=False)
+            return self._call(weights, inputs, skips, training=False)[0]
+
+    def skips(self, weights: Tensors, inputs: Tensor) -> Skips:
+        """Those that go with `infer`. Computing them again saves holding them meanwhile."""
+        if not self.has_skips:
+            return ()
+        with torch.no_grad(), self._chance(()):
+            return self._call(weights, inputs, (), training=False)[1:]
 
     def blend_statistics(self, state: Tensors, measured: Tensors, steps: float) -> None:
         """Moves the running statistics as `steps` batches that each measured the same would."""
@@ -76,28 +93,41 @@ class Part:
             modules[training].train(training)
         return modules[training]
 
-    def _call(self, weights: Tensors, inputs: Tensor, training: bool) -> Tensor:
+    def _call(self, weights: Tensors, inputs: Tensor, skips: Skips, training: bool) -> list[Tensor]:
+        """Returns the output, and after it any skips."""
         if not self.takes_channels_last:
             inputs = inputs.clone(memory_format=torch.contiguous_format)
         elif self.overwrites_input:
             inputs = inputs.clone()
+        layout = torch.preserve_format if self.takes_channels_last else torch.contiguous_format
+        given = (inputs, *(skip.clone(memory_format=layout) for skip in skips))  # to be written to
         lent = {each.partition(".")[2]: weights[each] for each in self.initial}
-        output: Tensor = torch.func.functional_call(self.own_module(training), lent, (inputs,))
-        return output
+        output = torch.func.functional_call(self.own_module(training), lent, given)
+        return list(output) if self.has_skips else [output]
 
     def _chance(self, key: tuple[draws.Key, ...]) -> contextlib.AbstractContextManager[object]:
         return KeyedDraws(self.name, *key) if self.is_random else contextlib.nullcontext()
 
 
 class PartPass:
-    def __init__(self, output: Tensor, trained: Tensors, statistics: Tensors) -> None:
-        self.output = output
+    def __init__(
+        self, outputs: list[Tensor], trained: Tensors, statistics: Tensors, taken: Skips
+    ) -> None:
+        self.output, *self.skips = outputs
+        self.skip_gradients: dict[int, Tensor] = {}  # of those that it took, by their places
+        self._taken = {str(place): skip for place, skip in enumerate(taken) if skip.requires_grad}
         self._trained = trained
         self._statistics = statistics
 
-    def gradients(self, of: Tensor, gradient: Tensor, **inputs: Tensor) -> Tensors:
+    def gradients(
+        self, of: Tensor, gradient: Tensor, head: "PartPass | None" = None, **inputs: Tensor
+    ) -> Tensors:
         """Those of the weights and `inputs`, given that `of` the output or of what follows it."""
-        return pull_back(of, gradient, self._trained | inputs) | self._statistics
+        of_skips = head.skip_gradients.items() if head else ()
+        seeds = [(of, gradient), *((self.skips[place], each) for place, each in of_skips)]
+        found = pull_back(seeds, self._trained | inputs | self._taken)
+        self.skip_gradients = {int(place): found.pop(place) for place in self._taken}
+        return found | self._statistics
 
 
 def follow_layers(tell: Callable[[str], None]) -> None:

@@ -24,12 +24,13 @@ from splitledger.errors import BadInputError
 
 
 def code_digest(choice: NetworkChoice) -> str:
-    """Names the function, its options, its package's Python and its `files`. Runs none of them."""
+    """Names the function, its options and cuts, its package's Python and its `files`. Runs none."""
     if choice.build == STAND_IN:
         return "stand-in"
     code = [(name, path.read_bytes()) for name, path in sources(choice)]
     files = [(name, file_digest(choice, name)) for name in sorted(choice.files)]
-    described = msgspec.msgpack.encode((choice.build, choice.options, code, *files), order="sorted")
+    chosen = choice.build, choice.options, choice.cut_after, choice.weights
+    described = msgspec.msgpack.encode((*chosen, code, *files), order="sorted")
     return blake3(described).hexdigest(16)
 
 

@@ -1,0 +1,304 @@
+"""Cuts a whole model in three, after the two layers that `network.cut_after` names.
+
+All that `forward` does until the first layer returns is the bottom, all from there until the second
+returns is the trunk, and the rest is the head. What the trunk needs from the bottom crosses the
+first cut, and what the head needs from the trunk the second. What the head needs from the bottom is
+a *skip*, and stays in the hospital. Whatever does not depend on the scans, such as a table of
+positions, is computed by the part that uses it, and so crosses nothing.
+
+The result is three ordinary modules, which hold the model's own layers under their own names.
+"""
+
+import difflib
+import math
+import operator
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+import torch
+from torch import Tensor, fx, nn
+
+from splitledger.errors import BadInputError
+from splitledger.learning.network.recording import (
+    BATCHES,
+    Recording,
+    Source,
+    UntraceableError,
+    ancestors,
+    mapped,
+    record,
+    tensors_in,
+)
+
+LISTING = "`splitledger cuts JOB.toml` lists the layers that it can be cut after."
+_PARTS = ("bottom", "trunk", "head")
+
+
+class CutError(BadInputError):
+    def __init__(self, problem: str, fix: str) -> None:
+        super().__init__(f"`network.cut_after`: {problem}. {fix} {LISTING}")
+        self.problem = problem
+
+
+class Crossing(NamedTuple):
+    """The tensors of one cut, as one payload: a lone one as it is, and several flat, end to end."""
+
+    shapes: tuple[tuple[int, ...], ...]  # of each, for one study
+    batch_dims: tuple[int, ...]
+
+    @property
+    def study_shape(self) -> tuple[int, ...]:
+        is_lone = len(self.shapes) == 1 and self.shapes[0]
+        return self.shapes[0] if is_lone else (sum(map(math.prod, self.shapes)),)
+
+    def pack(self, tensors: list[Tensor]) -> Tensor:
+        rows = [each.movedim(dim, 0) for each, dim in zip(tensors, self.batch_dims, strict=True)]
+        if self.shapes == (self.study_shape,):
+            return rows[0]
+        return torch.cat([each.reshape(each.shape[0], -1) for each in rows], 1)
+
+    def unpack(self, payload: Tensor) -> list[Tensor]:
+        """Each of several is copied, so that a layer can write to it without harm to another."""
+        rows = [payload]
+        if self.shapes != (self.study_shape,):
+            flat = payload.split([math.prod(shape) for shape in self.shapes], 1)  # type: ignore[no-untyped-call]
+            rows = [f.reshape(-1, *s).clone() for f, s in zip(flat, self.shapes, strict=True)]
+        placed = zip(rows, self.batch_dims, strict=True)
+        return [each.movedim(0, dim).contiguous() if dim else each for each, dim in placed]
+
+
+@dataclass(frozen=True)
+class Program:
+    """What one part computes in one mode. The scans and the model's output are in no `Crossing`."""
+
+    recording: Recording
+    inputs: list[fx.Node]  # those that it receives, and then the skips
+    nodes: list[fx.Node]
+    outputs: list[fx.Node]  # likewise
+    received: Crossing | None
+    sent: Crossing | None
+
+    def __deepcopy__(self, _: Any) -> "Program":
+        return self
+
+    @property
+    def uses(self) -> set[str]:
+        """The names of the model's layers and tensors."""
+        return {str(node.target) for node in self.nodes if node.op in ("call_module", "get_attr")}
+
+    def run(self, layers: nn.Module, given: Tensor, skips: Iterable[Tensor]) -> list[Tensor]:
+        inputs = self.received.unpack(given) if self.received else [given]
+        values: dict[fx.Node, Any] = dict(zip(self.inputs, [*inputs, *skips], strict=True))
+        values[self.recording.studies] = given.shape[0]
+        last_reader = {each: node for node in self.nodes for each in node.all_input_nodes}
+        for node in self.nodes:
+            values[node] = _computed(node, layers, values)
+            for each in node.all_input_nodes:
+                if last_reader[each] is node and each not in self.outputs:
+                    del values[each]
+        outputs = [values[node] for node in self.outputs]
+        count = len(self.sent.shapes) if self.sent else 0
+        return [self.sent.pack(outputs[:count]), *outputs[count:]] if self.sent else outputs
+
+
+class Piece(nn.Module):
+    """A bottom with skips returns them after its activations, and a head takes them likewise."""
+
+    def __init__(self, model: nn.Module, programs: dict[bool, Program]) -> None:
+        super().__init__()
+        self._programs = programs  # by whether it is training
+        sent, outputs = programs[True].sent, programs[True].outputs
+        self.has_skips = sent is not None and len(outputs) > len(sent.shapes)
+        for name in sorted(programs[True].uses | programs[False].uses):
+            _borrow(self, model, name)
+
+    def train(self, mode: bool = True) -> "Piece":
+        modes = self._programs[mode].recording.training
+        for name, module in self.named_modules():
+            module.training = modes.get(name, mode) if name else mode
+        return self
+
+    def forward(self, given: Tensor, *skips: Tensor) -> Tensor | tuple[Tensor, ...]:
+        outputs = self._programs[self.training].run(self, given, skips)
+        return tuple(outputs) if self.has_skips else outputs[0]
+
+
+class Logits(nn.Module):
+    """Of a model that returns several tensors, as MONAI's ViT does, the first is its logits."""
+
+    def __init__(self, model: nn.Module) -> None:
+        super().__init__()
+        self.model = model
+
+    def forward(self, scans: Tensor) -> Tensor:
+        return tensors_in(self.model(scans))[0]
+
+
+def cut(model: nn.Module, input_shape: tuple[int, ...], after: tuple[str, str]) -> list[Piece]:
+    layers = [_own_name(model, name) for name in after]
+    opened = {name[:at] for name in layers for at, letter in enumerate(name) if letter == "."}
+    try:
+        recordings = [record(model, input_shape, opened, training) for training in (True, False)]
+    except UntraceableError as error:
+        raise untraceable(model, error) from None
+    return [Piece(model, programs) for programs in plan(model, recordings, *layers)]
+
+
+def plan(
+    model: nn.Module, recordings: list[Recording], first: str, second: str
+) -> list[dict[bool, Program]]:
+    """Each part's programs, from the recordings in training and in `eval`. Raises `CutError`."""
+    training, scoring = (_programs(each, first, second) for each in recordings)
+    parts = [{True: own, False: other} for own, other in zip(training, scoring, strict=True)]
+    if any(_ends(own[True]) != _ends(own[False]) for own in parts):
+        raise CutError("other tensors would cross in training than in `eval`", "Cut elsewhere.")
+    owners: dict[int, str] = {}
+    for part, programs in zip(_PARTS, parts, strict=True):
+        held = _held(model, programs[True].uses | programs[False].uses)
+        for name, tensor in held.items():
+            if (owner := owners.setdefault(id(tensor), part)) != part:
+                raise CutError(
+                    f"the {owner} and the {part} would share `{name}`",
+                    "Move a cut so that one part has all its uses, or give each a copy of its own.",
+                )
+        if not any(isinstance(each, nn.Parameter) for each in held.values()):
+            fix = "Move the cuts apart." if part == "trunk" else f"Leave a layer for the {part}."
+            raise CutError(f"the {part} would have no weights", fix)
+    return parts
+
+
+def untraceable(model: nn.Module, error: UntraceableError) -> CutError:
+    owner = f"{type(model.get_submodule(error.layer)).__name__}.forward"
+    around = f"Cut before or after `{error.layer}`, and not inside it. Or move" * bool(error.layer)
+    return CutError(
+        f"`{owner}` cannot be traced, as it {error}",
+        f"{around or 'Move'} that code into a layer of its own, which then runs as it is, or give "
+        "`SplitNetwork` a bottom, a trunk and a head in place of `model`.",
+    )
+
+
+def _ends(program: Program) -> object:
+    return program.sent, [node.meta["shapes"] for node in program.outputs]
+
+
+def _own_name(model: nn.Module, name: str) -> str:
+    """A layer that a model holds twice has two names."""
+    layers = dict([*model.named_modules(remove_duplicate=False)][1:])
+    if name not in layers:
+        near = [each for each in layers if each.endswith(f".{name}")][:1]
+        near = near or difflib.get_close_matches(name, layers, n=1)
+        fix = f"Did you mean `{near[0]}`?" if near else "Name it as `named_modules()` does."
+        raise CutError(f"{type(model).__name__} has no layer `{name}`", fix)
+    return next(str(own) for own, module in model.named_modules() if module is layers[name])
+
+
+def _programs(recording: Recording, first: str, second: str) -> list[Program]:
+    start, end = _return_of(recording, first), _return_of(recording, second)
+    if end < start:
+        raise CutError(f"`{second}` returns before `{first}` does", "Name the earlier one first.")
+    scanned = [recording.scans]  # and all that depends on them
+    known = set(scanned)
+    for node in recording.nodes:
+        if known.intersection(node.all_input_nodes):
+            scanned.append(node)
+            known.add(node)
+    bottom = [node for node in scanned if node.meta["place"] < start]
+    trunk = [node for node in scanned if start <= node.meta["place"] < end]
+    head = [node for node in scanned if end <= node.meta["place"]]
+
+    def read_by(readers: list[fx.Node], among: list[fx.Node]) -> list[fx.Node]:
+        wanted = {each for node in readers for each in node.all_input_nodes}
+        return [node for node in among if node in wanted]
+
+    up, down, skips = read_by(trunk, bottom), read_by(head, trunk), read_by(head, bottom)
+    if not (up and down and recording.output in head):
+        raise CutError(
+            f"the {'head' if trunk else 'trunk'} would have nothing to compute",
+            "Leave layers between the two cuts, and after the second.",
+        )
+    if raw := [node for node in up if node.meta["source"] == Source.SCANS]:
+        reader = next(node for node in trunk if raw[0] in node.all_input_nodes)
+        layer = reader.target if reader.op == "call_module" else reader.meta["caller"]
+        raise CutError(
+            f"a cut after `{first}` would send the scans themselves to the trunk, for "
+            f"`{layer or 'forward'}`",
+            "Make the first cut later, where every path from the scans has been through a "
+            "convolution or a linear layer.",
+        )
+
+    def program(inputs: list[fx.Node], outputs: list[fx.Node], *cuts: Crossing | None) -> Program:
+        needed = ancestors(outputs, known={*inputs, recording.studies})
+        nodes = [node for node in recording.nodes if node in needed]
+        return Program(recording, inputs, nodes, outputs, *cuts)
+
+    sent, returned = _crossing(up, first), _crossing(down, second)
+    return [
+        program([recording.scans], up + skips, None, sent),
+        program(up, down, sent, returned),
+        program(down + skips, [recording.output], returned, None),
+    ]
+
+
+def _return_of(recording: Recording, layer: str) -> int:
+    match recording.returns.get(layer, []):
+        case [place]:
+            return place
+        case []:
+            raise CutError(f"nothing calls `{layer}`", "Name a layer inside or beside it.")
+        case places:
+            raise CutError(f"`{layer}` runs {len(places)} times", "Name a layer that runs once.")
+
+
+def _crossing(nodes: list[fx.Node], layer: str) -> Crossing:
+    shapes, batch_dims = [], []
+    for node in nodes:
+        sizes = list(zip(*node.meta["shapes"], strict=False))
+        varying = [dim for dim, (small, large) in enumerate(sizes) if small != large]
+        if [sizes[dim] for dim in varying] != [BATCHES] or node.meta["dtype"] != torch.float32:
+            raise CutError(
+                f"a tensor that crosses after `{layer}` is not float32 with a row for each study",
+                "Cut elsewhere.",
+            )
+        shapes.append(tuple(small for small, large in sizes if small == large))
+        batch_dims += varying
+    return Crossing(tuple(shapes), tuple(batch_dims))
+
+
+def _held(model: nn.Module, names: set[str]) -> dict[str, Tensor]:
+    held: dict[str, Tensor] = {}
+    for name in sorted(names):
+        if isinstance(used := _found(model, name), nn.Module):
+            held |= dict(used.named_parameters(name)) | dict(used.named_buffers(name))
+        else:
+            held[name] = used
+    return held
+
+
+def _borrow(piece: nn.Module, model: nn.Module, name: str) -> None:
+    """Gives the piece the model's own layer or tensor, inside empty modules that lead to it."""
+    *path, last = name.split(".")
+    for step in path:
+        if not hasattr(piece, step):
+            piece.add_module(step, nn.Module())
+        piece, model = getattr(piece, step), getattr(model, step)
+    if last in model._buffers:
+        piece._buffers[last] = getattr(model, last)
+    else:
+        setattr(piece, last, getattr(model, last))
+
+
+def _computed(node: fx.Node, layers: nn.Module, values: dict[fx.Node, Any]) -> Any:
+    target: Any = node.target if node.op == "call_function" else _found(layers, str(node.target))
+    if node.op == "get_attr":
+        return target
+    call = node.args, node.kwargs
+    args, kwargs = mapped(lambda each: values[each] if isinstance(each, fx.Node) else each, call)
+    if node.meta["grad"]:
+        return target(*args, **kwargs)
+    with torch.no_grad():
+        return target(*args, **kwargs)
+
+
+def _found(module: nn.Module, name: str) -> Any:
+    return operator.attrgetter(name)(module)

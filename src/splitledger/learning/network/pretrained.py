@@ -1,0 +1,54 @@
+"""Starts a whole model from the file that `network.weights` names.
+
+The bottom and the trunk must be in the file as they are in the model. The head is usually made for
+other findings than the file was, so whatever does not fit there starts afresh.
+"""
+
+import io
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+import safetensors.torch
+import torch
+from torch import Tensor, nn
+
+from splitledger.errors import BadInputError, is_passing
+
+_WRAPPERS = ("state_dict", "model_state_dict", "model")  # keys under which a checkpoint has them
+
+
+def load_weights(model: nn.Module, needed: list[nn.Module], path: Path) -> None:
+    given, own = _read(path), model.state_dict(keep_vars=True)
+    fitting = {name: given[name] for name in own if name in given}
+    fitting = {name: each for name, each in fitting.items() if each.shape == own[name].shape}
+    required = {id(each) for part in needed for each in (*part.parameters(), *part.buffers())}
+    required -= {id(own[name]) for name in fitting}  # a tied weight needs only one of its names
+    for name, tensor in own.items():
+        if id(tensor) in required and not name.endswith("num_batches_tracked"):
+            found = f"is {[*given[name].shape]} there" if name in given else "is not there"
+            raise BadInputError(
+                f"{path}, which `network.weights` names, does not fit the model: `{name}` is "
+                f"{[*tensor.shape]} in the model, but {found}. Give a `state_dict` of this model."
+            )
+    model.load_state_dict(fitting, strict=False)
+
+
+def _read(path: Path) -> dict[str, Tensor]:
+    try:
+        content = path.read_bytes()
+        if path.suffix == ".safetensors":
+            found: Any = safetensors.torch.load(content)
+        else:
+            found = torch.load(io.BytesIO(content), map_location="cpu", weights_only=True)
+        inner = (found[key] for key in _WRAPPERS if isinstance(found.get(key), Mapping))
+        # `DataParallel` puts that before every name.
+        return {name.removeprefix("module."): each for name, each in next(inner, found).items()}
+    except Exception as error:
+        cause = error.strerror if isinstance(error, OSError) else type(error).__name__
+        if is_passing(error):
+            raise
+        raise BadInputError(
+            f"{path}, which `network.weights` names, cannot be read ({cause}). Put a file there "
+            "that `torch.save(model.state_dict(), FILE)` or safetensors has written."
+        ) from None
