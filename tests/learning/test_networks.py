@@ -304,5 +304,3 @@ def test_the_guides_example_passes_the_check(tmp_path) -> None:
     job = load_job(tmp_path / "job.toml")
     check_network(job, findings=14)
     assert network_of(job).activation_shape == (8, 30, 30)
-
-

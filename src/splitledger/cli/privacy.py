@@ -7,7 +7,8 @@ from typing import Annotated
 import msgspec
 import typer
 
-from splitledger.cli.arguments import AsJson
+from splitledger.cli.arguments import AsJson, JobFile
+from splitledger.config.job import load_job
 from splitledger.errors import BadInputError
 from splitledger.learning import numerics
 
@@ -62,6 +63,38 @@ def leakage(
         draw(scans.pictures, pictures)
     elif scans and not as_json:
         print("To see what is recovered, add `--pictures FILE.png`.")
+
+
+@app.command(rich_help_panel="Run an alliance on this machine")
+def cuts(
+    job_file: JobFile,
+    as_json: AsJson = False,
+    depth: Annotated[
+        int | None, typer.Option(min=1, help="List layers whose names have this many parts.")
+    ] = None,
+    attack: Annotated[
+        list[str] | None,
+        typer.Option(help="Reconstruct scans from this first cut, or `all`.", metavar="LAYER"),
+    ] = None,
+    steps: Annotated[int, typer.Option(min=1, help="How many to train before an attack.")] = 32,
+) -> None:
+    """List where a whole model can be cut, with the bytes, the hospital's work and the leak."""
+    numerics.pin()
+    from rich.console import Console
+
+    from splitledger.audit import cuts as weighing
+    from splitledger.console.terminal.cuts import describe, show
+
+    job, attacks = load_job(job_file), {}
+    with Console(stderr=True).status("tracing the model") as status:
+        found = weighing.candidates_of(job, depth)
+        for pair in weighing.to_attack(found, attack or []):
+            status.update(f"attacking the scans after {pair[0]}")
+            attacks[pair[0]] = weighing.attack(job, pair, steps)
+    if as_json:
+        print(json.dumps(describe(found, attacks)))
+    else:
+        show(describe(found, attacks))
 
 
 @app.command(rich_help_panel=_PANEL)

@@ -9,6 +9,7 @@ it has overheard, trains a decoder to undo that bottom, and hands the decoder wh
 Both end with a filter that takes out what noise it can.
 """
 
+import functools
 import math
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
@@ -23,6 +24,7 @@ from splitledger.audit.leakage.wiretap import Victim
 from splitledger.config.job import Privacy
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import build_network, network_of
+from splitledger.learning.network.cutting import Piece
 from splitledger.learning.network.definition import Setting
 from splitledger.learning.network.recording import tensors_in
 from splitledger.learning.tensors import decode
@@ -63,11 +65,13 @@ def attack_scans(victim: Victim) -> ScanLeak:
     weights, key = decode(steps[0].state), victim.chance_key(steps[0].batch)
     target = overheard[0]
     attackers = build_network(job.network, Setting(network.findings, (job.seed, b"attacker")))
+    own = attackers.parts["bottom"]
+    maps = functools.partial(_side_by_side, own)
     with torch.random.fork_rng():
         torch.manual_seed(job.seed)
         inverted = _invert(lambda x: network.bottom.train(weights, x, *key).output, target, public)
-        imitation = _imitate(attackers.parts["bottom"], _scaled(torch.cat(overheard)), public)
-        decoded = _train_decoder(imitation, public)(_scaled(target)).detach()
+        imitation = _imitate(own, _scaled(maps(torch.cat(overheard))), public)
+        decoded = _train_decoder(imitation, public)(_scaled(maps(target))).detach()
     artefacts = (_power(decoded) - _power(public.scans)).clamp(min=0)
     made = {
         "known_bottom": public.denoised(inverted, public.noise**2),
@@ -119,7 +123,7 @@ def _imitate(bottom: nn.Module, overheard: Tensor, public: _Public) -> Network:
     mean, covariance = _moments(overheard)
 
     def imitation(scans: Tensor) -> Tensor:
-        return _scaled(tensors_in(bottom(scans))[0])
+        return _scaled(_side_by_side(bottom, tensors_in(bottom(scans))[0]))
 
     def miss() -> Tensor:
         own_mean, own_covariance = _moments(imitation(public.draw(16)[1]))
@@ -188,6 +192,15 @@ def _as_maps(activations: Tensor) -> Tensor:
     """Studies × channels × rows × columns, whatever the shape of the cut."""
     columns = activations.shape[-1] if activations.dim() > 2 else 1
     return activations.reshape(*activations.shape[:2], -1, columns)
+
+
+def _side_by_side(bottom: nn.Module, sent: Tensor) -> Tensor:
+    """Several tensors cross a cut flat. The attacker makes them the channels of one set of maps."""
+    if not isinstance(bottom, Piece) or len(tensors := bottom.tensors_in(sent)) == 1:
+        return sent
+    maps = [_as_maps(each if each.dim() > 1 else each[:, None]) for each in tensors]
+    size = max((each.shape[2:] for each in maps), key=math.prod)
+    return torch.cat([functional.interpolate(each, size) for each in maps], 1)
 
 
 def _scaled(activations: Tensor) -> Tensor:

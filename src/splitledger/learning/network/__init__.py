@@ -7,6 +7,7 @@ building.py      calls it, and measures the network that it returns
 recording.py     writes down what a whole model's `forward` does
 cutting.py       cuts that in three, after two layers
 agreement.py     shows that the three compute what the whole model does
+candidates.py    lists where else it could be cut
 pretrained.py    starts a whole model from a file of weights
 parts.py         makes each of its three modules a pure function of named weights
 torch_draws.py   makes dropout and initial weights a pure function of a key

@@ -65,7 +65,7 @@ def _results(
     return results
 
 
-class _DrawsInAnyLayout(KeyedDraws):
+class _DrawsInAnyLayout(KeyedDraws):  # type: ignore[no-untyped-call]
     """Dropout fills its mask in the order of memory, which a tensor loses as it crosses a cut."""
 
     def __torch_dispatch__(

@@ -108,8 +108,8 @@ class Piece(nn.Module):
     def __init__(self, model: nn.Module, programs: dict[bool, Program]) -> None:
         super().__init__()
         self._programs = programs  # by whether it is training
-        sent, outputs = programs[True].sent, programs[True].outputs
-        self.has_skips = sent is not None and len(outputs) > len(sent.shapes)
+        self._sent, outputs = programs[True].sent, programs[True].outputs
+        self.has_skips = self._sent is not None and len(outputs) > len(self._sent.shapes)
         for name in sorted(programs[True].uses | programs[False].uses):
             _borrow(self, model, name)
 
@@ -118,6 +118,10 @@ class Piece(nn.Module):
         for name, module in self.named_modules():
             module.training = modes.get(name, mode) if name else mode
         return self
+
+    def tensors_in(self, payload: Tensor) -> list[Tensor]:
+        """Those of which it has made this output."""
+        return self._sent.unpack(payload) if self._sent else [payload]
 
     def forward(self, given: Tensor, *skips: Tensor) -> Tensor | tuple[Tensor, ...]:
         outputs = self._programs[self.training].run(self, given, skips)
@@ -137,12 +141,17 @@ class Logits(nn.Module):
 
 def cut(model: nn.Module, input_shape: tuple[int, ...], after: tuple[str, str]) -> list[Piece]:
     layers = [_own_name(model, name) for name in after]
-    opened = {name[:at] for name in layers for at, letter in enumerate(name) if letter == "."}
+    opened = enclosing(layers)
     try:
         recordings = [record(model, input_shape, opened, training) for training in (True, False)]
     except UntraceableError as error:
         raise untraceable(model, error) from None
     return [Piece(model, programs) for programs in plan(model, recordings, *layers)]
+
+
+def enclosing(layers: Iterable[str]) -> set[str]:
+    """The modules that must be opened for a cut after these layers."""
+    return {name[:at] for name in layers for at, letter in enumerate(name) if letter == "."}
 
 
 def plan(

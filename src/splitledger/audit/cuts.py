@@ -1,0 +1,39 @@
+"""Weighs the places at which a job's model could be cut, before any run."""
+
+from msgspec.structs import replace
+
+from splitledger.audit.leakage.scans import Recovery, attack_scans
+from splitledger.audit.leakage.wiretap import rehearse
+from splitledger.config.job import Job
+from splitledger.data.opening import findings_of
+from splitledger.errors import BadInputError
+from splitledger.learning.network.building import as_defined, blamed, fault
+from splitledger.learning.network.candidates import Candidates, candidates
+from splitledger.learning.network.definition import Setting
+
+
+def candidates_of(job: Job, depth: int | None) -> Candidates:
+    setting = Setting(len(findings_of(job, job.hospitals[0])), (job.seed,))
+    network = as_defined(job.network, setting)
+    if network.model is None:
+        problem = "it gives three modules, so it is cut already."
+        raise fault(job.network, f"{problem} To choose cuts, return `SplitNetwork(model=...)`.")
+    with blamed(job.network, "the model cannot take `input_shape`", "Make the two agree."):
+        return candidates(job, network.model, tuple(network.input_shape), depth)
+
+
+def to_attack(found: Candidates, asked: list[str]) -> list[tuple[str, str]]:
+    """The cuts whose first layers are asked for, by name or as `all`."""
+    possible = {each.cut_after[0]: each.cut_after for each in found.first if not each.problem}
+    if unknown := [name for name in asked if name not in (*possible, "all")]:
+        raise BadInputError(
+            f"`--attack` cannot be {unknown[0]!r}. Use `all`, or one of: {', '.join(possible)}. "
+            "A greater `--depth` offers more."
+        )
+    return [pair for name, pair in possible.items() if name in asked or "all" in asked]
+
+
+def attack(job: Job, cut_after: tuple[str, str], steps: int) -> dict[str, Recovery]:
+    """Trains on the smallest site's studies with these cuts, and attacks what would be sent."""
+    cut = replace(job, network=replace(job.network, cut_after=cut_after))
+    return attack_scans(rehearse(cut, None, steps)).recoveries

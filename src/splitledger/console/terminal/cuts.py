@@ -1,0 +1,75 @@
+"""Shows where a whole model could be cut."""
+
+import json
+from typing import Any
+
+from rich.console import Console
+from rich.table import Table
+
+from splitledger.audit.leakage.scans import Recovery
+from splitledger.learning.network.candidates import Candidate, Candidates
+
+Attacks = dict[str, dict[str, Recovery]]  # by the layer of the first cut
+
+
+def describe(found: Candidates, attacks: Attacks) -> dict[str, Any]:
+    def row(candidate: Candidate, cut: int) -> dict[str, Any]:
+        layer = candidate.cut_after[cut]
+        if candidate.problem:
+            return {"layer": layer, "refused": candidate.problem}
+        attacked = attacks.get(layer, {}) if cut == 0 else {}
+        return {
+            "layer": layer,
+            "tensors": candidate.tensors[cut],
+            "step_bytes": candidate.step_bytes,
+            "hospital_share": candidate.hospital_share,
+            "scan_likeness": {name: each.likeness for name, each in attacked.items()},
+        }
+
+    return {
+        "cut_after": found.chosen,
+        "first": [row(each, 0) for each in found.first],
+        "second": [row(each, 1) for each in found.second],
+    }
+
+
+def show(described: dict[str, Any]) -> None:
+    console, (first, second) = Console(markup=False, highlight=False), described["cut_after"]
+    titles = {
+        "first": f"The first cut, with the second after {second}",
+        "second": f"The second cut, with the first after {first}",
+    }
+    for cut, title in titles.items():
+        print(f"{title}:")
+        console.print(_table([row for row in described[cut] if "refused" not in row]))
+        for row in described[cut]:
+            if "refused" in row:
+                print(f"Not after {row['layer']}: {row['refused']}.")
+        print()
+    print("A step sends those MiB to the trunk, and gets as many back.")
+    print("The hospital's work is its share of the multiplications.")
+    if any(row.get("scan_likeness") for row in described["first"]):
+        print("Likeness is the correlation of a reconstruction with the true scan, from 0 to 1,")
+        print("for an attacker who knows the bottom and for one who does not.")
+    else:
+        print("To see how well scans are reconstructed from a first cut, add `--attack LAYER`.")
+    print(f"Choose in the job's [network], as in: cut_after = {json.dumps([first, second])}")
+
+
+def _table(rows: list[dict[str, Any]]) -> Table:
+    table = Table(box=None)
+    for heading in ("after", "tensors a study"):
+        table.add_column(heading, overflow="fold")
+    is_attacked = any(row["scan_likeness"] for row in rows)
+    likeness = ["likeness, known", "likeness, secret"] if is_attacked else []
+    for heading in ("MiB a step", "hospital's work", *likeness):
+        table.add_column(heading, justify="right")
+    for row in rows:
+        table.add_row(
+            row["layer"],
+            " + ".join("×".join(map(str, shape)) or "1" for shape in row["tensors"]),
+            f"{row['step_bytes'] / 2**20:,.2f}",
+            f"{row['hospital_share']:.1%}",
+            *(f"{each:.2f}" for each in row["scan_likeness"].values()),
+        )
+    return table
