@@ -215,7 +215,7 @@ def test_run_refuses_a_cut_that_does_not_exist_before_it_writes_anything(tmp_pat
 
 
 def test_a_cluster_replays_skips_and_several_tensors_through_lost_disks(tmp_path) -> None:
-    cut_after = ("net.down_2.convs.conv_0", "net.upcat_2.upsample")
+    cut_after = ("net.down_2.convs.conv_0", "net.upcat_2")  # two tensors cross, and one skips
     run = train(
         tmp_path,
         "studies = [640, 333]",

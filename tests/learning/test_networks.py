@@ -303,4 +303,4 @@ def test_the_guides_example_passes_the_check(tmp_path) -> None:
         (tmp_path / name).write_text(text)
     job = load_job(tmp_path / "job.toml")
     check_network(job, findings=14)
-    assert network_of(job).activation_shape == (8, 30, 30)
+    assert network_of(job).activation_shape == (64, 8, 8)
