@@ -72,6 +72,7 @@ def test_a_slow_network_stops_the_run_with_a_lease_that_works(tmp_path: Path) ->
     assert "Every step overruns its lease" in said
     run_to_an_end(tmp_path, *job_lines(tmp_path, 128, value_named(said), batch_s=1.5))
     assert Run(RunFolder(tmp_path / "run")).report["saved_steps"] == 4
+    splitledger("verify", tmp_path / "run")  # with the trial passes in the egress record
 
 
 def test_the_lease_that_run_advises_for_a_thin_link_works(tmp_path: Path) -> None:

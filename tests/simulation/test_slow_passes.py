@@ -9,9 +9,10 @@ from collections.abc import Iterator
 import pytest
 from msgspec.structs import replace
 
+from splitledger.config import timing
 from splitledger.config.job import Job
 from splitledger.protocol.messages import Ask, Recompute
-from tests.simulation.machines import Alliance
+from tests.simulation.machines import Alliance, FakeWorkers
 from tests.simulation.model import TrunkHashes
 from tests.simulation.network import End
 from tests.simulation.shape import Shape
@@ -138,3 +139,23 @@ def test_a_hospital_that_has_trained_outlasts_ten_minutes_of_a_slow_link(upload_
         assert not finishes(alliance, within_s=600) and not alliance.world.failure
         upload_s.clear()
         assert finishes(alliance, within_s=60)
+
+
+@pytest.mark.usefixtures("_memory_for_one_pass")
+def test_sites_whose_heads_are_slow_are_told_how_long_servers_must_wait(monkeypatch) -> None:
+    """Each loses its memory to the other while it computes its head."""
+    job, run = replace(JOB, studies=(320, 320), in_flight=1, lease_s=20.0), FakeWorkers.run
+
+    async def slow_in_the_head(self: FakeWorkers, function, *args):
+        if function.__name__ == "turn":
+            self = FakeWorkers(self._process, self._machine, compute_s=4.0)
+        return await run(self, function, *args)
+
+    monkeypatch.setattr(FakeWorkers, "run", slow_in_the_head)
+    with running(job) as alliance:
+        assert not finishes(alliance, within_s=60)
+        said = " ".join(each.says() for each in alliance.hospitals)
+    reclaim_s = min(map(float, re.findall(r"the latter to (\d+)", said)))
+    monkeypatch.setattr(timing, "_adopted", timing.Timing(reclaim_s=reclaim_s))
+    with running(job) as alliance:
+        assert finishes(alliance, within_s=300)

@@ -63,6 +63,7 @@ class Attempts:
     def __post_init__(self) -> None:
         self._uplink = asyncio.Lock()  # two uploads at once would only lengthen the link's queue
         self._upload_s = math.inf  # how long the last upload took
+        self.head_s = 0.0  # and the last turn through the head, for which a server waits
 
     async def make(self, attempt: Attempt, its_turn: asyncio.Event) -> None:
         """`its_turn` is the `uplink_free` of the attempt before."""
@@ -145,7 +146,7 @@ class Attempts:
         features = await exchange.features()
         attempt.uplink_free.set()
         with declined_if_non_finite():
-            feature_gradient = await self._workers.run(own.turn, features)
+            feature_gradient = await self._turn(own, features)
             gradient = await self._workers.run(
                 own.finish, await exchange.turn_back(feature_gradient)
             )
@@ -156,6 +157,13 @@ class Attempts:
         read = exchange.said.version, attempt.private_version
         vote = Vote(attempt.step, *read, exchange.said.trunk_digest, digest)
         await exchange.vote(self._store.signer.signed(vote))
+
+    async def _turn(self, own: HospitalPass, features: memoryview) -> bytes:
+        began_s = now_s()
+        try:
+            return await self._workers.run(own.turn, features)
+        finally:  # also if the step is refused meanwhile, as a thread's work is waited out
+            self.head_s = now_s() - began_s
 
     async def _upload(self, attempt: Attempt, activations: Parcel, exchange: Exchange) -> None:
         """The next step asks as this one nears its end, so that the link does not wait for a grant.

@@ -109,7 +109,7 @@ class Hospital:
             job, model, workers, store, boundary, servers, home, changed, waits
         )
         self._rebuilder = Rebuilder(job, model, workers, state, boundary, home, waits)
-        self._refusals = Refusals(changed, waits)
+        self._refusals = Refusals(changed, waits, lambda: self._attempts.head_s)
         self._overruns = Overruns(job, model, workers, state, boundary, home, waits)
         self._parts = OwnParts(name, ports.parts, store, home, changed, waits)
         self._scorer = Scorer(

@@ -1,19 +1,17 @@
 """Watches why a hospital's steps are refused, so that it never tries for ever in silence."""
 
 import collections
+import math
+from collections.abc import Callable
 
 from splitledger.concurrency import Signal, Waits
+from splitledger.config.timing import SERVER_SILENCE_S, timing
 from splitledger.errors import FatalError
 from splitledger.protocol.entries import Refused
 from splitledger.protocol.steps import Reason
 
 NON_FINITE_TRIES = 3
 _WORTH_SAYING = 8  # refusals in a row
-_FIXES: dict[Reason, str] = {
-    "hospital-silent": ": it keeps a server waiting while memory is short there. Raise "
-    "`trunk_memory_mib` or `timing.reclaim_s` in every job file",
-    "model-failed": ": the trunk cannot take this batch, and the servers' logs say why",
-}
 
 
 class UntrainableError(FatalError):
@@ -27,7 +25,8 @@ class UntrainableError(FatalError):
 
 
 class Refusals:
-    def __init__(self, changed: Signal, waits: Waits) -> None:
+    def __init__(self, changed: Signal, waits: Waits, head_s: Callable[[], float]) -> None:
+        self._head_s = head_s
         self._changed = changed
         self._waits = waits
         self._in_a_row: collections.deque[Reason] = collections.deque(maxlen=_WORTH_SAYING)
@@ -50,7 +49,7 @@ class Refusals:
         while True:
             await self._changed.until(self._is_stuck)
             reason = collections.Counter(self._in_a_row).most_common(1)[0][0]
-            with self._waits.on(f"a step that is not refused ({reason}{_FIXES.get(reason, '')})"):
+            with self._waits.on(f"a step that is not refused ({reason}{self._fix_for(reason)})"):
                 await self._changed.until(lambda: not self._is_stuck())
 
     async def keep_telling(self) -> None:
@@ -59,6 +58,19 @@ class Refusals:
             await self._changed.until(lambda: self._in_a_row)
             with self._waits.on("a step to be saved, as its last one was refused"):
                 await self._changed.until(lambda: not self._in_a_row)
+
+    def _fix_for(self, reason: Reason) -> str:
+        """`overruns.py` advises on leases."""
+        if reason == "hospital-silent":
+            needed_s = min(math.ceil(2 * max(self._head_s(), timing().reclaim_s)), SERVER_SILENCE_S)
+            return (
+                ": it keeps a server waiting while memory is short there. Raise "
+                "`trunk_memory_mib` or `timing.reclaim_s` in every job file, the latter to "
+                f"{needed_s:g}"
+            )
+        if reason == "model-failed":
+            return ": the trunk cannot take this batch, and the servers' logs say why"
+        return ""
 
     def _is_stuck(self) -> bool:
         return len(self._in_a_row) == _WORTH_SAYING
