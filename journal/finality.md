@@ -44,6 +44,13 @@ the old seat, while its successor removes the former learner: three seats are le
 first, and a process removes old seats only after it has seen its own seat vote at its own address. `spec/seats.pml`
 has both mistakes as planted bugs, and finds each within 1,000 states.
 
+## A wrong refinement
+
+We first let a member give up a stalled etcd only if it could count three members that were there for a new cluster. The
+simulator found a deadlock within the hour. One member was gone for good, and another dropped out of a bootstrap. The other
+two then ran etcds that had never had a leader, and such an etcd answers nobody, so neither counted the other. We deleted
+the count. Giving an etcd up is always safe, so a member now does it after a time, whoever else is there.
+
 ## Replacing a member
 
 `Move` put a member's new address in the log, because an old machine that is only asleep must not vote beside its

@@ -141,7 +141,7 @@ async def test_three_members_carry_on_when_the_fourth_is_gone_for_good(tmp_path:
         rig.kill(B)
         rig.start(B)
         await rig.commit(b"two")
-        assert "enough members are there for a new cluster" in rig.output(A) + rig.output(C)
+        assert "it has not committed for" in rig.output(A) + rig.output(C)
         rig.kill(A, B, C)
         rig.start(A, B, C)
         await rig.assert_log(b"one", b"two")
@@ -355,6 +355,19 @@ async def test_a_member_whose_etcd_cannot_start_does_not_keep_the_others_apart(
             rig.start(D)
             await rig.commit(b"after")
         await rig.assert_log(b"before", b"after")
+
+
+@waited
+async def test_a_bootstrap_that_one_of_three_drops_out_of_is_done_again(tmp_path: Path) -> None:
+    """The other two are left with etcds that have no leader, and so answer nobody."""
+    async with running_rig(tmp_path) as rig:
+        await rig.commit(b"before")
+        await rig.until_repaired()
+        rig.kill(*MEMBERS)
+        with socket.create_server(split_address(rig.members[A].client)):
+            rig.start(A, B, C)
+            await until(lambda: "giving up this etcd" in rig.output(A))
+        await rig.assert_log(b"before")
 
 
 @waited

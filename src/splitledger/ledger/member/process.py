@@ -1,8 +1,8 @@
 """A ledger member: it waits for a way in, runs one etcd for as long as that is of use, and again.
 
-An etcd is given up when it exits, or when it has failed to commit for a while and could be replaced
-by one that would. Giving one up is always safe. It is also how we end the connections of a node
-that has been revoked, which etcd checks for only when one is made.
+An etcd is given up when it exits, or when it has failed to commit for a while. Giving one up is
+always safe. It is also how we end the connections of a node that has been revoked, which etcd checks
+for only when one is made.
 
 A member takes no part in the run's log, and asks the trunk servers nothing about it. It hears from
 them only what the operator has signed: the revoked certificates, and the ledger's generation.
@@ -19,7 +19,7 @@ from typing import TypeVar
 
 import aiohttp
 
-from splitledger.concurrency import Waits, race, stop
+from splitledger.concurrency import Waits, now_s, race, stop
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import (
     ETCDS_APART_S,
@@ -54,8 +54,6 @@ from splitledger.transport.upkeep import keep_up
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
-
-_CATCH_UP_TURNS = 4  # a member that only lags behind its own cluster gets this many times as long
 
 
 async def run_member(config: NodeConfig) -> None:
@@ -182,7 +180,7 @@ class _Member:
             settling = asyncio.create_task(self._settle(way_in, folder))
             noting = asyncio.create_task(self._keep_noting())
             try:
-                useless = self._until_useless(way_in, settling)
+                useless = self._until_useless(settling)
                 return await race(exited(), useless, self._until_revoking())
             finally:
                 await stop(settling, noting)
@@ -216,52 +214,39 @@ class _Member:
                 await self._at_disk.run(self._disk.note_reached, position)
             await asyncio.sleep(NOTE_REACHED_EVERY_S)
 
-    async def _until_useless(
-        self, way_in: Invitation | Admission, settling: asyncio.Task[None]
-    ) -> str:
+    async def _until_useless(self, settling: asyncio.Task[None]) -> str:
         """Probes our etcd until one of the reasons to give it up holds, and returns that."""
-        turns_behind = 0  # in a row, in which another member committed and ours did not
-        turns_apart = 0  # in a row, in which nobody committed although a quorum was running
         while True:
-            if await self._commits():
-                if settling.done():
-                    self._say_waiting(None)
-                peers = await self._briefly(self._own.peers)
-                if peers and not seats.are_in_order(peers, self._config.members):
-                    return "its cluster has other members than this node's file names"
-                turns_behind = turns_apart = 0
-                await asyncio.sleep(LOOK_S)
-                continue
-            waiting = await self._waiting()
-            if len(waiting) >= QUORUM - 1:
-                return f"it cannot commit, as {' and '.join(waiting)} are waiting"
-            own, running, theirs = await asyncio.gather(
-                self._briefly(self._own.status), self._clusters_running(), self._others_cluster()
-            )
+            if not await self._briefly(self._own.probe) and (why := await self._outlast_stall()):
+                return why
             if settling.done():
-                self._say_waiting(f"more ledger members, as the ledger needs {QUORUM}")
-            turns_behind = turns_behind + 1 if theirs else 0
+                self._say_waiting(None)
+            peers = await self._briefly(self._own.peers)
+            if peers and not seats.are_in_order(peers, self._config.members):
+                return "its cluster has other members than this node's file names"
+            await asyncio.sleep(LOOK_S)
+
+    async def _outlast_stall(self) -> str | None:
+        """Returns None once our etcd commits again, or else why it is not worth waiting for."""
+        since_s = now_s() - self._patience_s / 3
+        while True:
+            committed, own, theirs, waiting = await asyncio.gather(
+                self._briefly(self._own.probe),
+                self._briefly(self._own.status),
+                self._others_cluster(),
+                self._endpoints.nonces(list(self._others)),
+            )
+            if committed:
+                return None
             if theirs and own and theirs != own.header.cluster_id:
                 return "the others have bootstrapped a new cluster"
-            if turns_behind >= _CATCH_UP_TURNS:
-                return "it cannot keep up with the others"
-            # Three that are there could bootstrap. Only three voters of one cluster may yet agree.
-            is_futile = not theirs and 1 + len(waiting) + len(running) >= QUORUM
-            turns_apart = turns_apart + 1 if is_futile else 0
-            is_learner = isinstance(way_in, Admission) and not settling.done()
-            fellows = running.count(own.header.cluster_id) if own else len(running)
-            may_agree = not is_learner and 1 + fellows >= QUORUM
-            if turns_apart >= (_CATCH_UP_TURNS if may_agree else 1):
-                return "it cannot commit, although enough members are there for a new cluster"
-
-    async def _commits(self) -> bool:
-        """Thrice, because a write that went to a leader as it died is never answered."""
-        for _ in range(3):
-            if await self._briefly(self._own.probe):
-                return True
-            if len(await self._waiting()) >= QUORUM - 1:
-                break
-        return False
+            if len(waiting) > len(self._config.members) - QUORUM:
+                return f"it cannot commit, as {' and '.join(waiting)} are waiting"
+            # It may only lag behind the others. If none commits, a new cluster is the quicker way.
+            patiences = 4 if theirs else 1 if waiting else 2
+            if (stalled_s := now_s() - since_s) >= patiences * self._patience_s:
+                return f"it has not committed for {stalled_s:.0f} s"
+            self._say_waiting(self._waiting_on or f"{QUORUM} ledger members to agree")
 
     async def _until_revoking(self) -> str:
         """Waits until a server or a member is revoked, and then for this member's turn."""
@@ -274,16 +259,6 @@ class _Member:
             1 + REVOKING_APART_S * sorted(self._config.members).index(self._config.name)
         )
         return "a certificate has been revoked, whose holder may be connected to it"
-
-    async def _waiting(self) -> list[str]:
-        return list(await self._endpoints.nonces(list(self._others)))
-
-    async def _clusters_running(self) -> list[int]:
-        """The cluster of each other member that runs an etcd, whether or not that commits."""
-        statuses = await asyncio.gather(
-            *(self._briefly(other.status) for other in self._others.values())
-        )
-        return [status.header.cluster_id for status in statuses if status]
 
     async def _others_cluster(self) -> int | None:
         """The cluster in which another member commits, if any does."""
