@@ -1,8 +1,8 @@
 """A ledger member: it waits for a way in, runs one etcd for as long as that is of use, and again.
 
 An etcd is given up when it exits, or when it has failed to commit for a while. Giving one up is
-always safe. It is also how we end the connections of a node that has been revoked, which etcd checks
-for only when one is made.
+always safe. It is also how we end the connections of a node that has been revoked, which etcd
+checks for only when one is made.
 
 A member takes no part in the run's log, and asks the trunk servers nothing about it. It hears from
 them only what the operator has signed: the revoked certificates, and the ledger's generation.
