@@ -12,6 +12,7 @@ from unittest import mock
 import pytest
 
 from splitledger.concurrency import Waits, race, stop
+from splitledger.config.job import MEMBERS
 from splitledger.identity.authorities import Authorities
 from splitledger.protocol.ports import Blobs, Handler, Ledger, Network, Parts, Records
 from splitledger.protocol.steps import Blob
@@ -22,8 +23,9 @@ from splitledger.transport.network import TlsNetwork
 from tests.ledger.rig import running_rig
 from tests.simulation.disk import Disk, FakeBlobFiles, FakeParts, FakeRecords, Harm
 from tests.simulation.ledger import FakeLedger
+from tests.simulation.members import Member, supervisors_in
 from tests.simulation.network import FakeNetwork, Wires
-from tests.simulation.raft import MEMBERS, Drive, Log
+from tests.simulation.raft import Log
 from tests.simulation.world import Process, World
 
 SERVER, CLIENT = "trunk-0", "hospital-0"
@@ -153,9 +155,18 @@ class FakeBench:
     @contextlib.asynccontextmanager
     async def ledger(self) -> AsyncIterator[Ledger]:
         log = Log(self._wires, onlooker=mock.Mock())
-        for member in MEMBERS:
-            log.start(Process(self._world, member), Drive(), log.cluster, votes=True)
-        yield FakeLedger(log, self._process)
+        with supervisors_in(self._world):
+            members = [
+                Member(name, log, lambda name: Process(self._world, name)) for name in MEMBERS
+            ]
+            for member in members:
+                member.start()
+            try:
+                yield FakeLedger(log, self._process)
+            finally:
+                for member in members:
+                    member.go_down(power=False)
+                await asyncio.sleep(0.1)
 
     @contextlib.asynccontextmanager
     async def served_by(self, handler: Handler) -> AsyncIterator[Network]:

@@ -175,8 +175,11 @@ class _Store:
 
 
 class FakeRecords(_Store):
-    def __init__(self, process: Process, disk: Disk) -> None:
+    def __init__(
+        self, process: Process, disk: Disk, on_write: Callable[[Row], None] = lambda _: None
+    ) -> None:
         super().__init__(process, disk, disk.records)
+        self._on_write = on_write
 
     def read(self, table: str, key: int) -> bytes | None:
         self._disk.may_fail("records", 0.03)
@@ -193,6 +196,8 @@ class FakeRecords(_Store):
                 written |= {k: None for k in keys if k[0] == drop_below[0] and k < drop_below}
             return written
 
+        for row in rows:
+            self._on_write(row)
         await self._insist(change)
 
 

@@ -1,168 +1,259 @@
-"""A trunk server's end of the ledger, as `ledger/client.py` has it, without the HTTP.
+"""The calls to an etcd, as `ledger/gateway.py` makes them, without the HTTP.
 
-A proposal may land twice, or long after its sender was told that nothing is known. A watch stays
-with one member, which may deliver an entry seconds after it was committed, and even after the
-others have bootstrapped a new cluster without it. Only a fence stops that.
+The servers' real client and the members' real supervisor both stand on these. A call has no
+deadline of its own: across a cut link, or at a member that is paused, it simply hangs. It may take
+effect long after its caller has given up, and an append may land twice.
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Iterable
+import contextlib
+from collections.abc import AsyncIterator, Callable
+from typing import Any
 
-from splitledger.config.timing import GIVE_UP_S, HEDGE_S, WATCH_QUIET_S, WATCH_STUCK_S
-from splitledger.errors import FatalError
-from splitledger.protocol.messages import RaftRole
-from splitledger.protocol.ports import LedgerUnavailableError, TrimmedError
-from tests.simulation.raft import MEMBERS, Etcd, Log
-from tests.simulation.world import Process
+from splitledger.config.job import MEMBERS
+from splitledger.ledger import layout
+from splitledger.ledger.client import EtcdLedger
+from splitledger.ledger.gateway import (
+    Changes,
+    Event,
+    Gateway,
+    Header,
+    KeyValue,
+    MemberError,
+    Status,
+)
+from splitledger.protocol.ports import LedgerUnavailableError
+from tests.simulation.raft import BEAT_S, Etcd, Kind, Log, Request
+from tests.simulation.world import Process, wake
+
+Reply = Callable[[Any], None]  # with a result, or with a `MemberError`
 
 
-class FakeLedger:
+class FakeLedger(EtcdLedger):
+    """The real client. `members.supervisors_in` gives it the gateway below."""
+
     def __init__(self, log: Log, process: Process) -> None:
-        self._log, self._world = log, log.world
+        super().__init__([f"{name}:1" for name in MEMBERS], tls=None)
+        self._session = self._log = log
         self._process = process
-        self.retired: frozenset[str] | None = None
-        self._fences = 0
-        self._members = list(MEMBERS)  # in the order in which they are tried
 
     async def append(self, proposal: bytes) -> int:
-        log, chance = self._log, self._world.chance
-        if not self._process.alive:
-            raise asyncio.CancelledError
-        log.onlooker.proposed(self._process, proposal)
-        if any(holds_up(proposal) for holds_up in log.delayers):
-            await self._give_up()
-        if not self._in_touch() and chance.random() < 0.3:
-            log.land_late(proposal)
-        etcd = await self._get_in_touch()
-        if chance.random() < log.flakiness:
-            log.land_late(proposal)
-            if chance.random() < 0.5:
-                await self._give_up()
-        answer = self._process.create_future()
-        self._world.after(self._delay_s(etcd), self._land, etcd, proposal, answer)
-        position = await answer
-        if position is None or not self._in_touch() or chance.random() < log.flakiness:
-            await self._give_up()
-        return position
-
-    def follow(self, after: int) -> AsyncIterator[list[bytes]]:
-        return _Watch(self, after)
+        if self._process.alive:
+            self._log.onlooker.proposed(self._process, proposal)
+        try:
+            return await super().append(proposal)
+        except LedgerUnavailableError:
+            self._log.world.seen["outcome of a proposal unknown"] += 1
+            raise
 
     async def trim(self, through: int) -> None:
-        etcd = await self._get_in_touch()
         if self._process.alive:
             self._log.onlooker.trimmed(through)
-            etcd.cluster.trimmed = max(etcd.cluster.trimmed, through)
+        await super().trim(through)
 
-    async def raft_roles(self, moves: object) -> dict[str, RaftRole]:
-        return {}
 
-    def learn(self, addresses: Iterable[str]) -> None:
-        pass
+class FakeGateway(Gateway):
+    def __init__(self, log: Log, address: str) -> None:
+        self.address, self._host = address, address.partition(":")[0]
+        self._log, self._world, self._wires = log, log.world, log.wires
+        self._caller: Process = asyncio.get_running_loop()
 
-    def fence(self) -> None:
-        self._fences += 1
+    async def append(self, value: bytes) -> Header:
+        log, chance, proposal = self._log, self._world.chance, layout.strip_checksum(value)
+        if self._caller.alive and any(holds_up(proposal) for holds_up in log.delayers):
+            await self._caller.create_future()
+        if self._caller.alive and chance.random() < log.flakiness:
+            log.land_late(proposal)
+            if chance.random() < 0.5:
+                await self._caller.create_future()
+        header, _ = await self._write("append", value)
+        if chance.random() < log.flakiness:
+            raise MemberError("the answer was lost")
+        return header
 
-    def _land(self, etcd: Etcd, proposal: bytes, answer: asyncio.Future[int | None]) -> None:
-        position = self._log.land(proposal)
-        self._world.after(self._delay_s(etcd), lambda: answer.done() or answer.set_result(position))
+    async def probe(self) -> Header:
+        return (await self._write("probe"))[0]
 
-    def _in_touch(self) -> Etcd | None:
-        """A member that would answer a write. It is tried first next time."""
-        log, host = self._log, self._process.host
-        quorum = [] if log.outages or log.wires.starved[host] else log.committing()
-        for name in self._members if quorum else ():
-            if (etcd := log.etcds[name]) in quorum and etcd.votes and log.are_linked(host, name):
-                if name != self._members[0]:
-                    self._members.sort(key=lambda other: other != name)
-                return etcd
-        return None
+    async def bootstrap(self, values: dict[bytes, bytes]) -> None:
+        await self._write("bootstrap", values)
 
-    async def _get_in_touch(self) -> Etcd:
-        for _ in range(round(GIVE_UP_S / HEDGE_S)):
-            if etcd := self._in_touch():
-                self.retired = frozenset((*(self.retired or ()), *etcd.cluster.retired))
-                return etcd
-            await asyncio.sleep(HEDGE_S)
-        raise LedgerUnavailableError("no member answered")
+    async def compact(self, revision: int) -> None:
+        await self._write("compact", revision)
 
-    async def _give_up(self) -> None:
-        self._world.seen["outcome of a proposal unknown"] += 1
-        await asyncio.sleep(self._world.about(0.3))
-        raise LedgerUnavailableError("no member answered")
+    async def read_constant(self, key: bytes, cluster_id: int) -> bytes:
+        def read(etcd: Etcd, reply: Reply) -> None:
+            is_there = etcd.cluster.id == cluster_id and etcd.state.revision > 1
+            reply(etcd.cluster.constants[key] if is_there else MemberError("not bootstrapped"))
 
-    def _delay_s(self, etcd: Etcd) -> float:
-        return self._log.wires.delay_s(self._process.host, etcd.process.host)
+        return await self._ask(read, learners_too=True)
+
+    async def status(self) -> Status:
+        def read(etcd: Etcd, reply: Reply) -> None:
+            reply(Status(etcd.header, etcd.leader.seat if etcd.leader else 0))
+
+        return await self._ask(read, learners_too=True)
+
+    async def peers(self) -> list:
+        return await self._ask(lambda etcd, reply: reply(list(etcd.state.seats.values())))
+
+    async def remove(self, peer_id: int) -> None:
+        await self._write("remove", (peer_id, ""))
+
+    async def readdress(self, peer_id: int, url: str) -> list:
+        return (await self._write("readdress", (peer_id, url)))[1]
+
+    async def add_learner(self, url: str) -> tuple[int, list]:
+        seat = 1 + next(self._world.numbers)
+        return seat, (await self._write("add", (seat, url)))[1]
+
+    async def promote(self, peer_id: int) -> None:
+        await self._write("promote", (peer_id, ""))
+        self._world.seen["member joined"] += 1
+
+    @contextlib.asynccontextmanager
+    async def watch(self, revision: int) -> AsyncIterator["_Watch"]:
+        watch = _Watch(self, await self._ask(lambda etcd, reply: reply(etcd)), revision)
+        try:
+            yield watch
+        finally:
+            watch.close()
+
+    async def _write(self, kind: Kind, value: object = None) -> tuple[Header, list]:
+        """An etcd without a leader keeps the request, and often after its caller has left."""
+        is_kept = self._world.chance.random() < 0.3
+        until_s = self._world.now_s + 7
+
+        def write(etcd: Etcd, reply: Reply) -> None:
+            def answer(request: Request) -> None:
+                done = etcd.header, list(etcd.state.seats.values())
+                reply(MemberError(request.error) if request.error else done)
+
+            leader = etcd.leader
+            if not (leader and etcd.works):
+                if etcd.runs and self._world.now_s < until_s and (is_kept or is_awaited):
+                    self._world.after(BEAT_S, write, etcd, reply)
+            elif kind == "promote" and not leader.has_caught_up(value[0]):
+                reply(MemberError("the learner has not caught up"))
+            elif leader is etcd:
+                etcd.propose(Request(kind, value, etcd, answer))
+            elif etcd.reaches(leader):
+                request = Request(kind, value, etcd, answer)
+                self._world.after(self._log.hop_s(etcd, leader), leader.propose, request)
+
+        is_awaited = True
+        try:
+            return await self._ask(write)
+        finally:
+            is_awaited = False
+
+    async def _ask(self, serve: Callable[[Etcd, Reply], None], learners_too: bool = False) -> Any:
+        if not self._caller.alive:
+            raise asyncio.CancelledError
+        world, answered = self._world, self._caller.create_future()
+        is_kept = world.chance.random() < 0.3  # by the network, when the caller has given up
+
+        def arrive(etcd: Etcd | None) -> None:
+            if answered.done() and not is_kept and world.now_s > sent_s + 1:
+                return
+            etcd = etcd or self._log.etcds.get(self._host)
+            if not self.is_clear(outward=True) or self._host in self._wires.dark:
+                world.after(BEAT_S, arrive, etcd)
+            elif not (etcd and etcd.runs) or self._is_starved():
+                reply(MemberError(f"cannot reach {self._host}"))
+            elif not (etcd.works and etcd.is_serving):
+                world.after(BEAT_S, arrive, etcd)
+            elif etcd.votes or learners_too:
+                serve(etcd, reply)
+            else:
+                reply(MemberError("rpc not supported for learner"))
+
+        def reply(result: object) -> None:
+            world.after(self.delay_s(), hand_over, result)
+
+        def hand_over(result: object) -> None:
+            if answered.done() or not self._caller.alive:
+                return
+            if self.is_clear(outward=False):
+                answered.set_result(result)
+            else:
+                world.after(BEAT_S, hand_over, result)
+
+        sent_s = world.now_s
+        world.after(self.delay_s(), arrive, None)
+        if isinstance(result := await answered, MemberError):
+            raise result
+        return result
+
+    def is_clear(self, outward: bool) -> bool:
+        ends = (self._caller.host, self._host) if outward else (self._host, self._caller.host)
+        is_out = self._log.outages and self._caller.host not in MEMBERS
+        return not is_out and self._wires.reaches(*ends)
+
+    def delay_s(self) -> float:
+        if self._caller.host == self._host:
+            return 0.0
+        return self._wires.delay_s(self._caller.host, self._host)
+
+    def _is_starved(self) -> bool:
+        starved = self._wires.starved
+        is_short = starved.get(self._host) or starved.get(self._caller.host)
+        return bool(is_short) and self._world.chance.random() < 0.5
 
 
 class _Watch:
-    def __init__(self, ledger: FakeLedger, after: int) -> None:
-        self._ledger, self._log, self._world = ledger, ledger._log, ledger._world
-        self._position = after
-        self._fences = ledger._fences
-        self._etcd: Etcd | None = None
+    """It stays with one etcd, which may deliver an entry long after it was committed."""
 
-    def __aiter__(self) -> "_Watch":
-        return self
+    def __init__(self, gateway: FakeGateway, etcd: Etcd, revision: int) -> None:
+        self._gateway, self._etcd, self._world = gateway, etcd, etcd.process.world
+        self._revision = revision  # the next to send
+        self._caller: Process = asyncio.get_running_loop()
+        self._inbox: list[Changes] = []
+        self._is_on_its_way = self._is_closed = False
+        self._waiter: asyncio.Future[None] | None = None
+        etcd.listeners.append(self._send)
+        self._send()
 
-    async def __anext__(self) -> list[bytes]:
-        if not self._ledger._process.alive:
-            raise asyncio.CancelledError
-        etcd = self._etcd = self._etcd or await self._open()
-        in_touch_s = level_s = self._world.now_s
-        while True:
-            entries = await self._receive(etcd)
-            if self._fences != self._ledger._fences:
-                self._world.seen["entry stopped by a fence"] += bool(entries)
-                raise LedgerUnavailableError("the ledger was fenced")
-            if entries:
-                return self._take(etcd, entries)
-            now_s, other = self._world.now_s, self._ledger._in_touch()
-            in_touch_s = now_s if other else in_touch_s
-            level_s = level_s if other and len(other.cluster.entries) > self._position else now_s
-            is_stuck = (
-                now_s - level_s > WATCH_STUCK_S or now_s - in_touch_s > WATCH_QUIET_S + GIVE_UP_S
-            )
-            if is_stuck or not etcd.runs:
-                self._ledger._members.sort(key=lambda name: name == etcd.process.name)
-                raise LedgerUnavailableError("the watch is stuck")
+    async def read(self) -> list[Changes]:
+        if not self._etcd.runs:
+            self._send()
+        while not self._inbox:
+            if self._is_closed:
+                raise MemberError("the watch was closed")
+            self._waiter = self._caller.create_future()
+            await self._waiter
+        changes, self._inbox = self._inbox, []
+        return changes
 
-    async def _open(self) -> Etcd:
-        etcd = await self._ledger._get_in_touch()
-        if (end := len(etcd.cluster.entries)) < self._position:
-            raise FatalError(
-                f"The ledger ends at {end}, but this server has seen {self._position}."
-            )
-        return etcd
+    def close(self) -> None:
+        if not self._is_closed:
+            self._is_closed = True
+            self._etcd.listeners.remove(self._send)
+            wake(self._waiter)
 
-    def _take(self, etcd: Etcd, entries: list[bytes]) -> list[bytes]:
-        if self._position < etcd.cluster.trimmed:
+    def _send(self) -> None:
+        has_news = self._etcd.state.revision >= self._revision or not self._etcd.runs
+        if has_news and not (self._is_on_its_way or self._is_closed):
+            self._is_on_its_way = True
+            self._world.after(self._gateway.delay_s(), self._deliver)
+
+    def _deliver(self) -> None:
+        etcd = self._etcd
+        if self._is_closed or etcd.host in etcd.log.wires.dark:
+            return
+        if not self._gateway.is_clear(outward=False) or (etcd.runs and not etcd.works):
+            self._world.after(BEAT_S, self._deliver)
+        elif not etcd.runs:
+            self.close()
+        elif self._revision < etcd.state.compacted:
             self._world.seen["server fell behind the trimmed log"] += 1
-            raise TrimmedError(etcd.cluster.trimmed)
-        self._position += len(entries)
-        return entries
-
-    def _receive(self, etcd: Etcd) -> asyncio.Future[list[bytes]]:
-        """What the member sends next, or nothing if a beat passes first."""
-        ledger, log, world = self._ledger, self._log, self._world
-        arrived = ledger._process.create_future()
-
-        def deliver() -> None:
-            is_clear = not log.outages and log.wires.reaches(
-                etcd.process.host, ledger._process.host
-            )
-            end = min(etcd.folder.held, self._position + world.chance.choice([1, 8, 1000]))
-            entries = etcd.cluster.entries[self._position : end]
-            if entries and not (is_clear and etcd.works):
-                world.after(0.1, lambda: arrived.done() or arrived.set_result([]))
-            elif not arrived.done():
-                arrived.set_result(entries)
-
-        def send() -> None:
-            world.after(ledger._delay_s(etcd), deliver)
-
-        if self._position < etcd.folder.held or not etcd.runs:
-            send()
+            self._inbox.append(Changes(etcd.header, compact_revision=etcd.state.compacted))
+            wake(self._waiter)
         else:
-            etcd.watchers.append(send)
-        return arrived
+            most = self._world.chance.choice([1, 8, 1000])
+            due = range(self._revision, etcd.state.revision + 1)[:most]
+            values, first = etcd.cluster.values, layout.BOOTSTRAP_REVISION + 1
+            events = [Event(KeyValue(revision, values[revision - first])) for revision in due]
+            self._inbox.append(Changes(etcd.header, events))
+            wake(self._waiter)
+            self._revision, self._is_on_its_way = due.stop, False
+            self._send()

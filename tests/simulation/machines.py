@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import functools
 import random
 import traceback
 from collections.abc import Callable, Hashable, Sequence
 from typing import TypeVar
 
 from splitledger.concurrency import Waits, first_cause, now_s
+from splitledger.config.job import MEMBERS
 from splitledger.config.policy import Policy
 from splitledger.errors import FatalError
 from splitledger.hospital.home import PrunedError
@@ -24,19 +26,22 @@ from tests.simulation.members import Member, supervisors_in
 from tests.simulation.model import HospitalHashes, Overflows, TrunkHashes
 from tests.simulation.network import FakeNetwork, Wires
 from tests.simulation.oracle import RUN, Oracle
-from tests.simulation.raft import MEMBERS, Log
+from tests.simulation.raft import Log
 from tests.simulation.shape import Shape
 from tests.simulation.world import Process, World
 
 Node = TypeVar("Node", bound="Machine | Member")
 
+_LEDGER_AHEAD_S = 3.0
 _TERMS = Begin("job", "hashes", authority=AUTHORITY)
 
 
 class Alliance:
-    def __init__(self, world: World, shape: Shape) -> None:
+    def __init__(self, world: World, shape: Shape, has_its_ledger: bool = True) -> None:
+        """Unless it `has_its_ledger`, the members are still to bootstrap their first cluster."""
         self.world = world
         self.shape = shape
+        world.now_s = -_LEDGER_AHEAD_S if has_its_ledger else 0.0
         self.oracle = Oracle(world, shape.job)
         self.wires = Wires(world, shape.latency_s, self.oracle.sent)
         self.log = Log(self.wires, self.oracle)
@@ -48,10 +53,10 @@ class Alliance:
         self.hospitals = [Machine(self, name, name) for name in shape.job.hospitals]
         self._patches = contextlib.ExitStack()
         self._patches.enter_context(supervisors_in(world))
-        self.members: list[Member] = []
-        for name in MEMBERS:
-            self.members.append(Member(name, self.log, self.members, self.spawn, shape.job.servers))
-            self.members[-1].start(in_the_first_cluster=True)
+        self.members = [Member(name, self.log, self.spawn) for name in MEMBERS]
+        for member in self.members:
+            member.start()
+        world.run(lambda: world.now_s >= 0)
 
     def spawn(self, name: str, host: str = "", clock_rate: float = 1.0) -> Process:
         self.processes.append(Process(self.world, name, host, clock_rate))
@@ -75,7 +80,7 @@ class Alliance:
         """What the operator must do for a node that knows of no server that is left."""
         left = {each.name for each in self.in_the_run(self.servers)}
         left &= set(self.oracle.replay.servers_at("serving"))
-        for machine in self.in_the_run([*self.servers, *self.hospitals, *self.members]):
+        for machine in self.in_the_run([*self.servers, *self.hospitals]):
             if machine.process and machine.network and not left & set(machine.network.servers):
                 self.world.seen["node file renewed"] += 1
                 machine.file = self.oracle.replay.job.servers
@@ -216,7 +221,7 @@ class Machine:
         ports = ServerPorts(
             network=self._connect(process),
             ledger=FakeLedger(alliance.log, process),
-            records=FakeRecords(process, disk),
+            records=FakeRecords(process, disk, functools.partial(self._oracle.wrote, self.name)),
             blobs=BlobStore(FakeBlobFiles(process, disk, self._oracle.dropped)),
             parts=FakeParts(process, disk),
             passes=self.passes(process),

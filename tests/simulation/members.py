@@ -1,99 +1,67 @@
-"""The ledger's members: the production supervisor, in front of the etcds of `raft.py`.
+"""The ledger's members: all of `ledger/member/` that decides anything, in front of `raft.py`.
 
-Whether to bootstrap a cluster, and from which copy of the log, is decided by the real `Supervisor`,
-`RecoveryEndpoint` and rules, on the real servers' high-water marks. What `member/process.py` does
-around them is modelled: it runs one etcd until that is of no use, and deletes older folders once
-that one votes.
+A member's life, its supervisor, the rules, its seats, its recovery endpoint and what it keeps on
+its disk are the production code. They are handed an etcd of the model in place of the program,
+calls in place of HTTP, and a state folder in memory.
 """
 
 import asyncio
 import contextlib
-import copy
+import dataclasses
+import fnmatch
 import traceback
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator
+from pathlib import PurePosixPath
+from types import SimpleNamespace
 from typing import Any
 from unittest import mock
 
-from splitledger.concurrency import first_cause, now_s, race
+import msgspec
+from aiohttp import web
+
+from splitledger.concurrency import first_cause
 from splitledger.config import node
-from splitledger.config.timing import MEMBER_PATIENCE_S, MEMBER_RETRY_S
-from splitledger.ledger.member import progress
-from splitledger.ledger.member import whereabouts as whereabouts_module
-from splitledger.ledger.member.recovery_endpoint import (
-    Invitation,
-    RecoveryEndpoint,
-    RecoveryEndpoints,
-)
+from splitledger.config.job import MEMBERS
+from splitledger.ledger import client
+from splitledger.ledger.member import disk, etcd, process, recovery_endpoint, supervisor
 from splitledger.ledger.member.rules import Copy
-from splitledger.ledger.member.supervisor import Admission, Supervisor
-from splitledger.ledger.member.whereabouts import Whereabouts
-from tests.simulation.network import FakeNetwork
+from splitledger.protocol.generations import FIRST_GENERATION
+from splitledger.protocol.ports import DamagedError
+from tests.simulation.ledger import FakeGateway
 from tests.simulation.oracle import RUN
-from tests.simulation.raft import BEAT_S, MEMBERS, Drive, Etcd, Folder, Log
+from tests.simulation.raft import Drive, Etcd, Folder, Log
 from tests.simulation.world import Process, World
 
+Files = dict[str, Folder | bytes]
+
 _PLACES = {name: node.Member(client=f"{name}:1", peer=f"{name}:2") for name in MEMBERS}
-_ANSWER_S = 1.0
-_TURNS_APART = 4
-
-
-@contextlib.contextmanager
-def supervisors_in(world: World) -> Iterator[None]:
-    """Gives the supervisor the seed's chance, and a file in memory for how far the log has come."""
-    with (
-        mock.patch.object(whereabouts_module, "random", world.chance),
-        mock.patch.multiple(progress, Path=lambda folder: folder, write_durably=_OneFile.write),
-    ):
-        yield
-
-
-class _OneFile:
-    """A folder, and the only file in it."""
-
-    _data = b"0"
-
-    def __truediv__(self, name: str) -> "_OneFile":
-        return self
-
-    def read_bytes(self) -> bytes:
-        return self._data
-
-    def write(self, data: bytes) -> None:
-        if asyncio.get_running_loop().alive:
-            self._data = data
+_REVOCATIONS = SimpleNamespace(
+    generation=FIRST_GENERATION, guard=lambda tls: tls, core=SimpleNamespace(serials=())
+)
+_TRUST = SimpleNamespace(revocations=_REVOCATIONS, is_revoked=False, certificate_obstacle=None)
+_MEMBERS: dict[Process, "Member"] = {}
 
 
 class Member:
-    def __init__(
-        self,
-        name: str,
-        log: Log,
-        members: list["Member"],
-        spawn: Callable[[str], Process],
-        file: Sequence[str],
-    ) -> None:
+    def __init__(self, name: str, log: Log, spawn: Callable[[str], Process]) -> None:
         self.name = self.host = name
         self.log = log
-        self.members = members
-        self.file = file  # the servers that its node file names
         self.disk = Drive()
+        self.credentials: Files = {}  # which no loss of the disk takes
         self.process: Process | None = None
-        self.network: FakeNetwork | None = None
-        self.endpoint: RecoveryEndpoint | None = None
-        self.cluster: object = None  # of its latest etcd
+        self.etcd: Etcd | None = None  # its latest
+        self.endpoint: _RecoveryEndpoint | None = None
         self.waits_for = ""
-        self.is_gone = False
+        self.has_settled = False  # since this was last cleared: an etcd came to vote with the log
+        self.is_gone = self.is_excused = False
         self._world, self._spawn = log.world, spawn
         self._outages = 0
-        self._credentials = _OneFile()
 
-    def start(self, in_the_first_cluster: bool = False) -> None:
+    def start(self) -> None:
         self.log.wires.dark.discard(self.host)
-        self.process = process = self._spawn(self.name)
-        etcd = None
-        if in_the_first_cluster:
-            etcd = self.log.start(process, self.disk, self.log.cluster, votes=True)
-        self._task = process.create_task(self._run(process, etcd))
+        self.process = self._spawn(self.name)
+        _MEMBERS[self.process] = self
+        self._task = self.process.create_task(self._run(self.process))
 
     def go_down(self, power: bool) -> None:
         self._outages += 1
@@ -101,8 +69,7 @@ class Member:
             self.log.wires.dark.add(self.host)
         if self.process:
             self.process.kill()
-            self.process = self.endpoint = None
-            self.log.wires.refresh()
+            self.process, self.etcd, self.endpoint, self.waits_for = None, None, None, ""
 
     def come_up(self) -> None:
         self._outages -= 1
@@ -110,157 +77,227 @@ class Member:
             self._world.note(self.host, "starts")
             self.start()
 
-    def image(self) -> list[Folder]:
-        return [copy.copy(folder) for folder in self.disk.folders]
+    def image(self) -> Files:
+        return copy_of(self.disk.files)
 
-    def damaged_image(self) -> list[Folder]:
-        """A folder that fails its checksums counts as lost, and a damaged log ends early."""
-        chance = self._world.chance
-        for folder in (image := self.image()):
-            folder.is_readable &= chance.random() < 0.5
-            folder.held, folder.tail = chance.randint(folder.trimmed, folder.held), ()
+    def damaged_image(self) -> Files:
+        """A file that fails its checksum counts as lost, and a damaged log ends early."""
+        chance, image = self._world.chance, self.image()
+        for name, file in self.disk.files.items():
+            if isinstance(file, Folder):
+                kept = file.records[: chance.randint(0, len(file.records))]
+                image[name] = Folder(
+                    kept, file.compacted, file.is_readable and chance.random() < 0.5
+                )
+            elif chance.random() < 0.5:
+                del image[name]
         return image
 
     @property
-    def progress(self) -> object:
-        return self.process
+    def is_settled(self) -> bool:
+        """Its etcd votes and has the log, and the member has cleared what earlier ones left."""
+        etcd = self.etcd
+        return bool(etcd and etcd.runs and etcd.votes and etcd.leader and not self.waits_for)
 
     @property
-    def is_excused(self) -> bool:
-        return True
+    def progress(self) -> object:
+        return self.process, self.etcd and self.etcd.applied
 
-    def hears(self, other: "Member") -> bool:
-        is_awake = other.process is not None and not other.process.pauses
-        is_starved = self.log.wires.starved[self.host] or self.log.wires.starved[other.host]
-        return is_awake and not is_starved and self.log.are_linked(self.host, other.host)
+    def says(self) -> str:
+        return self.waits_for
 
-    async def _run(self, process: Process, etcd: Etcd | None) -> None:
-        self.network = network = FakeNetwork(self.log.wires, process, self.file)
-        servers = {server: f"{server}:1" for server in self.file}
-        paths = {"job": "", "credentials": self._credentials, "state": ""}
-        config = node.NodeConfig(name=self.name, run=RUN, servers=servers, members=_PLACES, **paths)
-        whereabouts = Whereabouts(config, network)
+    async def _run(self, own: Process) -> None:
+        paths = {"job": "", "credentials": "credentials", "state": "state"}
+        config = node.NodeConfig(name=self.name, run=RUN, servers={}, members=_PLACES, **paths)
         try:
-            await race(self._live(process, whereabouts, etcd), whereabouts.run())
+            await process._Member(config, _TRUST, self.log, self.log).run()
         except Exception as error:
             story = "".join(traceback.format_exception(cause := first_cause(error)))
-            complaint = f"crash: {self.host} stops with {cause!r}\n{story}"
-            self._world.require(not process.alive, complaint)
+            self._world.require(not own.alive, f"crash: {self.host} stops with {cause!r}\n{story}")
 
-    async def _live(self, process: Process, whereabouts: Whereabouts, etcd: Etcd | None) -> None:
-        supervisor = _Supervisor(self, whereabouts)
-        while True:
-            if etcd:
-                self.cluster = etcd.cluster
-                await self._until_useless(etcd)
-                self._world.note(self.host, "gives its etcd up")
-                etcd.is_stopped = True
-            while self.disk.failing:
-                await asyncio.sleep(0.5)
-            self.endpoint = RecoveryEndpoint(
-                self.name, self._read_copies(), whereabouts.progress.reached, 0
-            )
-            way_in = await supervisor.way_in(self.endpoint)
-            self.endpoint, self.waits_for = None, ""
-            etcd = self._start_etcd(process, way_in)
 
-    def _read_copies(self) -> list[Copy]:
-        folders = [folder for folder in self.disk.folders if folder.term]
-        self.disk.folders, useful = [], []
-        for folder in sorted(folders, key=lambda each: each.as_copy().rank, reverse=True):
-            read = folder.as_copy()
-            if not (read.is_readable and any(other.supersedes(read) for other in useful)):
-                useful.append(read)
-                self.disk.folders.append(folder)
-        return useful
+def copy_of(files: Files) -> Files:
+    return {
+        name: dataclasses.replace(file, records=list(file.records))
+        if isinstance(file, Folder)
+        else file
+        for name, file in files.items()
+    }
 
-    def _start_etcd(self, process: Process, way_in: Invitation | Admission) -> Etcd:
-        log = self.log
-        if isinstance(way_in, Admission):
-            self._world.note(self.host, "joins")
-            self._world.seen["member joined"] += 1
-            return log.start(process, self.disk, log.cluster, votes=False)
-        bootstrap = way_in.bootstrap
-        self._world.note(self.host, "bootstraps at", bootstrap.position, "with", *way_in.nonces)
-        self._world.seen[f"ledger bootstrapped by {len(way_in.nonces)}"] += 1
-        cluster = log.cluster_bootstrapped(bootstrap.lineage, bootstrap.trimmed, way_in.carried)
-        cluster.retired = bootstrap.retired
-        return log.start(process, self.disk, cluster, votes=True)
 
-    async def _until_useless(self, etcd: Etcd) -> None:
-        committed_s = now_s()
-        while True:
-            await asyncio.sleep(2 * BEAT_S)
-            if etcd in self.log.committing():
-                committed_s = now_s()
-                if etcd.votes and etcd.folder.term:
-                    self.disk.folders = [etcd.folder]
-                continue
-            others = [each for each in self.members if each is not self and self.hears(each)]
-            has_moved_on = self.log.committing() and self.log.cluster is not etcd.cluster
-            may_agree = etcd.votes and any(each.cluster is etcd.cluster for each in others)
-            is_stranded = not may_agree and not self.log.committing()
-            is_awaited = any(each.endpoint for each in others)
-            turns = 1 if has_moved_on or is_stranded or is_awaited else _TURNS_APART
-            if others and now_s() - committed_s > turns * MEMBER_PATIENCE_S:
+@contextlib.contextmanager
+def supervisors_in(world: World) -> Iterator[None]:
+    """Puts the stand-ins below in the place of what the ledger's code reaches the world by."""
+    chance = SimpleNamespace(token_hex=lambda size: world.chance.randbytes(size).hex())
+    stand_ins: dict[object, dict[str, object]] = {
+        client: {"Gateway": FakeGateway},
+        process: {
+            "Credentials": lambda _: SimpleNamespace(server_context=lambda: None),
+            "Gateway": FakeGateway,
+            "RecoveryEndpoint": _RecoveryEndpoint,
+            "RecoveryEndpoints": _RecoveryEndpoints,
+            "ThreadWorkers": lambda *_: SimpleNamespace(run=_at_disk),
+            "say_waiting": _say_waiting,
+        },
+        etcd: {
+            "find_etcd": lambda: None,
+            "listen_addresses": lambda config: (f"{config.name}:1", f"{config.name}:2"),
+            "flags": lambda _, folder, cluster: (folder, cluster),
+            "running": _running,
+        },
+        supervisor: {"secrets": chance},
+        recovery_endpoint: {"secrets": chance, "peer_certificate": lambda asker: asker},
+        disk: {
+            "secrets": chance,
+            "Path": _Path,
+            "files_in": _Path.glob,
+            "make_folder": _Path.make_folder,
+            "read_copy": _Path.read_copy,
+            "read_line": lambda path: path.files.get(path.name),
+            "write_durably": _Path.write,
+            "with_checksum": bytes,
+            "_sync_tree": lambda _: None,
+            "shutil": SimpleNamespace(rmtree=lambda path, **_: path.files.pop(path.name)),
+        },
+    }
+    with contextlib.ExitStack() as stack:
+        stack.callback(_MEMBERS.clear)
+        for module, names in stand_ins.items():
+            stack.enter_context(mock.patch.multiple(module, **names))
+        yield
+
+
+def _own() -> Member:
+    """The member whose code is running."""
+    return _MEMBERS[asyncio.get_running_loop()]
+
+
+def _say_waiting(_: object, words: str) -> None:
+    if asyncio.get_running_loop().alive:
+        member = _own()
+        member.waits_for = words
+        member.has_settled |= not words
+        member.log.world.note(member.host, f"waits for {words}" if words else "no longer waits")
+
+
+# Its etcd.
+
+
+@contextlib.asynccontextmanager
+async def _running(_: None, flags: tuple["_Path", etcd.Cluster]) -> AsyncIterator[object]:
+    member, (folder, cluster) = _own(), flags
+    world, own = member.log.world, asyncio.get_running_loop()
+    member.etcd = child = Etcd(member.log, own, member.disk, folder.files[folder.name])
+    world.note(member.host, "starts an etcd, to", "bootstrap" if cluster.token else "join")
+    starting = own.call_later(world.about(0.1), member.log.seat, child, *cluster)
+    try:
+        yield SimpleNamespace(wait=lambda: asyncio.shield(child.has_exited))
+    finally:
+        world.note(member.host, "has no etcd")
+        starting.cancel()
+        child.exit()
+
+
+# Its disk.
+
+
+async def _at_disk(function: Callable[..., object], *arguments: object) -> object:
+    member = _own()
+    await asyncio.sleep(member.log.world.about(0.002 * member.disk.slowness))
+    is_starved = member.log.wires.starved[member.host] and member.log.world.chance.random() < 0.5
+    if is_starved and function.__name__ != "note_reached":  # which sees to its own errors
+        raise OSError("too many open files")
+    return function(*arguments)
+
+
+class _Path(PurePosixPath):
+    """In the running member's `state` or `credentials`. An etcd's folder is one `Folder`."""
+
+    @property
+    def files(self) -> Files:
+        return _own().disk.files if self.parts[0] == "state" else _own().credentials
+
+    def glob(self, pattern: str) -> list["_Path"]:
+        return [self / name for name in sorted(self.files) if fnmatch.fnmatchcase(name, pattern)]
+
+    def write(self, file: Folder | bytes) -> None:
+        if _own().disk.failing:
+            raise OSError("no space left on device")
+        self.files[self.name] = file
+
+    def make_folder(self) -> "_Path":
+        if len(self.parts) == 2 and self.name.startswith("etcd"):
+            self.write(Folder())
+        return self
+
+    def chmod(self, mode: int) -> None:
+        pass
+
+    def rename(self, target: "_Path") -> None:
+        if self.name not in self.files:
+            raise FileNotFoundError(self)
+        self.files[str(target.relative_to("state"))] = self.files.pop(self.name)
+
+    def read_copy(self) -> Copy | None:
+        if not (folder := self.files[self.name]).is_readable:
+            raise DamagedError("it fails its checksums")
+        return folder.as_copy()
+
+
+# The recovery endpoints.
+
+
+class _RecoveryEndpoint(recovery_endpoint.RecoveryEndpoint):
+    @contextlib.asynccontextmanager
+    async def open(self, address: str, tls: None) -> AsyncIterator[None]:
+        member = _own()
+        member.endpoint = self
+        try:
+            yield
+        finally:
+            self.invitation.cancel()
+            if member.endpoint is self:
+                member.endpoint = None
+
+    async def answer(self, asker: Process, question: str, body: bytes) -> bytes | None:
+        async def read() -> bytes:
+            return body
+
+        request = SimpleNamespace(
+            get_extra_info=lambda _: asker, read=read, match_info={"question": question}
+        )
+        with contextlib.suppress(web.HTTPGone):
+            return (await self._answer(request)).body
+        return None
+
+
+class _RecoveryEndpoints(recovery_endpoint.RecoveryEndpoints):
+    async def _ask(
+        self, member: str, question: str, body: object, kind: Any, within_s: float
+    ) -> Any:
+        """The question may be lost, or else the answer. A paused member answers it late."""
+        own, log = asyncio.get_running_loop(), self._session
+        wires, answered = log.wires, own.create_future()
+        other = next(each for each in _MEMBERS.values() if each.name == member)
+
+        def arrive() -> None:
+            if not wires.reaches(own.host, member) or member in wires.dark:
                 return
+            if other.endpoint and not (wires.starved[member] or wires.starved[own.host]):
+                asking = other.endpoint.answer(own, question, msgspec.msgpack.encode(body))
+                task = other.process.create_task(asking)
+                task.add_done_callback(lambda _: task.cancelled() or reply(task.result()))
+            elif not (other.process and other.process.pauses):
+                reply(None)
 
-    def say_waiting(self, on: str) -> None:
-        if on != self.waits_for:
-            self._world.note(self.host, "waits for", on)
-        self.waits_for = on
+        def reply(data: bytes | None) -> None:
+            if wires.reaches(member, own.host):
+                log.world.after(delay_s, lambda: answered.done() or answered.set_result(data))
 
-
-class _Supervisor(Supervisor):
-    def __init__(self, member: Member, whereabouts: Whereabouts) -> None:
-        super().__init__(whereabouts, None, member.network, member.say_waiting)
-        self.endpoints = _RecoveryEndpoints(member, whereabouts)
-        self._member = member
-
-    async def _join(self) -> Admission:
-        member = self._member
-
-        def is_welcome() -> bool:
-            quorum = [etcd.process for etcd in member.log.committing()]
-            return any(member.hears(other) for other in member.members if other.process in quorum)
-
-        while True:
-            await asyncio.sleep(MEMBER_RETRY_S)
-            if is_welcome():
-                with contextlib.suppress(TimeoutError):
-                    await self._refresh()
-                    if is_welcome():
-                        return Admission(list(MEMBERS), 0)
-
-
-class _RecoveryEndpoints(RecoveryEndpoints):
-    def __init__(self, member: Member, whereabouts: Whereabouts) -> None:
-        super().__init__(whereabouts, None)
-        self._member = member
-
-    async def _ask(self, member: str, question: str, body: Any, *_: object) -> Any:
-        """The question may be lost, or else the answer to it."""
-        other = self._member.members[MEMBERS.index(member)]
-        if (
-            not await self._crosses_to(other)
-            or not other.endpoint
-            or other.endpoint.invitation.done()
-        ):
-            return None
-        match question:
-            case "nonce":
-                reply = other.endpoint.nonce
-            case "copies":
-                reply = other.endpoint.copies if body == other.endpoint.nonce else None
-            case "invitation":
-                reply = other.endpoint.accept(body)
-        return reply if await self._crosses_to(other) else None
-
-    async def _crosses_to(self, other: Member) -> bool:
-        wires = self._member.log.wires
-        await asyncio.sleep(wires.delay_s(self._member.host, other.host))
-        if self._member.hears(other):
-            return True
-        if other.process or other.host in wires.dark:
-            await asyncio.sleep(_ANSWER_S)
-        return False
+        delay_s = 0 if member == own.host else wires.delay_s(own.host, member)
+        log.world.after(delay_s, arrive)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(max(within_s / 5, recovery_endpoint.MEMBER_ANSWER_S)):
+                if data := await answered:
+                    return msgspec.msgpack.decode(data, type=kind)
+        return None

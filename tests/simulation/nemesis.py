@@ -7,18 +7,17 @@ when a node reaches one of the points of `protocol/points.py`.
 
 import asyncio
 import collections
-import copy
 import typing
 from collections.abc import Callable, Sequence
 
+from splitledger.config.job import MEMBERS
 from splitledger.protocol.entries import GroupCommit, Seal, decode_entry
 from splitledger.protocol.points import Point
 from splitledger.protocol.steps import Blob, StepId
 from tests.simulation.disk import Contents, Harm
 from tests.simulation.machines import Alliance, Machine
-from tests.simulation.members import Member
+from tests.simulation.members import Files, Member, copy_of
 from tests.simulation.outsiders import Operator
-from tests.simulation.raft import MEMBERS, Folder
 from tests.simulation.shape import Role
 
 POINTS: tuple[Point, ...] = typing.get_args(Point)
@@ -41,7 +40,7 @@ class Nemesis:
         self._images: dict[Machine, list[list[Contents]]] = collections.defaultdict(list)
         self._last_loss: tuple[Machine, list[Blob], int] | None = None
         self._half_retired: Machine | None = None  # by an order that may still take effect
-        self._member_images: dict[Member, list[list[Folder]]] = collections.defaultdict(list)
+        self._member_images: dict[Member, list[Files]] = collections.defaultdict(list)
         self._last_member_loss: Member | None = None
         self.victim: Machine | None = None  # of the last strike at a point
         self.stalls: list[Fault] = [self.kill, self.power, self.pause, self.isolate, self.fill_disk]
@@ -50,20 +49,16 @@ class Nemesis:
             *(self.kill_then_power, self.leave_only_the_ledger),
             *(self.cut_link, self.partition, self.slow_disk, self.slow_link, self.slow_processors),
             *(self.wipe, self.roll_back, self.damage, self.vanish, self.retire, self.twin),
-            *(
-                self.blackout,
-                self.ledger_outage,
-                self.flaky_ledger,
-                self.snapshot,
-                self.ask_high_water_mark,
-            ),
+            *(self.blackout, self.ledger_outage, self.flaky_ledger, self.snapshot),
             *(self.admit, self.add_server, self.drain, self.pause_run, self.prune),
             *(self.retire_with_steps_on_their_way, self.starve, self.starve_the_servers),
             *(self.outlast_a_lease, self.overtake_a_seal, self.lose_and_find, self.come_back),
         ]
-        of_the_ledger = [self.strike_a_member, self.break_the_quorum, self.half_retire]
+        of_the_ledger = [self.strike_a_member, self.break_the_quorum, self.break_a_bootstrap]
+        self.faults.append(self.half_retire)
         if is_against_the_ledger:
-            self.faults = [*of_the_ledger * 3, self.kill, self.pause, self.wipe, self.cut_link]
+            others = [self.kill, self.pause, self.wipe, self.cut_link, self.blackout]
+            self.faults = [*of_the_ledger * 3, *others]
         else:
             self.faults += of_the_ledger
 
@@ -271,8 +266,6 @@ class Nemesis:
             lasts_s = waits_s + patience_s * self._chance.choice([0.5, 1.2, 1.2])
             self._for_a_while(self._alliance.log, "outages", 1, lasts_s)
         self._operator.think_better_of_retiring(server.name, waits_s, patience_s)
-        if self._chance.random() < 0.5:  # so that what the order has left behind soon matters
-            self._later(lambda: self.break_the_quorum(server), waits_s + 1.2 * patience_s + 1)
 
     # Links.
 
@@ -360,41 +353,55 @@ class Nemesis:
     def strike_a_member(self, _: Machine) -> None:
         faults = [self.kill, self.power, self.pause, self.isolate, self.cut_link, self.slow_link]
         faults += [self.fill_disk, self.slow_disk, self.take_descriptors, self.end_member]
+        faults += [self.restart, self.end_etcd, self.lose_and_find_member_disk]
         faults += [self.swap_member_disk] * 3
         self._strike(self._chance.choice(faults), self._chance.choice(self._alliance.members))
 
-    def break_the_quorum(self, machine: Machine) -> None:
-        """Just as an entry is committed that few have yet: two members, and that server or none."""
-        chance, log, servers = self._chance, self._alliance.log, self._alliance.servers
+    def break_the_quorum(self, _: Machine) -> None:
+        """Just after a commit that one member lacks: another loses its disk, and a third sleeps."""
+        chance = self._chance
+        silent, lost, late, witness = chance.sample(self._alliance.members, 4)
 
-        def prepare() -> None:
-            members = chance.sample(self._alliance.members, 3)
-            if chance.random() < 0.7:
-                members.sort(key=lambda member: -len(log.etcds[member.name].watchers))
-            silent, lost, late = members
-            if log.cluster.leader is log.etcds[late.name]:
-                lost, late = late, lost
-            self._for_a_while(late.disk, "slowness", 500, lasts_s=2)
-            after_s = chance.choice([0, 0, self._world.about(0.004)])
-            if machine.is_server and chance.random() < 0.6:
-                self._cut([each.host for each in servers if each is not machine], MEMBERS, 1)
-                after_s = self._world.about(0.03)
-            self._at_a_commit(lambda: strike(silent, lost, late), after_s)
-
-        def strike(silent: Member, lost: Member, late: Member) -> None:
+        def strike() -> None:
             self._strike(chance.choice([self.swap_member_disk] * 3 + [self.power]), lost)
             self._strike(chance.choice([self.restart, self.kill, self.pause]), late)
             self._strike(chance.choice([self.oversleep] * 3 + [self.isolate, self.power]), silent)
+            if chance.random() < 0.3:
+                self._strike(chance.choice([self.kill, self.oversleep]), witness)
 
-        self._at_a_commit(prepare, 0)
+        self._for_a_while(late.disk, "slowness", 2000, lasts_s=2)
+        self._at_next("commit", strike, chance.choice([0, 0, self._world.about(0.1)]))
 
-    def _at_a_commit(self, act: Callable[[], None], after_s: float) -> None:
+    def break_a_bootstrap(self, _: Machine) -> None:
+        """Just as a new cluster's leader alone has its first write, the members there go down."""
+        chance, members = self._chance, self._alliance.members
+
+        def strike() -> None:
+            leader = self._alliance.log.leader
+            for member in members:
+                if leader and member.etcd is leader:
+                    self._strike(chance.choice([self.oversleep, self.power]), member)
+                elif member.etcd:
+                    faults = [self.restart, self.restart, self.kill, self.swap_member_disk]
+                    self._strike(chance.choice(faults), member)
+
+        self._at_next("founding", strike, 0)
+        for member in chance.sample(members, chance.randint(2, 4)):
+            self._strike(chance.choice([self.restart, self.restart, self.kill]), member)
+
+    def _at_next(self, event: str, act: Callable[[], None], after_s: float) -> None:
         def unless_calm() -> None:
             if not self._operator.is_calm:
                 act()
                 self._wires.refresh()
 
-        self._alliance.log.on_commit.append(lambda: self._world.after(after_s, unless_calm))
+        self._unmended += 1
+        self._world.after(3, lambda: setattr(self, "_unmended", self._unmended - 1))
+        self._alliance.log.at_next(event, lambda: self._world.after(after_s, unless_calm))
+
+    def end_etcd(self, member: Member) -> None:
+        if member.etcd:
+            member.etcd.exit()
 
     def restart(self, machine: Machine | Member) -> None:
         machine.go_down(power=False)
@@ -414,16 +421,32 @@ class Nemesis:
         if process := member.process:
             process.pause()
             self._unmended += 1
-            self._alliance.log.on_bootstrap.append(wake)
+            self._alliance.log.at_next("founding", lambda: self._world.after(0, wake))
             self._world.after(STALL_S, wake)
 
     def swap_member_disk(self, member: Member) -> None:
-        """For one that is empty, old or damaged."""
-        if self._may_lose_member(member):
-            old = self._chance.choice([[], *self._member_images[member]])
-            image = self._chance.choice([[], old, member.damaged_image()])
+        """For one that is empty or damaged, or from any earlier moment."""
+        images = self._member_images[member]
+        old = self._chance.choice([images, images[-5:]])
+        choices = [{}, self._chance.choice(old), self._chance.choice(old), member.damaged_image()]
+        self._swap_member_disk(member, self._chance.choice(choices))
+
+    def lose_and_find_member_disk(self, member: Member) -> None:
+        def find(tries: int) -> None:
+            if self._swap_member_disk(member, lost):
+                self._world.seen["lost disk of a ledger member found"] += 1
+            elif tries:
+                self._later(lambda: find(tries - 1), 2)
+
+        lost = member.image()
+        if self._swap_member_disk(member, {}):
+            self._later(lambda: find(tries=5), self._chance.uniform(1, 6))
+
+    def _swap_member_disk(self, member: Member, image: Files) -> bool:
+        if may_lose := self._may_lose_member(member):
             self.kill(member)
-            member.disk.folders = [copy.copy(folder) for folder in image]
+            member.disk.files = copy_of(image)
+        return may_lose
 
     def end_member(self, member: Member) -> None:
         if self._may_lose_member(member):
@@ -433,15 +456,11 @@ class Nemesis:
     def _may_lose_member(self, member: Member) -> bool:
         """One between repairs. It is repaired when it votes again, and has the log."""
         if last := self._last_member_loss:
-            quorum = self._alliance.log.committing()
-            if not any(e.process is last.process and e.votes and e.folder.term for e in quorum):
+            if not last.has_settled:
                 return False
             self._world.seen["second ledger disk lost"] += 1
-        self._last_member_loss = member
+        self._last_member_loss, member.has_settled = member, False
         return True
-
-    def ask_high_water_mark(self, _: Machine) -> None:
-        self._operator.ask_high_water_marks()
 
     def snapshot(self, _: Machine) -> None:
         self._operator.snapshot()
@@ -517,8 +536,8 @@ class Nemesis:
         if not machine.is_server:
             return True
         if half := self._half_retired:
-            oracle, stages = self._alliance.oracle, self._replay.stages
-            if half.name in self._replay.retired and oracle.is_replicated(stages[half.name][1]):
+            oracle = self._alliance.oracle
+            if half.name in self._replay.retired:
                 self._last_loss = half, list(half.disk.blobs.visible), self._replay.position
             elif half.name in oracle.proposed_retired or self._operator.is_heard:
                 return False

@@ -4,15 +4,12 @@ It never asks a node what it believes. Each complaint begins with the promise th
 """
 
 import collections
-import itertools
-from collections.abc import Container
 from dataclasses import dataclass, field
 
 from splitledger.config.job import Job
 from splitledger.protocol import messages
 from splitledger.protocol.entries import (
     TRUNK,
-    Enlist,
     Entry,
     GroupCommit,
     Leave,
@@ -27,9 +24,11 @@ from splitledger.protocol.entries import (
     decode_entry,
     encode,
 )
-from splitledger.protocol.messages import Ask, HighWaterMark, Message, News, Recompute, Status
+from splitledger.protocol.messages import Ask, Message, News, Recompute, Status
 from splitledger.protocol.models import Scores
+from splitledger.protocol.ports import Row
 from splitledger.protocol.steps import Blob, StepId, first_chain_hash, next_chain_hash
+from splitledger.trunk.log.archive import Logged
 from tests.simulation.disk import Disk
 from tests.simulation.model import ACTIVATIONS, FEATURE_GRADIENT, HELD_OUT, PRIVATE
 from tests.simulation.network import End
@@ -63,14 +62,11 @@ class Oracle:
         self.replay = Replay(world, job)
         self.disks: dict[str, list[Disk]] = collections.defaultdict(list)  # a twin has its own
         self.histories = collections.defaultdict(History, {n: History() for n in job.hospitals})
-        self.proposed_retired: set[str] = set()  # to the ledger, or to a bootstrap
+        self.proposed_retired: set[str] = set()
         self._world, self._require = world, world.require
         self._chain_hashes = [first_chain_hash(RUN)]
-        self._landed: list[tuple[bytes, float]] = []  # and when
-        self._first_job = job
-        self._relied_on = (
-            0  # the furthest position that a hospital or an operator was told is final
-        )
+        self._entries: list[bytes] = []  # the one log
+        self._epochs: dict[int, int] = {}  # of the clusters that have had a leader, by their IDs
         self._grants: dict[StepId, tuple[Process, float]] = {}
         self._in_time: set[StepId] = set()  # whose Save the ledger took while the lease ran
         self._dismissed: set[str] = set()  # by the operator
@@ -96,7 +92,7 @@ class Oracle:
             case messages.Heartbeat() | messages.Report():
                 pass
             case News():
-                self._told(message)
+                self._told(end.process.name, message)
             case messages.Grant():
                 self._granted(end)
             case messages.Redirect():
@@ -113,21 +109,8 @@ class Oracle:
                 self._world.seen[f"{message.blob.kind} fetched"] += 1
             case messages.Log() if message.entries:
                 self._world.seen["log copied from a peer"] += 1
-            case HighWaterMark():
-                self.proposed_retired.update(message.retiring)
-                is_true = end.process.name in self._left_behind() or all(
-                    self._chain_hashes[at : at + 1] == [chain_hash]
-                    for at, chain_hash in message.chain_hashes.items()
-                )
-                self._require(is_true, f"replicated: {end.process.name} reports another log")
             case Status():
                 self._check_snapshots(message)
-                self._relied_on = max(self._relied_on, message.replicated[0])
-
-    def _left_behind(self) -> Container[str]:
-        """Servers that may have read what a bootstrap dropped, as it did not have to ask them."""
-        has_dropped = self._world.seen["committed entry lost at a bootstrap"]
-        return self.replay.retired if has_dropped else ()
 
     def _left_hospital(self, name: str, message: Message, payload: bytes) -> None:
         self._require(
@@ -158,12 +141,15 @@ class Oracle:
             f"memory: {server.name} holds more than its budget",
         )
 
-    def _told(self, news: News) -> None:
+    def _told(self, server: str, news: News) -> None:
         for item in news.items:
-            self._relied_on = max(self._relied_on, item.position)
             self._require(
-                self.is_replicated(item.position),
-                f"replicated: a hospital is told of entry {item.position}, on too few disks",
+                self._chain_hashes[item.position : item.position + 1] == [item.chain_hash],
+                f"final: {server} tells of an entry {item.position} that is not the log's",
+            )
+            self._require(
+                self.disks[server][0].records.kept(("log", item.position)),
+                f"durable: {server} tells of entry {item.position}, which is not on its disk",
             )
             if isinstance(item.fact, Saved):
                 self._check_outcome(item.fact.save.step.id, "saved")
@@ -217,9 +203,37 @@ class Oracle:
             f"retiring: {server} calls {hospital} absent, having just read of its saved steps",
         )
 
-    def landed(self, data: bytes) -> None:
+    def founded(self, cluster_id: int, epoch: int) -> None:
+        """Of a cluster that has a leader. Its copies must outrank those of all before it."""
+        if cluster_id not in self._epochs:
+            self._require(
+                epoch > max(self._epochs.values(), default=0),
+                f"epochs: a new cluster has epoch {epoch}, no higher than an earlier one's",
+            )
+            self._epochs[cluster_id] = epoch
+
+    def bootstrapped(self, trimmed: int, carried: list[bytes]) -> None:
+        """A new cluster has all that was ever committed, and perhaps a tail that was not."""
+        known = self._entries[trimmed:]
+        self._require(
+            trimmed <= len(self._entries) and carried[: len(known)] == known,
+            f"final: a bootstrap has lost or changed one of {len(self._entries)} entries",
+        )
+        self._world.seen["ledger bootstrapped again"] += bool(self._entries)
+        self._world.seen["tail carried over by a bootstrap"] += len(known) < len(carried)
+        for entry in carried[len(known) :]:
+            self.landed(len(self._entries) + 1, entry)
+
+    def committed_on(self, members: set[str]) -> None:
+        self._require(len(members) >= 3, "final: a commit is on fewer than three members' disks")
+
+    def landed(self, position: int, data: bytes) -> None:
+        self._require(
+            position == len(self._entries) + 1,
+            f"final: entry {position} is committed when the log has {len(self._entries)}",
+        )
         entry = decode_entry(data)
-        self._landed.append((data, self._world.now_s))
+        self._entries.append(data)
         self._chain_hashes.append(next_chain_hash(self._chain_hashes[-1], data))
         self.replay.position += 1
         if isinstance(entry, GroupCommit):
@@ -232,11 +246,6 @@ class Oracle:
         if entry:
             self._world.note("ledger", replay.position, entry)
         match entry:
-            case Enlist() if replay.stages[entry.server][0] == "added":
-                self._require(
-                    self._logged_on(replay.stages[entry.server][1]) >= self._enough(2),
-                    f"replicated: {entry.server} enlists before the others could report it",
-                )
             case Leave() if replay.stages[entry.server] == ("draining", entry.since):
                 self._check_handed_over(entry.server)
             case Save() if replay.is_open(entry.step.id) and entry.step.id not in replay.prepared:
@@ -256,40 +265,6 @@ class Oracle:
                     f"durable: {entry.party} files a part that is not on its disk",
                 )
         replay.read(entry)
-
-    def bootstrapped(self, entries: list[bytes]) -> None:
-        """A new cluster may lack what was committed but never replicated, and may have a tail."""
-        pairs = zip(self._landed, entries, strict=False)
-        kept = len(list(itertools.takewhile(lambda pair: pair[0][0] == pair[1], pairs)))
-        if kept < len(self._landed):
-            self._world.seen["committed entry lost at a bootstrap"] += 1
-            self._world.note("ledger", "loses all after", kept)
-            self._require(
-                self._relied_on <= kept and not self.is_replicated(kept + 1),
-                f"durable: a bootstrap lacks entry {kept + 1}, which was replicated",
-            )
-            self._go_back_to(kept)
-        self._world.seen["tail carried over by a bootstrap"] += kept < len(entries)
-        for entry in entries[kept:]:
-            self.landed(entry)
-
-    def _go_back_to(self, position: int) -> None:
-        """Reads the log again from its start, and sees that nothing was deleted too soon."""
-        world, landed = self._world, self._landed[:position]
-        outside = world.now_s, world.trace, world.seen
-        world.trace, world.seen = None, collections.Counter()
-        self.replay.__init__(world, self._first_job)  # in place, as others hold it
-        self._landed, self._chain_hashes = [], self._chain_hashes[:1]
-        self._read = self.replay.read  # what was true of the disks then need not be now
-        for entry, world.now_s in landed:
-            self.landed(entry)
-        del self._read
-        world.now_s, world.trace, world.seen = outside
-        for disk in self._disks_of(list(self.replay.stages)):
-            lost = disk.records.lost
-            disk.records.lost = {k: v for k, v in lost.items() if k[0] != "log" or k[1] <= position}
-        for blob in self.replay.needed:
-            self._check_replicas(blob)
 
     def trimmed(self, through: int) -> None:
         self._world.seen["log trimmed"] += 1
@@ -317,9 +292,6 @@ class Oracle:
             f"durable: the log names {blob.kind} {blob.label}, which is on {replicas} disks",
         )
 
-    def is_replicated(self, position: int) -> bool:
-        return self._logged_on(position) >= self._enough(2)
-
     def _logged_on(self, position: int) -> int:
         servers = self.replay.servers_at("serving", "draining", "drained", "retired")
         return sum(disk.records.kept(("log", position)) for disk in self._disks_of(servers))
@@ -340,6 +312,15 @@ class Oracle:
         return min(replicas, self.replay.fewest_servers)
 
     # Inside the nodes.
+
+    def wrote(self, server: str, row: Row) -> None:
+        """Every server's log, on any disk and at any time, is a prefix of the one log."""
+        table, position, value = row
+        if table == "log":
+            is_known = position <= len(self._entries)
+            true = is_known and Logged(self._chain_hashes[position], self._entries[position - 1])
+            complaint = f"final: {server} writes an entry {position} that is not the log's"
+            self._require(value == encode(true), complaint)
 
     def dropped(self, blob: Blob) -> None:
         self._require(

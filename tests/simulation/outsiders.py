@@ -14,7 +14,7 @@ from splitledger.config.timing import ORDER_PATIENCE_S
 from splitledger.errors import BadInputError, FatalError
 from splitledger.operations import operator as connection
 from splitledger.operations import orders
-from splitledger.protocol.messages import AskHighWaterMark, HighWaterMark, Inspect, Message, Status
+from splitledger.protocol.messages import Inspect, Message, Status
 from splitledger.protocol.ports import LinkError, M
 from tests.simulation.machines import Alliance
 from tests.simulation.network import FakeNetwork
@@ -29,7 +29,6 @@ class Operator:
         self._alliance = alliance
         self._world, self._replay = alliance.world, alliance.oracle.replay
         self._desk = alliance.spawn("operator")
-        self._supervisor = alliance.spawn("ledger-0")
         self.holds = 0  # pauses that it has yet to try to end
         self.is_calm = False  # from then on it cuts no command short
         self._given_up: Process | None = None  # the last `retire` that it thought better of
@@ -105,22 +104,12 @@ class Operator:
 
         self._begin(self._give(prune))
 
-    def ask_high_water_marks(self) -> None:
-        for server in self._replay.job.servers:
-            question = AskHighWaterMark((self._replay.position // 2,))
-            self._errands.append(
-                self._supervisor.create_task(self._ask(server, question, HighWaterMark))
-            )
-
     def look_after(self) -> None:
         """Does what the nodes' own messages ask of an operator."""
         alliance = self._alliance
         alliance.renew_stale_files()
         while alliance.beyond_rebuilding:
             self.retire(alliance.beyond_rebuilding.pop())
-        for server in alliance.servers:
-            if server.is_gone and any(server.name in each.waits_for for each in alliance.members):
-                self.retire(server.name)
         if self.is_idle and self._replay.saved_in_pause is not None:
             self._begin(self._give(orders.resume))  # a pause that was cut short has landed
 

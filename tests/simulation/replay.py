@@ -109,8 +109,6 @@ class Replay:
                 self._world.seen["Seal of a step that is fenced"] += 1
             case Join():
                 self._join(entry)
-            case Round(aggregator=aggregator) if aggregator in self.retired:
-                pass
             case Round() if entry.version == len(self.versions):
                 self._close(entry)
             case Round():

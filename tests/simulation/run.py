@@ -36,7 +36,7 @@ def simulate(seed: int, tracing: bool = False) -> Result:
     world = World(seed, tracing)
     shape = Shape.draw(world.chance, STALLED.get(seed % 10), seed in LARGE_SEEDS)
     world.note("shape", shape)
-    alliance = Alliance(world, shape)
+    alliance = Alliance(world, shape, has_its_ledger=seed % 30 != AGAINST_THE_LEDGER)
     Watchdog(alliance)
     operator = Operator(alliance)
     nemesis = Nemesis(alliance, operator, seed % 10 == AGAINST_THE_LEDGER)
@@ -88,6 +88,8 @@ async def _awaited(alliance: Alliance, operator: Operator) -> list[str]:
     hospitals = [h.host for h in alliance.in_the_run(alliance.hospitals) if not h.has_finished]
     if awaited := hospitals or await operator.unsettled():
         return awaited
+    if members := [m.name for m in alliance.in_the_run(alliance.members) if not m.is_settled]:
+        return members
     # The others cannot know yet that a server which has vanished will not be back with its
     # replicas.
     servers = [each.name for each in alliance.in_the_run(alliance.servers)]

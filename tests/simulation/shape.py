@@ -39,7 +39,6 @@ _CONSTANTS: dict[tuple[str, ...], list[float]] = {
     ("trunk.aggregation.versions.FAN_OUT",): [1, 4],
     ("trunk.aggregation.versions._STATES_KEPT",): [1, 4],
     ("trunk.membership.peers.ABSENT_S",): [3.0, 6.0],
-    ("protocol.duties.LOG_SYNCERS",): [2, 3],
     ("trunk.replicas.repair.SCRUB_S",): [5.0, 3600.0],
     ("trunk.log.feeds._NEWS_ITEMS",): [2, 64],
     ("hospital.store.CHECKPOINT_FACTS",): [1, 5, 32],

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 import pytest
 
-from splitledger.config.job import Job
+from splitledger.config.job import MEMBERS, Job
 from splitledger.hospital.attempt import Attempts
 from splitledger.hospital.boundary import Exchange
 from splitledger.hospital.scoring import Scorer
@@ -17,7 +17,6 @@ from splitledger.protocol.steps import StepId
 from splitledger.trunk.passes.proposals import Proposals
 from tests.simulation.machines import Alliance
 from tests.simulation.network import FakeNetwork
-from tests.simulation.raft import MEMBERS
 from tests.simulation.shape import Shape
 from tests.simulation.world import World
 
@@ -129,7 +128,7 @@ def test_false_votes_are_charged_to_the_hospitals_share(monkeypatch) -> None:
     monkeypatch.setattr(Attempts, "make", falsely)
     with training_at_length(servers=1) as alliance:
         # The oracle is for honest hospitals, so this reads the log for itself.
-        monkeypatch.setattr(alliance.oracle, "landed", lambda entry: None)
+        monkeypatch.setattr(alliance.oracle, "landed", lambda *_: None)
         monkeypatch.setattr(alliance.world, "require", lambda *_: None)
         monkeypatch.setattr(alliance.oracle, "_require", lambda *_: None)
         submitted = alliance.oracle.histories["hospital-1"].submitted

@@ -19,6 +19,9 @@ from splitledger.hospital.node import Hospital
 from splitledger.hospital.snapshots import OwnParts
 from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import Store
+from splitledger.ledger.gateway import Gateway
+from splitledger.ledger.member import rules, seats
+from splitledger.ledger.member.disk import Disk
 from splitledger.protocol.budget import Budget
 from splitledger.protocol.entries import Refuse, Refused, Saved
 from splitledger.protocol.lease import Lease
@@ -27,20 +30,17 @@ from splitledger.protocol.state import State
 from splitledger.storage.blobs import BlobStore
 from splitledger.trunk.aggregation import sums
 from splitledger.trunk.aggregation.sums import Sums
-from splitledger.trunk.coordination.coordinator import Coordinator
-from splitledger.trunk.log.archive import Archive
-from splitledger.trunk.log.high_water_mark import HighWaterMarks
+from splitledger.trunk.log.feeds import Feeds
 from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.replicas import placement
 from splitledger.trunk.replicas.placement import Replicas
 from splitledger.trunk.replicas.repair import Repair
 from tests.simulation.disk import Shelf
-from tests.simulation.ledger import FakeLedger
 from tests.simulation.run import AGAINST_THE_LEDGER, simulate
 
 SEEDS = range(1000)
 STALL_SEEDS = range(9, 2000, 10)
-LEDGER_SEEDS = range(AGAINST_THE_LEDGER, 20_000, 10)
+LEDGER_SEEDS = SEEDS[AGAINST_THE_LEDGER::10]
 
 Patch = pytest.MonkeyPatch
 Plant = Callable[[Patch], None]
@@ -73,7 +73,7 @@ def without_waiting(patch: Patch, owner: type, name: str, result: object = None)
 # Durability.
 
 
-@breaks("durable", "replicated")
+@breaks("durable")
 def skipped_fsync(patch: Patch) -> None:
     patch.setattr(Shelf, "sync", lambda self: None)
 
@@ -113,16 +113,9 @@ def ledger_trimmed_before_it_is_archived(patch: Patch) -> None:
         await true()
 
 
-@breaks("replicated")
-def told_before_replicated(patch: Patch) -> None:
-    patch.setattr(Archive, "replicated", property(lambda self: self.durable))
-
-
-@breaks("replicated")
-def coordinator_takes_one_disk_for_two(patch: Patch) -> None:
-    @around(patch, Coordinator, "_note_durable")
-    def _(true, self):
-        self._replicated = self._archive.durable
+@breaks("durable")
+def told_before_it_is_written(patch: Patch) -> None:
+    patch.setattr(Feeds, "_until_written", lambda *_: asyncio.sleep(0))
 
 
 @breaks("repair")
@@ -145,22 +138,43 @@ def unreadable_blob_taken_for_damaged(patch: Patch) -> None:
 # The ledger's supervisor.
 
 
-@breaks("durable", "replicated", "crash", seeds=LEDGER_SEEDS)
-def high_water_mark_without_a_fence(patch: Patch) -> None:
-    patch.setattr(FakeLedger, "fence", lambda self: None)
+@breaks("final", seeds=LEDGER_SEEDS)
+def bootstrap_reads_too_few_disks(patch: Patch) -> None:
+    """It still waits for three members, but believes what two of them have found."""
+    decide = rules.decide
+
+    def from_two(disks, generation):
+        first, *others = sorted(disks)
+        read = {first: disks[first]} | dict.fromkeys(others, disks[others[0]])
+        return decide(read, generation)
+
+    patch.setattr(rules, "decide", from_two)
 
 
-@breaks("durable", "replicated", "crash", seeds=LEDGER_SEEDS)
-def order_to_retire_outlasts_its_command(patch: Patch) -> None:
-    @around(patch, HighWaterMarks, "pass_on_retirement")
-    async def _(true, self, operator, server):
-        self.given_up = (*getattr(self, "given_up", ()), server)
+@breaks("epochs", "final", seeds=LEDGER_SEEDS)
+def epoch_forgotten(patch: Patch) -> None:
+    patch.setattr(Disk, "note_epoch", lambda self, epoch: None)
 
-    @around(patch, HighWaterMarks, "answer")
-    def _(true, self, question):
-        said = true(question)
-        retired = (*said.retired_servers, *getattr(self, "given_up", ()))
-        return msgspec.structs.replace(said, retired_servers=retired)
+
+@breaks("final", seeds=LEDGER_SEEDS)
+def longest_copy_taken_for_the_most_recent(patch: Patch) -> None:
+    patch.setattr(rules.Copy, "rank", property(lambda self: (0, 0, self.position)))
+
+
+@breaks("final", seeds=LEDGER_SEEDS)
+def old_seat_removed_before_the_new_one_votes(patch: Patch) -> None:
+    """Three seats commit on two disks."""
+    be_admitted = seats.be_admitted
+
+    async def at_once(name: str, members, through: Gateway) -> seats.Admission:
+        admission = await be_admitted(name, members, through)
+        for seat in admission.parked:
+            await through.remove(seat)
+            del admission.seats[f"seat-{seat:x}"]
+        return admission
+
+    patch.setattr(seats, "be_admitted", at_once)
+    patch.setattr(seats, "are_in_order", lambda *_: True)
 
 
 # Deciding.
