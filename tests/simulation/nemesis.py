@@ -361,10 +361,16 @@ class Nemesis:
         """Just after a commit that one member lacks: another loses its disk, and a third sleeps."""
         chance = self._chance
         silent, lost, late, witness = chance.sample(self._alliance.members, 4)
+        if late.etcd and late.etcd is self._alliance.log.leader:
+            lost, late = late, lost
+        before = lost.image()
+
+        def put_back(member: Member) -> None:
+            self._swap_member_disk(member, before)
 
         def strike() -> None:
-            self._strike(chance.choice([self.swap_member_disk] * 3 + [self.power]), lost)
-            self._strike(chance.choice([self.restart, self.kill, self.pause]), late)
+            self._strike(chance.choice([put_back] * 3 + [self.swap_member_disk, self.power]), lost)
+            self._strike(chance.choice([self.restart, self.restart, self.kill, self.pause]), late)
             self._strike(chance.choice([self.oversleep] * 3 + [self.isolate, self.power]), silent)
             if chance.random() < 0.3:
                 self._strike(chance.choice([self.kill, self.oversleep]), witness)

@@ -144,9 +144,8 @@ def bootstrap_reads_too_few_disks(patch: Patch) -> None:
     decide = rules.decide
 
     def from_two(disks, generation):
-        first, *others = sorted(disks)
-        read = {first: disks[first]} | dict.fromkeys(others, disks[others[0]])
-        return decide(read, generation)
+        names = sorted(disks)
+        return decide(disks | dict.fromkeys(names[2:], disks[names[1]]), generation)
 
     patch.setattr(rules, "decide", from_two)
 

@@ -12,9 +12,9 @@ pass for a hospital that is scoring or rebuilding its weights, and keeps nothing
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
-from typing import NamedTuple, NoReturn
+from typing import Any, NamedTuple, NoReturn
 
 from splitledger.concurrency import both, now_s, race
 from splitledger.config.job import studies_in
@@ -125,10 +125,11 @@ class Passes:
             self._proposals.open(ask)
             try:
                 async with memory.pop_all():
-                    kept = await self._pass(granted, step, studies)
+                    kept = await self._while_open(step, self._pass(granted, step, studies))
                 reach("trunk.recorded")
                 lease = Lease(step, granted.expires_s)
-                save = self._save_of(channel, studies, kept, await _receive_vote(channel, lease))
+                vote = await self._while_open(step, _receive_vote(channel, lease))
+                save = self._save_of(channel, studies, kept, vote)
                 if not self._log.state.is_from(hospital, save):
                     raise DeclinedError("forbidden")
             except Exception as error:  # of any kind, or the step would stay open for good
@@ -137,6 +138,15 @@ class Passes:
                 self._proposals.refuse(step, reason)
                 raise
         self._proposals.save(lease, save)
+
+    async def _while_open(self, step: Step, work: Coroutine[Any, Any, R]) -> R:
+        """A hospital that has lost power never hangs up, and its next self needs the credit."""
+
+        async def until_over() -> R:
+            await self._log.until(lambda: self._log.state.is_over(step.id))
+            raise DeclinedError("fenced")
+
+        return await race(work, until_over())
 
     async def _pass(self, granted: Granted, step: Step, studies: int) -> _Kept:
         """The large buffers are this function's locals, so they are gone before their grant is."""
