@@ -5,14 +5,16 @@ SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 # A test on a real cluster is about ten processes, so a worker wants a few cores to itself.
 WORKERS ?= $(shell n=$$(nproc); echo $$(( n < 4 ? 2 : n > 24 ? 8 : (n + 2) / 3 )))
 # etcd is the ledger. Spin checks the specification, with a C compiler. Tests dial through tinyproxy,
-# and make the console a certificate with openssl. TLS is compiled against OpenSSL 3.
+# and make the console a certificate with openssl. TLS is compiled against OpenSSL 3. Nodes are quicker
+# with tcmalloc, where Debian has that to give.
 MISSING = $(strip $(if $(shell command -v etcd),,etcd-server) \
 	$(if $(shell command -v spin),,spin) \
 	$(if $(shell command -v tinyproxy),,tinyproxy-bin) \
 	$(if $(shell command -v openssl),,openssl) \
 	$(if $(shell command -v gcc),,gcc libc6-dev) \
 	$(if $(wildcard $(PYTHON_HEADERS)/Python.h),,python3-dev) \
-	$(if $(wildcard /usr/include/openssl/ssl.h),,libssl-dev))
+	$(if $(wildcard /usr/include/openssl/ssl.h),,libssl-dev) \
+	$(if $(wildcard /usr/lib/*/libtcmalloc_minimal.so.4),,$(if $(shell command -v apt-get),libtcmalloc-minimal4)))
 PYTHON_HEADERS = $(shell $(PYTHON) -c 'import sysconfig; print(sysconfig.get_path("include"))')
 
 apt_install = $(if $(shell command -v apt-get), \

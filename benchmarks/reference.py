@@ -16,6 +16,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from benchmarks.heat import BUILD, Heat, Result
+from splitledger.allocator import preloading_tcmalloc
 from splitledger.cluster.links import Links
 from splitledger.cluster.machine import cores_for
 from splitledger.cluster.preparation import prepared, write_node_files
@@ -58,7 +59,7 @@ def _run(
         for role, names in (("trunk", job.servers if servers else []), ("hospital", job.hospitals)):
             for name in names:
                 command = python, "-m", f"benchmarks.references.{module}", role
-                node = heat.start(*command, folder.node_file(name), *words)
+                node = heat.start(*command, folder.node_file(name), *words, **preloading_tcmalloc())
                 if "unpinned" not in words:
                     os.sched_setaffinity(node.pid, cores_for(name, job))
         heat.until(lambda: sum(steps >= _WARM_STEPS for steps in heat.saved()) == len(job.studies))

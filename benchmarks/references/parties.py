@@ -15,9 +15,11 @@ from collections.abc import Callable, Generator
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
 from pathlib import Path
 
+from splitledger.allocator import keep_heap_small
 from splitledger.learning import numerics
 
 numerics.pin()  # before torch is imported
+keep_heap_small()  # as a node of splitledger does
 if "free" in sys.argv:
     for variable in ("ONEDNN_MAX_CPU_ISA", "ATEN_CPU_CAPABILITY", "MKL_CBWR"):
         del os.environ[variable]

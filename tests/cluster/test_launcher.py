@@ -138,3 +138,16 @@ def test_an_operator_retires_a_hospital(tmp_path: Path) -> None:
     run = Run(RunFolder(tmp_path / "run"))
     assert run.report["retired"] == ["hospital-0"]
     run.assert_promises_kept()
+
+
+def test_nodes_are_given_tcmalloc(tmp_path: Path) -> None:
+    """`make install` installs it."""
+
+    async def start() -> None:
+        async with launch(write_job(tmp_path, "studies = [6400]"), tmp_path / "run") as cluster:
+            await cluster.until_saved(1)
+            for name in ("trunk-0", "hospital-0"):
+                mapped = psutil.Process(cluster.nodes[name].pid).memory_maps()
+                assert any("libtcmalloc" in each.path for each in mapped)
+
+    asyncio.run(start())

@@ -12,6 +12,7 @@ from typing import Annotated
 
 import typer
 
+from splitledger.allocator import keep_heap_small
 from splitledger.cli.arguments import Kit
 from splitledger.concurrency import WakefulLoop
 from splitledger.config.folder import load_kit
@@ -55,6 +56,7 @@ def hospital(kit: Kit, form: Format = "text", metrics_file: MetricsFile = None) 
     """Run a hospital, until its studies are trained and its final snapshot is filed."""
     with _started("hospital", kit, form) as config:
         numerics.pin()
+        keep_heap_small()
         with _lasting_objects():
             from splitledger.hospital.process import run_hospital
 
@@ -66,6 +68,7 @@ def trunk(kit: Kit, form: Format = "text") -> None:
     """Run a trunk server."""
     with _started("trunk", kit, form) as config:
         numerics.pin()
+        keep_heap_small()
         with _lasting_objects():
             from splitledger.trunk.starting import answer_members_during
 

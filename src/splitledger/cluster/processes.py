@@ -18,6 +18,7 @@ from pathlib import Path
 
 import psutil
 
+from splitledger.allocator import preloading_tcmalloc
 from splitledger.cluster.logbook import Logbook, Usage
 from splitledger.concurrency import Signal, now_s
 from splitledger.config.folder import RunFolder
@@ -201,6 +202,7 @@ def _spawn(command: Sequence[str], log: Path) -> subprocess.Popen[bytes]:
             stdin=subprocess.DEVNULL,
             stdout=output,
             stderr=output,
+            env=os.environ | preloading_tcmalloc(),
             process_group=0,
             preexec_fn=dying_with_us(),
         )
