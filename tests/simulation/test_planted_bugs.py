@@ -145,7 +145,8 @@ def bootstrap_reads_too_few_disks(patch: Patch) -> None:
 
     def from_two(disks, generation):
         names = sorted(disks)
-        return decide(disks | dict.fromkeys(names[2:], disks[names[1]]), generation)
+        second = disks[names[:2][-1]]
+        return decide(disks | dict.fromkeys(names[2:], second), generation)
 
     patch.setattr(rules, "decide", from_two)
 

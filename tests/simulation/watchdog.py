@@ -19,6 +19,7 @@ class Watchdog:
     def __init__(self, alliance: Alliance) -> None:
         self._alliance, self._world = alliance, alliance.world
         self._last: dict[Machine | Member, tuple[Hashable, float]] = {}  # its progress, and when
+        self._said: dict[Machine | Member, str] = {}
         self._world.after(_LOOK_S, self._look)
 
     def _look(self) -> None:
@@ -33,7 +34,9 @@ class Watchdog:
                 self._last[node] = node.progress, world.now_s
             elif words := node.says():
                 world.seen[f"a {node.name.partition('-')[0]} says what it waits for"] += 1
-                world.note(node.host, "says that it waits for", words)
+                if words != self._said.get(node):
+                    world.note(node.host, "says that it waits for", words)
+                self._said[node] = words
                 self._last[node] = progress, world.now_s
             else:
                 silent_s = (world.now_s - since_s) * process.clock_rate

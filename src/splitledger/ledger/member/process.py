@@ -143,6 +143,7 @@ class _Member:
 
     async def _read_disk(self) -> Found:
         """A disk that cannot be read just now is not lost, so it must not pass for an empty one."""
+        self._say_waiting("its disk to be read")
         return await self._outlast_errors(lambda: self._at_disk.run(self._disk.read))
 
     async def _outlast_errors(self, call: Callable[[], Awaitable[T]]) -> T:
