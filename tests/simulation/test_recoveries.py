@@ -1,0 +1,64 @@
+"""Recoveries that were once slow, or never came, in the simulator's exact time."""
+
+import pytest
+
+from splitledger.trunk.log import reader
+from tests.simulation.machines import Alliance
+from tests.simulation.run import RESUME_S
+from tests.simulation.test_callers import training_at_length
+
+
+def run_for(alliance: Alliance, seconds: float) -> None:
+    world, until_s = alliance.world, alliance.world.now_s + seconds
+    world.run(lambda: world.now_s > until_s)
+    assert not world.failure
+
+
+def saves_within(alliance: Alliance, seconds: float) -> bool:
+    world, steps = alliance.world, alliance.oracle.replay.steps
+    saved, until_s = len(steps), world.now_s + seconds
+    world.run(lambda: len(steps) > saved + 20 or world.now_s > until_s)
+    assert not world.failure
+    return len(steps) > saved + 20
+
+
+@pytest.mark.parametrize("member", range(4))
+def test_a_blackout_ends_without_a_member_and_a_server(member: int) -> None:
+    """No operator retires the server, since no bootstrap asks it anything."""
+    with training_at_length(servers=3) as alliance:
+        run_for(alliance, 1)
+        alliance.members[member].is_gone = alliance.servers[0].is_gone = True
+        for machine in (machines := [*alliance.members, *alliance.servers]):
+            machine.go_down(power=True)
+        for machine in machines:
+            machine.come_up()
+        assert saves_within(alliance, RESUME_S)
+
+
+@pytest.mark.parametrize("struck", range(3))
+def test_a_bootstrap_of_three_that_loses_one_begins_again(struck: int) -> None:
+    """The other two run etcds that never had a leader, and so answer no client."""
+    with training_at_length(servers=3) as alliance:
+        *three, fourth = alliance.members
+        run_for(alliance, 1)
+        fourth.is_gone = True
+        for member in alliance.members:
+            member.go_down(power=False)
+            member.come_up()
+        alliance.world.run(lambda: all("new cluster" in member.says() for member in three))
+        three[struck].go_down(power=False)
+        three[struck].come_up()
+        assert saves_within(alliance, RESUME_S)
+
+
+def test_a_server_copies_the_log_as_fast_as_it_can_write_it(monkeypatch: pytest.MonkeyPatch) -> None:
+    """It once waited half a second for each write, while it could take no more entries."""
+    monkeypatch.setattr(reader, "MAX_UNWRITTEN", 10)
+    with training_at_length(servers=5) as alliance:
+        server, replay = alliance.servers[3], alliance.oracle.replay
+        run_for(alliance, 1)
+        server.go_down(power=False)
+        alliance.world.run(lambda: replay.position > 500)
+        server.come_up()
+        run_for(alliance, 3)
+        assert server.disk.records.whole(("log", 500))
