@@ -688,7 +688,22 @@ before it had noted that marker as durable. It then waited for that for good. It
 - **Symptom.** The simulator's new watchdog failed 5 of its first 1,200 seeds.
 - **Cause.** A hospital spoke of refusals only after eight in a row, which can take eight leases. It said nothing while
   it waited for the trunk's part of the final snapshot.
-- **Fix.** It says both after 3 s.
+  Later seeds chained several waits of just under 3 s, of which none was long enough to be said.
+- **Fix.** A hospital that has had no step saved for 6 s says so, and it names the final snapshot after 3 s.
+
+## A hospital that lost power had no credit for a lease
+
+- **Cause.** A site's running steps are capped over all its incarnations, and a pass whose hospital never hung up ran on
+  until its lease ended, although the log had fenced its step.
+- **Fix.** A pass ends as soon as the log shows that its step is over.
+
+## Copying the log went at 20 entries a second
+
+- **Symptom.** Seed 499125 of 7d80738 and seed 617875 of 0090297 did not end within 90 s. The audit blamed the small
+  pages that those seeds draw, which was wrong: a page took 10 ms.
+- **Cause.** A server that held as many unwritten entries as it may waited for a write, and the writer waited out its
+  half second for more entries. With the real limit of 5,000 entries, the ceiling was 10,000 entries a second.
+- **Fix.** The writer begins at once when anybody waits for it.
 
 ## Five steps of one hospital put NaN into the trunk
 

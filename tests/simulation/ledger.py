@@ -46,11 +46,6 @@ class FakeLedger(EtcdLedger):
             self._log.world.seen["outcome of a proposal unknown"] += 1
             raise
 
-    async def trim(self, through: int) -> None:
-        if self._process.alive:
-            self._log.onlooker.trimmed(through)
-        await super().trim(through)
-
 
 class FakeGateway(Gateway):
     def __init__(self, log: Log, address: str) -> None:

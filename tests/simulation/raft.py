@@ -93,8 +93,10 @@ class Cluster:
             self._log.happened("commit")
         elif request.kind == "compact" and state.compacted < request.value <= state.revision:
             state = state._replace(compacted=request.value)
+            self._log.onlooker.trimmed(self._bootstrap.position_at(request.value) - 1)
         elif request.kind == "compact":
-            request.error = "required revision has been compacted"
+            is_past = request.value <= state.compacted
+            request.error = "it has been compacted" if is_past else "it is a future revision"
         self.records.append(record)
         self.states.append(state)
 

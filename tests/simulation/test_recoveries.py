@@ -2,6 +2,7 @@
 
 import pytest
 
+from splitledger.config.job import MEMBERS
 from splitledger.trunk.log import reader
 from tests.simulation.machines import Alliance
 from tests.simulation.run import RESUME_S
@@ -51,14 +52,19 @@ def test_a_bootstrap_of_three_that_loses_one_begins_again(struck: int) -> None:
         assert saves_within(alliance, RESUME_S)
 
 
-def test_a_server_copies_the_log_as_fast_as_it_can_write_it(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_server_copies_the_log_as_fast_as_it_can_write_it(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
     """It once waited half a second for each write, while it could take no more entries."""
-    monkeypatch.setattr(reader, "MAX_UNWRITTEN", 10)
+    small = {"MAX_UNWRITTEN": 10, "_PAGE_ENTRIES": 3, "TRIM_ENTRIES": 1, "TRIM_EVERY_S": 0.2}
+    for name, value in small.items():
+        monkeypatch.setattr(reader, name, value)
     with training_at_length(servers=5) as alliance:
         server, replay = alliance.servers[3], alliance.oracle.replay
         run_for(alliance, 1)
-        server.go_down(power=False)
-        alliance.world.run(lambda: replay.position > 500)
-        server.come_up()
-        run_for(alliance, 3)
-        assert server.disk.records.whole(("log", 500))
+        cuts = [link for each in MEMBERS for link in ((server.host, each), (each, server.host))]
+        alliance.wires.cuts.update(cuts)
+        alliance.world.run(lambda: replay.position > 600)
+        alliance.wires.cuts.subtract(cuts)
+        run_for(alliance, 4)
+        assert server.disk.records.whole(("log", 600))

@@ -47,9 +47,10 @@ class HomeServer:
             if not is_settled():
                 await self._boundary.propose(server, entry)
 
-        while not is_settled():
-            await self.insist("the ledger to take an entry", unless_settled)
-            await self._changed.until(is_settled, ANSWER_S)
+        with self._waits.on(what := "the ledger to take an entry"):
+            while not is_settled():
+                await self.insist(what, unless_settled)
+                await self._changed.until(is_settled, ANSWER_S)
 
     async def share(self, score: Score) -> None:
         what = "the ledger to take its score"

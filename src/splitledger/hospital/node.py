@@ -140,7 +140,7 @@ class Hospital:
                 self._follow(),
                 self._take_part(),
                 self._scorer.run(),
-                self._refusals.keep_telling(),
+                self._refusals.keep_telling(self._is_training),
                 self._refusals.keep_explaining(),
             )
             for _, task in self._open.values():
@@ -206,6 +206,9 @@ class Hospital:
             task = self._tasks.create_task(self._make(attempt, uplink_free))
             self._open[step.id] = attempt, task
             uplink_free = attempt.uplink_free
+
+    def _is_training(self) -> bool:
+        return self._is_caught_up and self.state.batches.left > 0 and not self.state.paused
 
     def _may_submit(self) -> bool:
         most = min(self._overruns.in_flight, self.state.batches.left)

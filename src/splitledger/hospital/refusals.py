@@ -12,6 +12,7 @@ from splitledger.protocol.steps import Reason
 
 NON_FINITE_TRIES = 3
 _WORTH_SAYING = 8  # refusals in a row
+_SLOW = "this machine, its link, a trunk server or the ledger is slow"
 
 
 class UntrainableError(FatalError):
@@ -29,10 +30,12 @@ class Refusals:
         self._head_s = head_s
         self._changed = changed
         self._waits = waits
+        self._saved = 0
         self._in_a_row: collections.deque[Reason] = collections.deque(maxlen=_WORTH_SAYING)
         self._non_finite: collections.Counter[int] = collections.Counter()  # by batch
 
     def note_saved(self) -> None:
+        self._saved += 1
         self._in_a_row.clear()
 
     def note_refused(self, refused: Refused) -> None:
@@ -52,12 +55,19 @@ class Refusals:
             with self._waits.on(f"a step that is not refused ({reason}{self._fix_for(reason)})"):
                 await self._changed.until(lambda: not self._is_stuck())
 
-    async def keep_telling(self) -> None:
-        """Long before there are enough refusals to advise on, it says that there are some."""
+    async def keep_telling(self, is_training: Callable[[], bool]) -> None:
+        """Many short waits and a few refusals can add up to a long time without a saved step."""
+
+        def has_moved_on() -> bool:
+            return self._saved != saved or not is_training()
+
         while True:
-            await self._changed.until(lambda: self._in_a_row)
-            with self._waits.on("a step to be saved, as its last one was refused"):
-                await self._changed.until(lambda: not self._in_a_row)
+            await self._changed.until(is_training)
+            saved = self._saved
+            if not await self._changed.until(has_moved_on, Waits.NOTICE_S):
+                why = f"the last was refused as {self._in_a_row[-1]}" if self._in_a_row else _SLOW
+                with self._waits.on(f"a step to be saved ({why})"):
+                    await self._changed.until(has_moved_on)
 
     def _fix_for(self, reason: Reason) -> str:
         """`overruns.py` advises on leases."""
