@@ -39,3 +39,11 @@ details, crashed unless the weights' gradient was asked for.
 A trial cannot find this fault, since a corrupt heap need not crash at once. So `shortcuts.py` gives plain tensors
 to the backward pass of every strided 1×1 convolution whose channels are not multiples of 8. With it, none of 502
 random layers crashed, most of which were 1×1 and all of which were strided.
+
+## The child is a fork
+
+A fresh Python would import PyTorch again, which takes over 2 s at every start of a node. But a fork inherits the
+locks of other threads. One trunk server hung for good before its first log line, at a load average of 190, when
+servers still imported PyTorch in a second thread. We did not catch the hung process. We did find that such a thread
+was still ending after `join` in 1 start of 8 on two busy cores, which would explain the hang. So a node must fork before
+it starts any thread, and a check that lasts says once a minute which layer it has reached.

@@ -5,9 +5,11 @@ as it begins, in memory that it shares with its parent, and the parent names the
 is a fork, which spares importing PyTorch again.
 """
 
+import logging
 import mmap
 import os
 import signal
+import time
 import traceback
 from collections.abc import Callable
 from typing import BinaryIO, NoReturn
@@ -22,7 +24,10 @@ from splitledger.learning.network.check import check_network
 from splitledger.learning.network.parts import follow_layers
 from splitledger.process import dying_with_us
 
+log = logging.getLogger(__name__)
+
 _NOTE_BYTES = 400
+_NOTICE_S = 60.0
 
 
 class _Outcome(msgspec.Struct):
@@ -43,20 +48,24 @@ def check_in_child(job: Job, findings: int | None = None, node: str = "") -> Non
 
 
 def in_child(work: Callable[[Job], Job], job: Job) -> Job:
-    """Returns `work(job)`. Call it while no other thread is at work, as a fork has only one."""
+    """Returns `work(job)`.
+
+    The child would inherit the locks of any thread that is at work, or still ending after `join`.
+    So a node calls this before it starts its first thread.
+    """
     if job.network.build == STAND_IN:
         return work(job)
     die_with_us = dying_with_us()
     with mmap.mmap(-1, _NOTE_BYTES) as note, os.fdopen(os.memfd_create(""), "w+b", 0) as file:
         if not (child := os.fork()):
             _be_child(lambda: work(job), die_with_us, note, file)
-        status = os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
+        status = _until_ended(child, note)
         file.seek(0)
-        written, layer = file.read(), note[:].rstrip(b"\0").decode(errors="replace")
+        written, where = file.read(), _where(note)
     if written:
         outcome = msgspec.msgpack.decode(written, type=_Outcome)
     else:
-        problem = str(fault(job.network, _explained(status, layer)))
+        problem = str(fault(job.network, _explained(status, where)))
         outcome = _Outcome(problem=problem, is_passing=status == -signal.SIGKILL)
     if outcome.job:
         return outcome.job
@@ -85,8 +94,23 @@ def _be_child(
         os._exit(1)  # it must never return into its parent's work
 
 
-def _explained(status: int, layer: str) -> str:
-    where = f"The last layer to begin was {layer}." if layer else "No layer had begun yet."
+def _until_ended(child: int, note: mmap.mmap) -> int:
+    """Returns its exit status. A large network takes long, so there is no limit but a notice."""
+    notice_s = time.monotonic() + _NOTICE_S
+    while not (ended := os.waitpid(child, os.WNOHANG))[0]:
+        time.sleep(0.02)
+        if time.monotonic() > notice_s:
+            log.warning("Process %d is still trying the network. %s", child, _where(note))
+            notice_s += _NOTICE_S
+    return os.waitstatus_to_exitcode(ended[1])
+
+
+def _where(note: mmap.mmap) -> str:
+    layer = note[:].rstrip(b"\0").decode(errors="replace")
+    return f"The last layer to begin was {layer}." if layer else "No layer had begun yet."
+
+
+def _explained(status: int, where: str) -> str:
     if status >= 0:
         return f"its code ended the process that was trying it. {where} Let it call no `exit`."
     killed = f"signal {-status} ({signal.strsignal(-status)}) ended the process that was trying it."
