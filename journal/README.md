@@ -39,7 +39,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Workers](workers.md) | a large server forks a process for each pass that it computes at once | threads alone |
 | [Long links](long-links.md) | keep to the connection that is up to speed, and ask ahead | overlapping uploads; larger buffers |
 | [Shortages](shortages.md) | a spoilt thread or a lost fork is replaced | starting the whole node again |
-| [Memory](memory.md) | a heap of their own for large blocks | keeping all freed memory, none, or an allowance |
+| [Memory](memory.md) | tcmalloc where it is installed | a heap of our own in C; keeping all freed memory, or an allowance |
 | [Resuming](resuming.md), since deleted | the ledger comes back while servers import PyTorch | one after the other |
 | [Holding](holding.md) | hold the autograd graph | computing it again |
 | [Slots](slots.md) | a gradient is written over an old one, for one sync | a file each; one file with `O_DIRECT` and a sync for many |

@@ -722,3 +722,13 @@ before it had noted that marker as durable. It then waited for that for good. It
 
 - **Symptom.** It set the median duration of steps, and then held every credit.
 - **Fix.** [One voice and a cap for each site](scheduler.md#a-site-that-hoards-credits).
+
+## A strided 1×1 convolution crashed `run`
+
+- **Symptom.** With fewer than 8 input channels, `run` ended with status 139 and no message.
+- **Cause and fix.** A kernel of oneDNN writes past its buffer, and [that pass now avoids it](layouts.md#the-crash).
+
+## A short lack of memory had lasting effects
+
+- **Symptom.** A server failed every new batch size, a hospital hung, and a killed fork stopped its server for good.
+- **Cause and fix.** There were [three causes](shortages.md#the-causes). Spoilt threads and lost forks are now replaced.

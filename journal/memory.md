@@ -4,8 +4,8 @@
 *process* holds, its RSS. The drill with 40 hospitals, 16 servers and a budget of 128 MiB failed: held
 bytes peaked at 126 MiB, and RSS rose 167 to 279 MiB above idle, where 160 is allowed.
 
-**The decision.** A node's large blocks have [a heap of their own](#a-heap-for-large-blocks), which keeps its
-pages. We first handed back every large buffer at once, which kept the bound and proved to be the largest
+**The decision.** A node [uses tcmalloc](#tcmalloc-in-place-of-our-heap) where that is installed, and otherwise hands
+its large blocks back. Until 0090297 they had [a heap of their own](#a-heap-for-large-blocks), in C. We first handed back every large buffer at once, which kept the bound and proved to be the largest
 cost of a step. Then we kept them within an allowance (b4d0357), which cost 200 MiB and could hide a leak.
 
 ## The cause
@@ -90,3 +90,38 @@ once, as the budget allows. Three changes were tried against that, and left out:
 | no [step is overdue](scheduler.md), and so without a credit, before 10 s | 518, 543 |
 
 None shows the cause. A smaller `trunk_memory_mib` bounds the peak, whatever that is.
+
+## tcmalloc in place of our heap
+
+Only the loader can replace `malloc`, so a node executed its own command again with `heap.c` preloaded. An independent
+review found that this never ends under a setgid Python, whose loader ignores the request. We deleted both, and
+compared what needs no C of ours.
+
+The job was `python -m benchmarks splitledger:VERSION --hospitals 8 --servers 3 --steps 800`, on 8 cores of an AMD EPYC
+with glibc 2.36 and OpenSSL 3.0. The four versions ran in turn, three times. Other work kept the load average near 35,
+so steps a second mean little, and we compare processor time. The table has medians, and ranges in brackets.
+
+| | CPU ms a step | of which arithmetic | of which moving | peak RSS in MiB: server | hospital |
+|---|---|---|---|---|---|
+| 0090297, with `heap.c`, `aes.c` and `filters.c` | 119 (115 to 120) | 48 | 26 | 528 | 465 |
+| **tcmalloc, with PyTorch's huge pages** | 139 (137 to 153) | 57 | 39 | 518 | 495 |
+| glibc keeps every block, by `mallopt` (b5546ca) | 148 (148 to 149) | 62 | 42 | 541 | 617 |
+| **without tcmalloc: glibc hands large blocks back** | 163 (148 to 166) | 67 | 47 | 496 | 490 |
+
+Two ways of giving glibc's heap huge pages were tried in fewer runs. With PyTorch's `THP_MEM_ALLOC_ENABLE`, a step took 141
+and 143 ms, but a hospital grew to over 800 MiB. Advising huge pages for the whole heap gained 1 ms of 221 in one crowded run.
+
+So whatever starts a node preloads tcmalloc: `run`, the systemd unit and the container. A node that has no tcmalloc
+hands its large blocks back, although keeping them would be quicker. Keeping them is what failed the drill at the top
+of this page, and the budget must hold on every machine. With paused hospitals and a budget of 128 MiB, a server's RSS
+may rise 160 MiB above idle. In single runs it rose by:
+
+| hospitals, servers | tcmalloc | handing back |
+|---|---|---|
+| 10, 4 | 131 MiB | 109 MiB |
+| 40, 16, as in the drill | 98 MiB | not run |
+
+**One machine has lost more than we wanted.** The aim was 0.9 of the speed of 0090297, and 119 ÷ 139 is 0.86. We had
+expected the allocator to decide that. But the 13 ms more for moving match the loss of `aes.c` on OpenSSL 3.0, and
+most of the 9 ms more for arithmetic match the loss of `filters.c`. [OpenSSL 3.5](public-tls.md) should return the first
+of these, which would give 0.94. We have not measured that.

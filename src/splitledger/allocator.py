@@ -6,7 +6,7 @@ grows far beyond what it holds. A command without a memory budget accepts that.
 
 A node has a budget. tcmalloc reuses large blocks without that growth, so whatever starts a node
 preloads tcmalloc if it is installed: `run`, the systemd unit and the container. A node without it
-hands its large blocks back, and is about a tenth slower. tcmalloc ignores `mallopt`.
+hands its large blocks back, and needs a sixth more processor time. tcmalloc ignores `mallopt`.
 """
 
 import ctypes
