@@ -24,6 +24,7 @@ class Servers:
         self._chance = chance
         self._ready: list[str] = []
         self._together: list[list[str]] = []
+        self._heard_s = -math.inf
         self._failed_s: dict[str, float] = {}
         self._vacated: list[str] = []  # one for each step that has ended and has no successor yet
         self.home = chance.choice(network.servers)
@@ -31,7 +32,7 @@ class Servers:
     def heard(self, ready: list[str], together: list[list[str]]) -> None:
         if not self._ready:
             self._failed_s.clear()  # no server is to blame for not being up before the first news
-        self._ready, self._together = ready, together
+        self._ready, self._together, self._heard_s = ready, together, now_s()
 
     def failed(self, server: str, why: object) -> None:
         if server in self._trusted():
@@ -51,10 +52,17 @@ class Servers:
         return self._any()
 
     def _any(self) -> str:
-        longest_ago = min(
-            self._network.servers, key=lambda name: self._failed_s.get(name, -math.inf)
-        )
-        return self._chance.choice(self._apart() or self._trusted() or [longest_ago])
+        return self._chance.choice(self._apart() or self._trusted() or self._failed_longest_ago())
+
+    def _failed_longest_ago(self) -> list[str]:
+        """By machine first. All that tie, since a file names one machine's servers in a row."""
+
+        def failed_s(server: str) -> tuple[float, float]:
+            beside = next((some for some in self._together if server in some), [server])
+            return max(map(self._last_failed_s, beside)), self._last_failed_s(server)
+
+        earliest = min(map(failed_s, self._network.servers))
+        return [server for server in self._network.servers if failed_s(server) == earliest]
 
     def _trusted(self) -> list[str]:
         known = set(self._network.servers)
@@ -71,4 +79,8 @@ class Servers:
         }
 
     def _has_failed(self, server: str) -> bool:
-        return self._failed_s.get(server, -math.inf) >= now_s() - AVOID_S
+        """Lately, or since the last news, which may name only servers that are gone for good."""
+        return self._last_failed_s(server) > min(now_s() - AVOID_S, self._heard_s)
+
+    def _last_failed_s(self, server: str) -> float:
+        return self._failed_s.get(server, -math.inf)

@@ -182,7 +182,10 @@ class LogReader:
             f"another trunk server to copy the log from (if none has it, {_RECOVER})"
         ):
             while self._state.position < through:
-                for peer in self._peers.others():
+                asked: set[str] = set()
+                # Chosen afresh each time, as a heartbeat may meanwhile tell which are live.
+                while peer := next((it for it in self._peers.others() if it not in asked), None):
+                    asked.add(peer)
                     try:
                         while self._state.position < through and await self._copy_page(peer):
                             pass
