@@ -60,6 +60,21 @@ Almost every cause was something that tried the machine's servers one after anot
 
 The longest wait is now 5.0 s, with hung disks, so that limit has no margin.
 
+## When a whole machine is gone
+
+One seed in ten now puts servers on shared hosts, and loses whole hosts with the ledger member that each has. The planted old
+bug, placement that ignores machines, falls to the first such seed. These seeds also found faults that needed several
+servers to be gone at once:
+
+- A hospital whose last news named only three dead servers took turns among them for ever. Each took 2 s to fail, and was
+  forgiven after 3 s. A server is now forgiven only by later news.
+- A new server waited 2 s for each dead server before it copied the log from a live one.
+- With one ledger member gone, two members whose new cluster never had a leader waited for ever, since neither could see the other.
+
+On real processes, we put nine servers on three hosts, each with a ledger member, and trained 3,250 steps of the small
+example network. We paused one host for 8 s, wiped each host in turn, and then wiped a hospital. `verify` and `replay` passed. The
+longest gap between saved steps was 2.1 s for the pause, and 1.2 s for a wipe.
+
 ## A wrong guess
 
 We first counted by machine wherever a server waits for the log to be on other disks. A new server then waited for a

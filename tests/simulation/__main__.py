@@ -8,7 +8,7 @@ import sys
 import time
 from concurrent.futures import ProcessPoolExecutor
 
-from tests.simulation.run import STALLED, simulate
+from tests.simulation.run import STALLED, simulate, stalled_in
 
 
 def seed_range(text: str) -> range:
@@ -24,7 +24,7 @@ def sweep(seeds: range, jobs: int) -> bool:
         for result in pool.map(simulate, seeds, chunksize=10):
             seen.update(result.seen.keys())
             simulated_s += result.simulated_s
-            stalled = STALLED.get(result.seed % 10)
+            stalled = stalled_in(result.seed)
             gaps_s[stalled] = max(gaps_s[stalled], result.longest_healthy_gap_s)
             if result.failure:
                 failed += 1

@@ -8,6 +8,8 @@ import traceback
 from collections.abc import Callable, Hashable, Sequence
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from splitledger.concurrency import Waits, first_cause, now_s
 from splitledger.config.job import MEMBERS
 from splitledger.config.policy import Policy
@@ -229,7 +231,9 @@ class Machine:
             waits=self.disk.waits,
         )
         model = TrunkHashes(alliance.overflows)
-        await TrunkServer(self.name, RUN, shape.job, _TERMS, model, self.credits, ports).run()
+        hosts = {server: shape.host_of(server) for server in shape.job.servers}
+        terms = replace(_TERMS, hosts=hosts, fewest_machines=1 if shape.is_trial else 2)
+        await TrunkServer(self.name, RUN, shape.job, terms, model, self.credits, ports).run()
 
     async def _train(self, process: Process) -> None:
         alliance, job = self._alliance, self._oracle.replay.job

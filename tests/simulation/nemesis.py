@@ -14,7 +14,7 @@ from splitledger.config.job import MEMBERS
 from splitledger.protocol.entries import GroupCommit, Seal, decode_entry
 from splitledger.protocol.points import Point
 from splitledger.protocol.steps import Blob, StepId
-from tests.simulation.disk import Contents, Harm
+from tests.simulation.disk import Contents, Disk, Harm
 from tests.simulation.machines import Alliance, Machine
 from tests.simulation.members import Files, Member, copy_of
 from tests.simulation.outsiders import Operator
@@ -38,7 +38,8 @@ class Nemesis:
         self._unmended = 0
         self._has_drained = False
         self._images: dict[Machine, list[list[Contents]]] = collections.defaultdict(list)
-        self._last_loss: tuple[Machine, list[Blob], int] | None = None
+        self._last_losses: list[tuple[Machine, list[Blob], int]] = []  # all on one host
+        self._doomed: list[Machine] = []  # the servers of the host that is being lost just now
         self._half_retired: Machine | None = None  # by an order that may still take effect
         self._member_images: dict[Member, list[Files]] = collections.defaultdict(list)
         self._last_member_loss: Member | None = None
@@ -61,11 +62,14 @@ class Nemesis:
             self.faults = [*of_the_ledger * 3, *others]
         else:
             self.faults += of_the_ledger
+        of_hosts = [self.lose_a_host, self.lose_a_host, self.strike_a_host, self.isolate_a_host]
+        self._always = of_hosts if alliance.shape.hosts else []
 
     async def rage(self) -> None:
         """Returns when every fault is over."""
         chance = self._chance
         kinds = chance.sample(self.faults, chance.choice([2, 4, 8, len(self.faults)]))
+        kinds += self._always * (1 + len(kinds) // 8)
         gap_s = chance.choice([0.1, 0.4, 1.2])
         for _ in range(self._alliance.shape.faults):
             await self._wait_for_a_moment(gap_s)
@@ -88,6 +92,8 @@ class Nemesis:
         if role == "trunk":
             faults += [self.hang_disk, self.lose_the_ledger, self.lose_the_peers, self.wipe]
         of_steps = [point for point in POINTS if point.startswith(role) and "part" not in point]
+        if alliance.shape.hosts:
+            faults = [self._with_its_host(fault) for fault in faults]
         self._armed[self._chance.choice(of_steps)] = self._chance.choice(faults)
         await self._calm_down()
         # Work that began in a hang keeps its length, and the hang is not over until that has ended.
@@ -219,7 +225,9 @@ class Nemesis:
         if not machine.is_server:
             if self._alliance.shape.job.retire_after_s > 60:
                 self._later(lambda: self._operator.retire(machine.name))
-        elif len(self._staying()) == 1 or self._has_drained or self._chance.random() < 0.5:
+        elif (
+            self._hosts_of(self._staying()) == 1 or self._has_drained or self._chance.random() < 0.5
+        ):
             for gone in [server for server in servers if server.is_gone]:
                 self._later(lambda name=gone.name: self._operator.retire(name))
 
@@ -266,6 +274,57 @@ class Nemesis:
             lasts_s = waits_s + patience_s * self._chance.choice([0.5, 1.2, 1.2])
             self._for_a_while(self._alliance.log, "outages", 1, lasts_s)
         self._operator.think_better_of_retiring(server.name, waits_s, patience_s)
+
+    # Whole hosts, with all the servers and the ledger member that they have.
+
+    def strike_a_host(self, _: Machine) -> None:
+        servers, members = self._on_a_host()
+        fault = self._chance.choice([self.power, self.pause, self.fill_disk, self.slow_disk])
+        for node in [*servers, *members]:
+            self._strike(fault, node)
+
+    def isolate_a_host(self, _: Machine) -> None:
+        servers, members = self._on_a_host()
+        near = [each.host for each in [*servers, *members]]
+        self._cut(near, [host for host in self._hosts() if host not in near])
+
+    def lose_a_host(self, _: Machine) -> None:
+        """Its disks come back empty, old or damaged, or it never comes back."""
+        servers, members = self._on_a_host()
+        if not servers or self._replay.fewest_hosts == 1 or not self._may_lose(*servers):
+            return
+        self._world.seen["host lost with several servers"] += len(servers) > 1
+        fault = self._chance.choice([self.wipe, self.roll_back, self.damage, self.vanish])
+        self._doomed = servers
+        for server in servers:
+            self.power(server)
+            self._strike(fault, server)
+        self._doomed = []
+        for member in members:
+            self.power(member)
+            self._strike(self.end_member if fault == self.vanish else self.swap_member_disk, member)
+
+    def _with_its_host(self, fault: Fault) -> Fault:
+        def stall_a_host(server: Machine) -> None:
+            hosts = self._replay.hosts
+            self._doomed = [
+                s for s in self._alliance.servers if hosts[s.name] == hosts[server.name]
+            ]
+            for each in self._doomed:
+                self._strike(fault, each)
+            self._doomed = []
+
+        return stall_a_host
+
+    def _on_a_host(self) -> tuple[list[Machine], list[Member]]:
+        alliance, hosts = self._alliance, self._replay.hosts
+        servers = [each for each in alliance.in_the_run(alliance.servers) if each.name in hosts]
+        host = hosts[self._chance.choice(servers).name] if servers else ""
+        members = [each for each in alliance.members if each.name == host.replace("host", "ledger")]
+        return [server for server in servers if hosts[server.name] == host], members
+
+    def _hosts_of(self, servers: list[Machine]) -> int:
+        return self._replay.hosts_of(server.name for server in servers)
 
     # Links.
 
@@ -539,40 +598,46 @@ class Nemesis:
             self._later(machine.come_up)
         return may_lose
 
-    def _may_lose(self, machine: Machine) -> bool:
-        """Any hospital may lose its disk, and one trunk server between repairs."""
-        if not machine.is_server:
+    def _may_lose(self, *machines: Machine) -> bool:
+        """Any hospital may lose its disk, and the trunk servers of one host between repairs."""
+        if not machines[0].is_server or machines[0] in self._doomed:
             return True
         if half := self._half_retired:
             oracle = self._alliance.oracle
             if half.name in self._replay.retired:
-                self._last_loss = half, list(half.disk.blobs.visible), self._replay.position
+                self._note_loss(half)
             elif half.name in oracle.proposed_retired or self._operator.is_heard:
                 return False
             self._half_retired = None
-        others = [server for server in self._staying() if server is not machine]
+        others = [server for server in self._staying() if server not in machines]
         was_alone = self._replay.fewest_servers == 1  # and so has things that are on one disk only
-        if machine.is_gone or not others or was_alone or not self._is_repaired():
+        is_repaired = all(self._is_repaired(*loss) for loss in self._last_losses)
+        if machines[0].is_gone or not others or was_alone or not is_repaired:
             return False
-        self._world.seen["second trunk disk lost"] += self._last_loss is not None
-        self._last_loss = machine, list(machine.disk.blobs.visible), self._replay.position
+        self._world.seen["second trunk disk lost"] += bool(self._last_losses)
+        self._note_loss(*machines)
         return True
 
-    def _is_repaired(self) -> bool:
-        """Whatever was on the last disk to be lost, and may still matter, is on two disks again."""
-        if self._last_loss is None:
-            return True
-        machine, blobs, position = self._last_loss
+    def _note_loss(self, *servers: Machine) -> None:
+        position = self._replay.position
+        self._last_losses = [(each, list(each.disk.blobs.visible), position) for each in servers]
+
+    def _is_repaired(self, machine: Machine, blobs: list[Blob], position: int) -> bool:
+        """Whatever was on a disk that was lost, and may still matter, is on two hosts again."""
+
+        def is_safe(holds: Callable[[Disk], bool]) -> bool:
+            holders = [server.name for server in self._staying() if holds(server.disk)]
+            return len(holders) >= 2 and self._alliance.oracle.are_enough(holders, 2)
+
         if machine.is_gone:  # one that is being retired takes replicas until it stops
             if machine.process:
                 return False
             blobs = [*blobs, *machine.disk.blobs.visible]
-        disks = [server.disk for server in self._staying()]
         return (
             not any(isinstance(value, Harm) for value in machine.disk.records.durable.values())
-            and sum(disk.records.whole(("log", position)) for disk in disks) >= 2
+            and is_safe(lambda disk: disk.records.whole(("log", position)))
             and all(
-                sum(disk.blobs.whole(blob) for disk in disks) >= 2
+                is_safe(lambda disk, blob=blob: disk.blobs.whole(blob))
                 for blob in filter(self._may_matter, blobs)
             )
         )

@@ -268,9 +268,11 @@ class Oracle:
 
     def trimmed(self, through: int) -> None:
         self._world.seen["log trimmed"] += 1
+        servers = self.replay.servers_at("serving", "draining", "drained", "retired")
+        holders = [name for name in servers if self.disks[name][0].records.kept(("log", through))]
         self._require(
-            self._logged_on(through) >= self._enough(3),
-            f"durable: the ledger is trimmed through {through}, which too few disks have",
+            self.are_enough(holders, 3),
+            f"durable: the ledger is trimmed through {through}, which only {holders} have",
         )
 
     def _check_records(self, save: Save) -> None:
@@ -286,26 +288,25 @@ class Oracle:
 
     def _check_replicas(self, blob: Blob) -> None:
         servers = self.replay.servers_at("added", "serving", "draining", "retired")
-        replicas = sum(disk.blobs.kept(blob) for disk in self._disks_of(servers))
+        holders = [server for server in servers if self.disks[server][0].blobs.kept(blob)]
         self._require(
-            replicas >= self._enough(2),
-            f"durable: the log names {blob.kind} {blob.label}, which is on {replicas} disks",
+            self.are_enough(holders, 2),
+            f"durable: the log names {blob.kind} {blob.label}, which only {holders} have",
         )
 
-    def _logged_on(self, position: int) -> int:
-        servers = self.replay.servers_at("serving", "draining", "drained", "retired")
-        return sum(disk.records.kept(("log", position)) for disk in self._disks_of(servers))
-
-    def _disks_of(self, servers: list[str]) -> list[Disk]:
-        return [disk for server in servers for disk in self.disks[server]]
+    def are_enough(self, holders: list[str], copies: int) -> bool:
+        """On so many disks and so many hosts, or on as many as the run has always had."""
+        hosts = min(copies, self.replay.fewest_hosts)
+        return len(holders) >= self._enough(copies) and self.replay.hosts_of(holders) >= hosts
 
     def _check_handed_over(self, server: str) -> None:
         """Of what it holds now: anything that it has lost is for repair to make up."""
-        others = self._disks_of([name for name in self._job.servers if name != server])
+        others = [name for name in self._job.servers if name != server and self.disks[name]]
         for blob in filter(self.disks[server][0].blobs.whole, self.replay.needed):
+            holders = [name for name in others if self.disks[name][0].blobs.kept(blob)]
             self._require(
-                sum(disk.blobs.kept(blob) for disk in others) >= 2,
-                f"durable: {server} leaves with {blob.kind} {blob.label} on too few other disks",
+                len(holders) >= 2 and self.are_enough(holders, 2),
+                f"durable: {server} leaves {blob.kind} {blob.label} with only {holders}",
             )
 
     def _enough(self, replicas: int) -> int:
@@ -375,12 +376,14 @@ class Oracle:
     # When all is done.
 
     def short_of_replicas(self, servers: list[str]) -> list[str]:
-        shelves = [self.disks[server][0].blobs.visible for server in servers]
-        return sorted(
-            f"{blob.kind} {blob.label}"
-            for blob in self.replay.needed
-            if sum(isinstance(shelf.get(blob), bytes) for shelf in shelves) < min(3, len(shelves))
-        )
+        shelves = {server: self.disks[server][0].blobs.visible for server in servers}
+
+        def is_short(blob: Blob) -> bool:
+            holders = [name for name in servers if isinstance(shelves[name].get(blob), bytes)]
+            counts = len, self.replay.hosts_of
+            return any(count(holders) < min(3, count(servers)) for count in counts)
+
+        return sorted(f"{blob.kind} {blob.label}" for blob in filter(is_short, self.replay.needed))
 
     def check_end(self, servers: list[str], hospitals: list[str]) -> None:
         """Of the nodes that are still in the run."""

@@ -75,11 +75,10 @@ class Operator:
 
         self._begin(admit())
 
-    def add_server(self) -> None:
+    def add_server(self, is_on_a_new_host: bool = False) -> None:
         replay, name = self._replay, f"trunk-{len(self._replay.stages)}"
-        self._begin(
-            self._insist(lambda: name in replay.stages, orders.add_server, name, f"{name}:1")
-        )
+        address = f"{name if is_on_a_new_host else self._alliance.shape.host_of(name)}:1"
+        self._begin(self._insist(lambda: name in replay.stages, orders.add_server, name, address))
         self._alliance.welcome(name)  # perhaps before the log has heard of it
 
     def drain(self, server: str) -> None:
@@ -110,8 +109,15 @@ class Operator:
         alliance.renew_stale_files()
         while alliance.beyond_rebuilding:
             self.retire(alliance.beyond_rebuilding.pop())
+        if not all(map(self._replay.can_spare, self._retiring)) and not self._is_adding():
+            self._world.seen["server added so that another can be retired"] += 1
+            self.add_server(is_on_a_new_host=True)
         if self.is_idle and self._replay.saved_in_pause is not None:
             self._begin(self._give(orders.resume))  # a pause that was cut short has landed
+
+    def _is_adding(self) -> bool:
+        stages, servers = self._replay.stages, self._alliance.in_the_run(self._alliance.servers)
+        return any(stages.get(each.name, ["added"])[0] == "added" for each in servers)
 
     @property
     def is_idle(self) -> bool:

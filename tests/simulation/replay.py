@@ -5,6 +5,7 @@ that counts and names other weights, or that no honest node could have proposed,
 """
 
 from collections import Counter
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from splitledger.config.job import Job
@@ -71,6 +72,9 @@ class Replay:
             self._open_site(name)
         self.stages = dict.fromkeys(job.servers, ("serving", 0))  # and since which position
         self.fewest_servers = len(job.servers)  # that the run has ever had
+        self.hosts: dict[str, str] = {}  # of the servers
+        self.fewest_hosts = len(job.servers)  # that have ever served
+        self._needs_two_hosts = False
         self.pauses = 0  # begun
         self.saved_in_pause: Counter[str] | None = None  # None unless it is paused
         self.pruned = 0
@@ -91,7 +95,9 @@ class Replay:
         self._has_begun = False
 
     def read(self, entry: Entry | None) -> None:
-        self._has_begun |= isinstance(entry, Begin)
+        if isinstance(entry, Begin) and not self._has_begun:
+            self._has_begun, self.hosts = True, dict(entry.hosts)
+            self._needs_two_hosts = entry.fewest_machines == 2
         match entry if self._has_begun else None:
             case Save() if self.is_open(entry.step.id):
                 self.prepared.setdefault(entry.step.id, entry)
@@ -122,7 +128,7 @@ class Replay:
                 self._mark()
             case Part():
                 self._file(entry)
-            case Retire():
+            case Retire() if self.can_spare(entry.node):
                 self._retire(entry.node)
             case Admit() if entry.hospital not in self.sites and not self.is_closing:
                 self.job = self.job.grown(
@@ -138,12 +144,23 @@ class Replay:
                 self.saved_in_pause = None
             case Prune():
                 self._prune(entry.snapshot)
+        self.fewest_hosts = min(self.fewest_hosts, self.hosts_of(self.servers_at("serving")))
         if not self.is_closing and not self._steps_left():
             self.is_closing = True
             self._mark()
 
     def servers_at(self, *stages: str) -> list[str]:
         return [name for name, (stage, _) in self.stages.items() if stage in stages]
+
+    def hosts_of(self, servers: Iterable[str]) -> int:
+        return len({self.hosts.get(server, server) for server in servers})
+
+    def can_spare(self, node: str) -> bool:
+        others = set(self.servers_at("serving", "draining")) - {node}
+        return not self._needs_two_hosts or self.hosts_of(others) >= 2
+
+    def _may_stay_alone(self, servers: set[str]) -> bool:
+        return (self.hosts_of(servers) if self._needs_two_hosts else len(servers)) >= 2
 
     def is_complete(self, marker: Marker) -> bool:
         return {TRUNK, *marker.states} - self.retired <= marker.parts.keys()
@@ -158,7 +175,7 @@ class Replay:
         self.retired.add(node)
         if node in self.stages:
             self.stages[node] = stage, self.position
-            if len(self.servers_at("serving")) < 2:
+            if not self._may_stay_alone(set(self.servers_at("serving"))):
                 self.stages |= dict.fromkeys(
                     self.servers_at("draining"), ("serving", self.position)
                 )
@@ -166,14 +183,16 @@ class Replay:
             self.fewest_servers = min(self.fewest_servers, len(counting))
 
     def _rearrange(self, entry: Add | Enlist | Drain | Leave) -> None:
+        others = set(self.servers_at("serving")) - {entry.server}
         match entry, self.stages.get(entry.server):
             case Add(), None:
                 self.job = self.job.grown(self.job.admitted, self.job.added_servers + 1)
                 self.stages[entry.server] = "added", self.position
+                self.hosts[entry.server] = entry.address.partition(":")[0]
             case Enlist(), ("added", _):
                 self._world.seen["server enlisted"] += 1
                 self.stages[entry.server] = "serving", self.position
-            case Drain(), ("serving", entry.since) if len(self.servers_at("serving")) > 2:
+            case Drain(), ("serving", entry.since) if self._may_stay_alone(others):
                 self.stages[entry.server] = "draining", self.position
             case Leave(), ("draining", entry.since):
                 self._world.seen["server drained"] += 1

@@ -16,6 +16,8 @@ from tests.simulation.world import World
 
 STALLED: dict[int, Role] = {8: "trunk", 9: "hospital"}  # by the seed's last digit
 AGAINST_THE_LEDGER = 7  # likewise
+ON_SHARED_HOSTS = 6  # likewise
+STALLED_HOST_SEEDS = range(46, 1 << 62, 50)  # which are among those
 LARGE_SEEDS = range(125, 1 << 62, 250)  # which have 40 hospitals and 16 servers
 STALL_COST_S = {"hospital": 2.0, "trunk": 5.0}
 RESUME_S = 15.0  # from the end of the last fault to the next saved step
@@ -32,9 +34,15 @@ class Result:
     trace: list[str] | None
 
 
+def stalled_in(seed: int) -> Role | None:
+    return "trunk" if seed in STALLED_HOST_SEEDS else STALLED.get(seed % 10)
+
+
 def simulate(seed: int, tracing: bool = False) -> Result:
     world = World(seed, tracing)
-    shape = Shape.draw(world.chance, STALLED.get(seed % 10), seed in LARGE_SEEDS)
+    shape = Shape.draw(world.chance, stalled_in(seed), seed in LARGE_SEEDS)
+    if seed % 10 == ON_SHARED_HOSTS:
+        shape = shape.crowded(world.chance)
     world.note("shape", shape)
     alliance = Alliance(world, shape, has_its_ledger=seed % 30 != AGAINST_THE_LEDGER)
     Watchdog(alliance)

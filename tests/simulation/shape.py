@@ -5,6 +5,7 @@ of a few dozen also trims the ledger, remakes versions from checkpoints and turn
 """
 
 import contextlib
+import dataclasses
 import importlib
 import random
 from collections.abc import Iterator
@@ -56,6 +57,8 @@ class Shape:
     overflows: int  # fewer than would stop a hospital
     stalled: Role | None  # if set, one such node alone is struck, and gaps are measured
     constants: dict[str, float]
+    hosts: tuple[str, ...] = ()  # of the servers, by number. Any other has one to itself.
+    is_trial: bool = True
 
     @classmethod
     def draw(cls, chance: random.Random, stalled: Role | None, is_large: bool) -> "Shape":
@@ -76,6 +79,25 @@ class Shape:
             stalled=stalled,
             constants=constants,
         )
+
+    def crowded(self, chance: random.Random) -> "Shape":
+        """With more servers than hosts. host-N also has ledger-N, if there is one."""
+        if self.stalled:  # the run goes on without a host only if it has three
+            each = chance.randint(2, 5)
+            job = msgspec.structs.replace(self.job, trunk_servers=3 * each)
+            hosts = [f"host-{number // each}" for number in range(3 * each)]
+            return dataclasses.replace(self, job=job, hosts=tuple(hosts), is_trial=False)
+        count, is_trial = chance.randint(3, 7), chance.random() < 0.3
+        choices = [f"host-{number}" for number in range(chance.choice([2, 2, 3, 3, 4]))]
+        hosts = chance.choices(choices, k=count + 3)
+        if not is_trial and len(set(hosts[:count])) == 1:
+            hosts[chance.randrange(count)] = "host-4"
+        job = msgspec.structs.replace(self.job, trunk_servers=count)
+        return dataclasses.replace(self, job=job, hosts=tuple(hosts), is_trial=is_trial)
+
+    def host_of(self, server: str) -> str:
+        number = int(server.partition("-")[2])
+        return self.hosts[number] if number < len(self.hosts) else server
 
     @contextlib.contextmanager
     def constants_set(self) -> Iterator[None]:

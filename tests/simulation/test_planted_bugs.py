@@ -5,6 +5,8 @@ breaks. Seeds are tried from 0 up, and most bugs fall to one of the first few.
 """
 
 import asyncio
+import copy
+import dataclasses
 import functools
 from collections.abc import Callable
 from typing import Any
@@ -25,6 +27,7 @@ from splitledger.ledger.member.disk import Disk
 from splitledger.protocol.budget import Budget
 from splitledger.protocol.entries import Refuse, Refused, Saved
 from splitledger.protocol.lease import Lease
+from splitledger.protocol.machines import Machines
 from splitledger.protocol.rounds import by_partial_aggregator
 from splitledger.protocol.state import State
 from splitledger.storage.blobs import BlobStore
@@ -32,15 +35,17 @@ from splitledger.trunk.aggregation import sums
 from splitledger.trunk.aggregation.sums import Sums
 from splitledger.trunk.log.feeds import Feeds
 from splitledger.trunk.log.reader import LogReader
+from splitledger.trunk.membership.peers import Peers
 from splitledger.trunk.replicas import placement
 from splitledger.trunk.replicas.placement import Replicas
 from splitledger.trunk.replicas.repair import Repair
 from tests.simulation.disk import Shelf
-from tests.simulation.run import AGAINST_THE_LEDGER, simulate
+from tests.simulation.run import AGAINST_THE_LEDGER, ON_SHARED_HOSTS, simulate
 
 SEEDS = range(1000)
 STALL_SEEDS = range(9, 2000, 10)
 LEDGER_SEEDS = SEEDS[AGAINST_THE_LEDGER::10]
+HOST_SEEDS = range(ON_SHARED_HOSTS, 5000, 10)
 
 Patch = pytest.MonkeyPatch
 Plant = Callable[[Patch], None]
@@ -133,6 +138,30 @@ def unreadable_blob_taken_for_damaged(patch: Patch) -> None:
         if self.doubts(blob) and self._medium._shelf.whole(blob):
             await self.drop([blob])
         return data
+
+
+# Machines.
+
+
+@breaks("durable", seeds=HOST_SEEDS)
+def placement_ignores_machines(patch: Patch) -> None:
+    @around(patch, Replicas, "_keep")
+    async def _(true, self, blob, data, ring):
+        peers = copy.copy(self._peers)
+        peers.machines = Machines()
+        return await true.func(dataclasses.replace(self, _peers=peers), blob, data, ring)
+
+
+@breaks("repair", seeds=HOST_SEEDS)
+def repair_ignores_machines(patch: Patch) -> None:
+    patch.setattr(Repair, "_is_chosen", lambda self, servers: self._peers.name in servers[:3])
+
+
+@breaks("durable", seeds=HOST_SEEDS)
+def trimming_ignores_machines(patch: Patch) -> None:
+    @around(patch, Peers, "_copied_through")
+    def _(true, self, servers, copies):
+        return min(sorted(map(self._durable_on, servers))[-copies:], default=0)
 
 
 # The ledger's supervisor.
