@@ -81,6 +81,9 @@ class Disk:
     def note_epoch(self, epoch: int) -> None:
         write_durably(self._epoch_path, with_checksum(b"%d" % epoch))
 
+    def try_a_write(self) -> None:
+        write_durably(self._state_dir / "writable", with_checksum(b"0"))
+
     def note_reached(self, position: int) -> None:
         try:
             if position > _number_in(self._reached_path):

@@ -125,10 +125,20 @@ class _Member:
                 self._failed_to_start = True
                 why = f"it cannot be run: is the disk full or failing? ({error})"
             log.warning("giving up this etcd: %s", why)
+            if self._failed_to_start:
+                await self._outlast_errors(self._try_the_disk)
             if self._patience_s > MEMBER_PATIENCE_S:  # it never came to vote
                 await asyncio.sleep(LOOK_S)
             # On a very slow disk or link, impatience would start it over and over for ever.
             self._patience_s = min(self._patience_s * 1.5, LONGEST_MEMBER_PATIENCE_S)
+
+    async def _try_the_disk(self) -> None:
+        """If the disk is why our etcd failed, we need not be wary once it works again."""
+        try:
+            await self._at_disk.run(self._disk.try_a_write)
+        except OSError:
+            self._failed_to_start = False
+            raise
 
     async def _wait_at_supervisor(self) -> Invitation | Admission:
         async def wait() -> Invitation | Admission:
