@@ -70,6 +70,11 @@ servers to be gone at once:
   forgiven after 3 s. A server is now forgiven only by later news.
 - A new server waited 2 s for each dead server before it copied the log from a live one.
 - With one ledger member gone, two members whose new cluster never had a leader waited for ever, since neither could see the other.
+- With one member gone, a member whose disk had been full stayed out of a bootstrap for up to 64 s afterwards. It now tries a
+  write, and takes part as soon as that works.
+
+One of 1,000 such seeds still misses its limit of 15 s. Its hospital has had no news since it started, and so knows of no machines.
+It tries five dead servers, for 2 s each, between its calls to the live one.
 
 On real processes, we put nine servers on three hosts, each with a ledger member, and trained 3,250 steps of the small
 example network. We paused one host for 8 s, wiped each host in turn, and then wiped a hospital. `verify` and `replay` passed. The
