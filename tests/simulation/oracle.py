@@ -267,6 +267,8 @@ class Oracle:
         replay.read(entry)
 
     def trimmed(self, through: int) -> None:
+        if not through:  # a compaction at the first entry keeps that entry
+            return
         self._world.seen["log trimmed"] += 1
         servers = self.replay.servers_at("serving", "draining", "drained", "retired")
         holders = [name for name in servers if self.disks[name][0].records.kept(("log", through))]
