@@ -44,9 +44,10 @@ def write_site(folder: Path, job: Job, name: str) -> tuple[str, ...]:
             number, cells = len(rows), [f"{label:g}" for label in labels]
             if number % 20 == 19:
                 cells[-1] = ""  # the report did not say
-            rows.append([write_scan(folder / f"{number:05}", scan, number), is_held_out, *cells])
+            path = write_scan(folder / f"{number:05}", scan, number)
+            rows.append([path, is_held_out, *cells, 1000 + number])
     with (folder / "labels.csv").open("w", newline="") as file:
-        csv.writer(file).writerows([["file", "held_out", *studies.findings], *rows])
+        csv.writer(file).writerows([["file", "held_out", *studies.findings, "patient"], *rows])
     return studies.findings
 
 

@@ -27,6 +27,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Suspicion](suspicion.md) | keep what reads badly until a good copy replaces it | deleting it; rebuilding from nothing |
 | [Room](room.md) | memory is granted before a byte is sent | two simpler rules for how many passes run at once |
 | [Membership](membership.md) | each change to a live run is an entry in the log | editing the job and node files |
+| [Counting studies](counting.md) | the job estimates, and a hospital's first `Join` settles its count | a number that must match; waiting for every count |
 | [Nodes](nodes.md) | coroutines, and a connection for each conversation | state machines; multiplexing |
 
 | speed | we chose | over |
@@ -80,6 +81,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 |---|---|---|
 | [Kits](kits.md) | a folder for each node, and keys made on site | a script that made every key |
 | [Scans](scans.md) | decode first, in processes, and fingerprint the result | threads; a digest of each file |
+| [Tasks](tasks.md) | one object, given with the network's code | a table in the job |
 | [Using the result](using-the-result.md) | a `torch.export` program | a state dict; TorchScript |
 | [Wrong answers and lost runs](wrong-answers.md) | whole patients; flagged scores; corrections once joined; watched builds | leaving findings out; a mark on disk; copying the folder |
 | [The console](console.md) | read the log; healthy means saving steps | polling the servers |

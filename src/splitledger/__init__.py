@@ -11,7 +11,7 @@ and only then applied.
     learning/  the arithmetic, in PyTorch
 
 docs/architecture.md has the other packages. The names below are all that a network of your own
-needs: see docs/networks.md.
+needs: see docs/networks.md and docs/tasks.md.
 """
 
 import importlib
@@ -22,14 +22,20 @@ from splitledger.learning.network.joined import load_model
 from splitledger.protocol.models import Measure
 
 if TYPE_CHECKING:
+    from splitledger.learning.tasks.classes import Classes
     from splitledger.learning.tasks.findings import Findings
+    from splitledger.learning.tasks.regression import Regression
+    from splitledger.learning.tasks.segmentation import Segmentation
     from splitledger.learning.tasks.task import Task
 
-_TASKS = ("Findings", "Task")
+_TASKS = ("Classes", "Findings", "Regression", "Segmentation", "Task")
 
 __all__ = [
+    "Classes",
     "Findings",
     "Measure",
+    "Regression",
+    "Segmentation",
     "Setting",
     "SplitNetwork",
     "Task",

@@ -142,7 +142,7 @@ def told(folder: Path) -> list[str]:
 
 
 def test_a_feed_that_is_heard_again_gives_each_step_one_outcome(tmp_path: Path) -> None:
-    feed = [Joined(A, 1, b"", b""), saved(step(0)), saved(step(1)), Joined(A, 2, b"", b"")]
+    feed = [Joined(A, 1, b"", b"", 64), saved(step(0)), saved(step(1)), Joined(A, 2, b"", b"", 64)]
 
     async def live() -> None:
         async with started(tmp_path) as history:
@@ -164,7 +164,7 @@ def test_a_step_whose_outcome_it_will_not_hear_is_not_called_refused(tmp_path: P
         async with started(tmp_path) as history:
             history.submitted(step(0))
         async with started(tmp_path, **later) as history:
-            history.hear(Joined(A, 2, b"", b""))
+            history.hear(Joined(A, 2, b"", b"", 64))
 
     asyncio.run(live())
     assert told(tmp_path) == ["0 submitted"]

@@ -72,7 +72,7 @@ def test_the_reference_has_each_key_and_its_default(heading: str, schema: type) 
     keys = dict(keys_of(inspect.type_info(schema)))
     written = {key.strip("`"): default for key, default, *_ in rows_under(heading)}
     if schema is Job:
-        del keys["admitted"], keys["added_servers"]  # which no file may have
+        del keys["counted"], keys["admitted"], keys["added_servers"]  # which no file may have
         del written["scans"]  # whose keys are under the node file
         keys = {key: field for key, field in keys.items() if not key.startswith("scans.")}
     assert written.keys() == keys.keys()

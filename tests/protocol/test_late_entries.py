@@ -192,4 +192,4 @@ def test_a_drain_that_was_called_off_is_not_finished_by_its_late_entries(state: 
 
 def test_a_job_grows_by_the_nodes_that_have_come(state: State) -> None:
     land(state, Admit(C, 33), Add("trunk-3", "there:1"))
-    assert state.grown(JOB) == JOB.grown([33], added_servers=1)
+    assert state.grown(JOB) == JOB.grown([33], added_servers=1).counting({A: 128, B: 64})

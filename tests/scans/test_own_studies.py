@@ -47,7 +47,7 @@ def test_all_that_is_wrong_is_listed_at_once(tmp_path: Path) -> None:
     (folder / "1.png").write_bytes((folder / "1.png").read_bytes()[:50])
     (folder / "2.png").write_text("a report")
     (folder / "3.png").unlink()
-    edit(folder / "labels.csv", "4.png,0", "4.png,-1")
+    edit(folder / "labels.csv", "4.png,0", "4.png,2")
     edit(folder / "labels.csv", "6.png", "5.png")
     with pytest.raises(BadInputError, match="5 of hospital-0's studies cannot be used") as raised:
         open_studies(job, NAME)
@@ -55,13 +55,13 @@ def test_all_that_is_wrong_is_listed_at_once(tmp_path: Path) -> None:
         r"1.png: cannot be read \(.*truncated.*\). Replace it",
         r"2.png: cannot be read \(it is no DICOM",
         r"line 5, 3.png: no such file .* remove the row",
-        r"line 6, 4.png: `effusion` cannot be '-1'",
+        r"line 6, 4.png: `effusion` cannot be '2'",
         r"line 8, 5.png: an earlier row",
     ):
         raised.match(words)
 
 
-def crash_on_four(path: Path, shape: tuple[int, ...]) -> np.ndarray:
+def crash_on_four(path: Path, shape: tuple[int, ...], window: None) -> np.ndarray:
     if path.name == "4.png":
         os.kill(os.getpid(), signal.SIGKILL)
     return np.zeros(shape, np.float32)
@@ -73,12 +73,6 @@ def test_a_file_that_crashes_its_decoder_is_named(
     monkeypatch.setattr(images, "read_scan", crash_on_four)
     with pytest.raises(BadInputError, match=r": 1 of .*\n  4.png: .*decoder crashed"):
         open_studies(small_site(tmp_path), NAME)
-
-
-def test_the_fix_for_a_wrong_count_works(tmp_path: Path) -> None:
-    with pytest.raises(BadInputError, match=r"`scans.held_out_share = 0.3`, or have the job say 9"):
-        open_studies(small_site(tmp_path, studies=7), NAME)
-    assert open_studies(small_site(tmp_path, 7, held_out_share=0.3), NAME).held_out_count == 3
 
 
 def test_a_scan_is_decoded_once(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

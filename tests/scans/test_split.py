@@ -87,8 +87,3 @@ def test_datasets_that_overlap_are_refused(tmp_path: Path) -> None:
     job = replace(small_site(tmp_path, studies=10), scans=Scans(dataset=f"{__name__}:twice"))
     with pytest.raises(BadInputError, match=r"held-out item 0 .* same pixels as item 4"):
         open_studies(job, NAME)
-
-
-def test_no_share_is_offered_that_would_part_a_patient(tmp_path: Path) -> None:
-    with pytest.raises(BadInputError, match=r"no draw of whole patients .* have the job say 15"):
-        open_studies(site(tmp_path, "column", studies=16), NAME)

@@ -17,7 +17,6 @@ from splitledger.config.training import Training
 from splitledger.data.opening import open_studies
 from splitledger.errors import BadInputError
 from splitledger.learning.hospital import BottomAndHead
-from splitledger.learning.hyperparameters import hospital_rules
 from splitledger.learning.scores import summarise
 from splitledger.learning.studies import Batch, Indices, Studies
 from splitledger.learning.tensors import decode, encode
@@ -32,7 +31,7 @@ def baseline(job: Job, alone: str | None = None) -> dict[str, Any]:
     check_hospital(job, alone, "--alone")
     names = [alone] if alone else job.hospitals
     sites = {name: open_studies(job, name) for name in names}
-    sizes = [job.studies_of(name) for name in names]
+    sizes = [sites[name].training_count or job.studies_of(name) for name in names]
     central = central_job(job, sum(sizes))
     trunk = Trunk(central)
 
@@ -97,7 +96,7 @@ def train(job: Job, model: BottomAndHead, trunk: Trunk, threads: Executor) -> tu
         steps, progress = len(batches), first / job.total_steps
         mean = trunk.add(None, [(1 / steps, gradient) for gradient, _ in gradients])
         total = trunk.add(None, [(1.0, gradient) for _, gradient in gradients])
-        tensors, rules = decode(private), hospital_rules(job, len(starts), progress, progress)
+        tensors, rules = decode(private), model.rules(len(starts), progress, progress)
         model.update(tensors, decode(mean), rules)
         private = encode(tensors)
         shared = trunk.advance(shared, total, RoundFacts(number, steps, steps, 0.0, progress))

@@ -5,7 +5,7 @@ from typing import TypeVar
 from splitledger.audit.log import Log
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
-from splitledger.data.opening import open_unchanged
+from splitledger.data.opening import counted, open_unchanged
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.trunk import Trunk
@@ -24,7 +24,7 @@ def open_hospital(kind: type[H], job: Job, name: str, credentials: Credentials) 
     """Raises `BadInputError` if its secret is gone, or its studies are not those of the run."""
     secret = credentials.secret()
     studies = open_unchanged(job, name, secret, credentials.studies)
-    return kind(job, name, secret, studies, credentials.starting_weights())
+    return kind(counted(job, name, studies), name, secret, studies, credentials.starting_weights())
 
 
 def train_step(

@@ -45,14 +45,23 @@ def leakage(
     from splitledger.audit.leakage.scans import attack_scans
     from splitledger.audit.leakage.wiretap import victims_in
     from splitledger.console.terminal.leakage import describe, draw, show
+    from splitledger.learning.network.building import network_of
+    from splitledger.learning.tasks.findings import Findings
 
     with Console(stderr=True).status("computing what a trunk receives") as status:
         how, victims = victims_in(source, hospital, steps)
         status.update("attacking the labels")
-        labels = attack_labels(victims)
+        labels = attack_labels(victims) if isinstance(victims[0].task, Findings) else None
         status.update("attacking the scans")
         longest = max(victims, key=lambda victim: len(victim.overheard))
-        scans = None if labels_only else attack_scans(longest)
+        is_flat = len(network_of(longest.job).input_shape) == 3
+        scans = attack_scans(longest) if is_flat and not labels_only else None
+    if not (labels or scans) or (pictures and not scans):
+        raise BadInputError(
+            "There are attacks only on yes-or-no findings and on flat pictures, so none suits what "
+            "was asked. Assume that a trunk server can work out this job's scans and, without "
+            "`privacy.label_epsilon`, its labels: see docs/tasks.md."
+        )
     found = describe(victims, labels, scans)
     if as_json:
         print(json.dumps(found))

@@ -40,6 +40,9 @@ def predict(
     snapshot: Number = None,
     hospital: Whose = None,
     out: Annotated[Path | None, typer.Option(help="Write here, not to the screen.")] = None,
+    masks: Annotated[
+        Path | None, typer.Option(help="Write a segmentation's masks here.", metavar="DIR")
+    ] = None,
 ) -> None:
     """Score new scans through the trunk, and write the predictions as CSV."""
     numerics.pin()
@@ -55,25 +58,47 @@ def predict(
 
     async def score() -> int:
         async with open_model(folder, config, snapshot, from_disks) as model:
+            if masks and model.network.task.label_kind != "mask":
+                raise BadInputError("This network is not a segmentation. Leave `--masks` out.")
             new = (
                 scoring.in_dataset(str(scans[0]), model)
                 if is_dataset
-                else scoring.in_files(scans, model.network.input_shape)
+                else scoring.in_files(scans, model)
             )
-            unread = 0
+            unread, shape = 0, model.network.input_shape
             with _writing(out, "w") if out else contextlib.nullcontext(sys.stdout) as file:
                 table = csv.writer(file, lineterminator="\n")
-                table.writerow(["file", *model.findings])
+                table.writerow(["file", *scoring.columns(model), *(["mask"] if masks else [])])
                 async for name, found in scoring.predict(model, new, not is_dataset):
                     if isinstance(found, str):
                         unread += 1
-                        _say(f"{name}: cannot be read ({found}). Replace it.")
-                    else:
-                        table.writerow([name, *(f"{each:.6g}" for each in found)])
+                        _say(f"{name}: {found}")
+                        continue
+                    row: list[object] = [name, *scoring.cells(model, found)]
+                    if masks:
+                        row.append(scoring.write_mask(masks, name, not is_dataset, found, shape))
+                    table.writerow(row)
             _say(f"Scored {len(new) - unread:,} of {len(new):,} scans, at {_described(model)}.")
             return unread
 
     raise typer.Exit(1 if asyncio.run(score()) else 0)
+
+
+@app.command(rich_help_panel=_PANEL)
+def held_out(
+    place: Annotated[
+        Path, typer.Argument(help="A hospital's kit, a run's folder or a job.", metavar="KIT|DIR")
+    ],
+    hospital: Annotated[str | None, typer.Option(help="Whose, in a run's folder or a job.")] = None,
+) -> None:
+    """List a hospital's held-out studies and their patients as CSV, which is patient data."""
+    numerics.pin()
+    from splitledger.results.places import held_out_in
+
+    identities = held_out_in(place, hospital)
+    csv.writer(sys.stdout, lineterminator="\n").writerows(
+        [("file", "patient", "group"), *identities]
+    )
 
 
 @app.command(rich_help_panel=_PANEL)

@@ -147,9 +147,11 @@ class Drill:
         share, progress = max(event.at / 2, event.at - _ROLLBACK_SHARE), self._progress
 
         def is_due() -> bool:
-            saved = progress.newest.saved_by_hospital.get(node.name) if progress.newest else None
-            is_ahead = saved is not None and saved + 1 > share * self._job.steps_of(node.name)
-            return is_ahead or progress.has_reached(share)
+            if (status := progress.newest) and node.name in status.saved_by_hospital:
+                saved = status.saved_by_hospital[node.name]
+                if saved + 1 > share * status.steps_by_hospital[node.name]:
+                    return True
+            return progress.has_reached(share)
 
         await self._changed.until(is_due)
         if not (copy := self._copy_path(event, node)).exists():

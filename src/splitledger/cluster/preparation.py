@@ -23,7 +23,7 @@ from splitledger.config.job import Job, difference, load_job
 from splitledger.config.network import STAND_IN
 from splitledger.config.node import Member, role_of
 from splitledger.config.training import length_warning
-from splitledger.data.opening import check_data, open_studies
+from splitledger.data.opening import check_data, open_own, warnings_of
 from splitledger.errors import BadInputError
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import write_private
@@ -124,7 +124,9 @@ def _check_scans(job: Job, folder: RunFolder) -> None:
     for name in job.hospitals if job.data.findings else ():
         try:
             scans = job.scans and job.scans.cached_in(folder.cache(name))
-            open_studies(replace(job, scans=scans), name)
+            own = open_own(replace(job, scans=scans), name)
+            for warning in warnings_of(job, name, own):
+                log.warning(warning)
         except BadInputError as error:
             problems.append(str(error))
     if problems:

@@ -4,7 +4,7 @@ import fnmatch
 import functools
 import math
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -99,6 +99,7 @@ class Job(Section, frozen=True, kw_only=True):
     # Who has come since the run began. The log says so, and never a job file: see `grown`.
     admitted: tuple[Count, ...] = ()  # the studies of each later hospital
     added_servers: int = 0
+    counted: dict[str, int] = {}  # the studies of hospitals that have counted them: see `counting`
 
     def __post_init__(self) -> None:
         if self.scans and not self.data.findings:
@@ -148,13 +149,20 @@ class Job(Section, frozen=True, kw_only=True):
 
     def grown(self, admitted: Iterable[int], added_servers: int = 0) -> "Job":
         """The job with the hospitals and servers that have joined since the run began."""
-        return replace(self, admitted=tuple(admitted), added_servers=added_servers)
+        return replace(self, admitted=tuple(admitted), added_servers=added_servers, counted={})
+
+    def counting(self, counted: Mapping[str, int]) -> "Job":
+        """With these hospitals' own numbers of studies. `total_steps` stays as it was planned."""
+        return replace(self, counted={**self.counted, **counted})
 
     def targets(self, target: str) -> list[str]:
         """The nodes that an event or a pace may mean. Only one of them is the `leader`."""
         return self.members if target == "leader" else fnmatch.filter(self.nodes, target)
 
     def studies_of(self, hospital: str) -> int:
+        return self.counted.get(hospital) or self.planned_of(hospital)
+
+    def planned_of(self, hospital: str) -> int:
         return (self.studies + self.admitted)[int(hospital.removeprefix("hospital-"))]
 
     def batches_of(self, hospital: str) -> int:
@@ -230,7 +238,7 @@ def load_job(path: Path) -> Job:
     job = read_toml(path, Job)
     if job != job.grown(()):
         raise BadInputError(
-            f"{path}: `admitted` and `added_servers` are not for a job file. "
+            f"{path}: `admitted`, `added_servers` and `counted` are not for a job file. "
             "Remove them, and use `splitledger admit` or `splitledger add-server` on the live run."
         )
     folder = path.parent.absolute()

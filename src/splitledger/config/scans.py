@@ -6,7 +6,7 @@ A job file may have one too, for the commands that play every hospital on one ma
 
 from collections.abc import Callable
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta
 from msgspec.structs import replace
@@ -23,10 +23,23 @@ class Scans(Section, frozen=True, kw_only=True):
     path: str | None = None  # a folder to import `dataset` from, if it is not installed
     held_out_share: Annotated[float, Meta(gt=0, lt=1)] = 0.1  # unless the studies say which
     cache: str | None = None  # for decoded scans
+    # The headings of the table's columns, where they are not the usual ones.
+    file_column: str | None = None
+    findings_column: str | None = None  # which names a study's findings, with `|` between them
+    mask_column: str | None = None
+    patient_column: str | None = None  # or the key in a dataset's items
+    uncertain: Literal["unknown", "absent", "present"] = "unknown"  # what a label of -1 means
+    blank: Literal["unknown", "absent"] = "unknown"  # and an empty one
+    skip_missing_files: bool = False  # for a table of which the folder holds only a part
+    window: tuple[float, float] | None = None  # the values that are black and white
 
     def __post_init__(self) -> None:
         if (self.folder is None) == (self.dataset is None):
             raise ValueError("give either `folder` or `dataset`.")
+        if self.window and not -1e30 < self.window[0] < self.window[1] < 1e30:
+            raise ValueError(
+                "`window` is the value of black and then of white. Put the lower first."
+            )
 
     def within(self, folder: Path) -> "Scans":
         """With its paths taken as relative to `folder`."""

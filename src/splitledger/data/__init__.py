@@ -4,7 +4,8 @@ Start with `opening.py`, which gives a hospital whichever of three kinds its job
 
     made up         synthetic.py, from the shapes in chest.py
     a public set    medmnist.py
-    its own         own_studies.py. sources.py lists them, images.py and decoders.py decode them,
-                    cache.py keeps the results, split.py holds some out, and fingerprint.py
-                    notices a later change.
+    its own         own_studies.py. sources.py lists them, with tables.py for their labels.
+                    images.py decodes one, with dicom.py, nifti.py and pictures.py, and decoders.py
+                    many at once. cache.py keeps the results, split.py holds some out, and
+                    fingerprint.py notices a later change.
 """

@@ -1,9 +1,9 @@
 """Decoded scans, a file for each, so that a step decodes nothing and memory holds one batch.
 
 A file is a stamp of what it was made from, the digests of the scan and of its patient's ID, and the
-scan. Nothing is synced and nothing is trusted: a scan is handed out only if it has the digest that
-is asked for. So any number of processes may share the cache, and to lose or damage it costs only
-time.
+scan with any mask. Nothing is synced and nothing is trusted: a scan is handed out only if it has
+the digest that is asked for. So any number of processes may share the cache, and to lose or damage
+it costs only time.
 """
 
 import atexit
@@ -21,12 +21,13 @@ from splitledger.learning.studies import Floats
 from splitledger.protocol.steps import digest
 
 _DIGEST_BYTES = 16
-_HEADER_BYTES = 3 * _DIGEST_BYTES
+_HEADER_BYTES = 4 * _DIGEST_BYTES
 _NOBODY = bytes(_DIGEST_BYTES)
 
 
 class Known(NamedTuple):
-    digest: bytes  # of the decoded scan
+    digest: bytes  # of the decoded scan, with any mask
+    pixels: bytes  # of the scan alone
     patient: bytes | None  # the digest of the ID in its file's header
 
 
@@ -41,8 +42,9 @@ class Cache:
     def known(self, name: str, stamp: bytes) -> Known | None:
         """Of the scan that was made from the source with this stamp."""
         header = self._content(name, _HEADER_BYTES)
-        content, patient = header[_DIGEST_BYTES:-_DIGEST_BYTES], header[-_DIGEST_BYTES:]
-        known = Known(content, None if patient == _NOBODY else patient)
+        starts = range(_DIGEST_BYTES, _HEADER_BYTES, _DIGEST_BYTES)
+        content, pixels, patient = (header[start:][:_DIGEST_BYTES] for start in starts)
+        known = Known(content, pixels, None if patient == _NOBODY else patient)
         return known if header == _header(stamp, known) else None
 
     def read(self, name: str, expected: bytes) -> Floats | None:
@@ -50,9 +52,8 @@ class Cache:
         scan = self._content(name)[_HEADER_BYTES:]
         return np.frombuffer(scan, np.float32) if digest(scan) == expected else None
 
-    def write(self, name: str, stamp: bytes, scan: Floats, patient: bytes | None) -> Known:
+    def write(self, name: str, stamp: bytes, scan: Floats, known: Known) -> None:
         path, content = self._path(name), scan.tobytes()
-        known = Known(digest(content), patient)
         try:
             self._folder.mkdir(0o700, parents=True, exist_ok=True)  # it holds patient data
             path.parent.mkdir(exist_ok=True)
@@ -68,7 +69,6 @@ class Cache:
                 f"{self._folder}: {error.strerror}. Set `scans.cache` to a folder that this user "
                 f"can write to, with {len(content) // 1024} KiB free for each study."
             ) from None
-        return known
 
     def _content(self, name: str, length_bytes: int = -1) -> bytes:
         with contextlib.suppress(OSError), self._path(name).open("rb", buffering=0) as file:
@@ -82,5 +82,5 @@ class Cache:
 
 def _header(stamp: bytes, known: Known) -> bytes:
     """The stamp is digested with the rest, so that a damaged header matches no source."""
-    rest = known.digest + (known.patient or _NOBODY)
+    rest = known.digest + known.pixels + (known.patient or _NOBODY)
     return digest(stamp + rest) + rest

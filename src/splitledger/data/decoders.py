@@ -10,6 +10,7 @@ from concurrent.futures.process import BrokenProcessPool
 
 import numpy as np
 
+from splitledger.errors import BadInputError
 from splitledger.learning.studies import Floats
 
 Decode = Callable[[], Floats]
@@ -19,7 +20,7 @@ _SCANS_AT_ONCE = 256
 
 
 def decoded(scans: list[Decode], in_parallel: bool) -> Iterator[Floats | str]:
-    """Yields each scan in turn, or why it cannot be read. A `Dataset` may not bear a fork."""
+    """Yields each scan in turn, or its problem and the fix. A `Dataset` may not bear a fork."""
     if not in_parallel:
         yield from map(_attempt, scans)
         return
@@ -36,7 +37,7 @@ def decoded(scans: list[Decode], in_parallel: bool) -> Iterator[Floats | str]:
                 # Only with a single process is it known which file was to blame.
                 if processes == 1:
                     done += 1
-                    yield "its decoder crashed"
+                    yield _unreadable("its decoder crashed")
                 processes = 1
 
 
@@ -47,9 +48,15 @@ def why(error: Exception) -> str:
 def _attempt(decode: Decode) -> Floats | str:
     try:
         scan = decode()
+    except BadInputError as error:
+        return str(error)
     except Exception as error:
-        return why(error)
-    return scan if np.isfinite(scan).all() else "it has pixels that are not finite"
+        return _unreadable(why(error))
+    return scan if np.isfinite(scan).all() else _unreadable("it has pixels that are not finite")
+
+
+def _unreadable(cause: str) -> str:
+    return f"cannot be read ({cause}). Replace it, or leave it out."
 
 
 def _follow_parent() -> None:

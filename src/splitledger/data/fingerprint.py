@@ -28,7 +28,7 @@ import msgspec
 from splitledger.data.own_studies import OwnStudies
 from splitledger.errors import BadInputError
 from splitledger.learning.studies import Batch, Indices, Studies
-from splitledger.protocol.accounts import Batches
+from splitledger.protocol.accounts import Batches, recount_problem
 from splitledger.protocol.steps import private_digest
 from splitledger.storage.files import write_durably
 
@@ -52,11 +52,12 @@ class Fingerprint:
         self._now = [
             _Place(
                 study.name,
-                private_digest(secret, own.known[study.name].digest),
-                private_digest(secret, study.labels.tobytes()),
+                private_digest(secret, own.known[study.name].pixels),
+                private_digest(secret, study.labels.tobytes() or own.known[study.name].digest),
             )
             for study in own.training
         ]
+        self._require_as_many()
         pairs = enumerate(zip(self._kept, self._now, strict=False))
         self.changes = {place: how for place, pair in pairs if (how := _change(*pair))}
         self._note = path.with_name(f"{path.stem}-saved")  # or the two would share a draft
@@ -109,6 +110,15 @@ class Fingerprint:
             # Any one epoch reads them all, and has no more batches than there are studies.
             batches = [*range(min(saved.below, len(self._now))), *saved.above]
             self._refuse(place for batch in batches for place in self._places_in(batch).tolist())
+
+    def _require_as_many(self) -> None:
+        """The first fingerprint is taken after the hospital has told the log its number."""
+        if self._kept and len(self._kept) != len(self._now):
+            then, now = ({place.name for place in places} for places in (self._kept, self._now))
+            lines = [f"{name}: is no longer among them" for name in sorted(then - now)]
+            lines += [f"{name}: is new among them" for name in sorted(now - then)]
+            heading = recount_problem(len(self._now), len(self._kept))
+            raise BadInputError("\n  ".join([f"{self.own.origin}: {heading}", *lines]))
 
     def _refuse(self, read: Iterable[int]) -> None:
         if changed := self.changes.keys() & read:

@@ -1,126 +1,168 @@
-"""Turns a DICOM, PNG or JPEG file into a scan: upright, as a viewer shows it, from -2 to 2.
+"""Turns a study's files into a scan: upright, as a viewer shows it, from -2 to 2.
 
-Whatever has no scale of its own, as a 16-bit PNG or a DICOM file without a window, is stretched
-from its darkest pixel to its brightest. The picture is then resized to the network's input, without
-keeping its proportions. It is grey unless the network takes three channels and the file has colour.
+Whatever has no scale of its own, as a 16-bit PNG, a NIfTI file or a DICOM file without a window, is
+stretched from its darkest pixel to its brightest, unless the hospital names a window. The picture
+is then resized to the network's input, without keeping its proportions. It is grey unless the
+network takes three channels and the file has colour.
+
+A bad file may raise anything. A `BadInputError` names a fix that is better than replacing the file.
 """
 
 import os
-import warnings
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 import numpy as np
-import pydicom
 from numpy.typing import NDArray
 from PIL import Image, ImageOps, UnidentifiedImageError
-from pydicom.pixels import processing
 
+from splitledger.data import dicom, nifti
+from splitledger.data.pictures import Picture, Window, resized, sampled, spelt, windowed
+from splitledger.errors import BadInputError
 from splitledger.learning.studies import Floats, Shape
 
 _SUFFIXES = (".png", ".jpg", ".jpeg", ".jp2", ".tif", ".tiff")
 _LUMA = (0.299, 0.587, 0.114)
 
-# Real files break the standard in small ways, and each would be remarked on.
-warnings.filterwarnings("ignore", module="pydicom")
+
+def scans_in(folder: Path, shape: Shape) -> Iterator[Path]:
+    """What is meant to be a scan, in it or below it. For volumes, each series is its folder."""
+    found: dict[Path, None] = {}
+    for path in sorted(folder.rglob("*")):
+        if not path.is_file() or path.name.startswith("."):
+            continue
+        if path.suffix.lower() in _SUFFIXES or nifti.is_nifti(path) or not os.access(path, os.R_OK):
+            found[path] = None
+        elif path.parent not in found and dicom.is_dicom(path):
+            found[path.parent if len(shape) == 4 and not _may_be_clip(path) else path] = None
+    return iter(found)
 
 
-def is_scan(path: Path) -> bool:
-    """Whether it is meant to be one, among the other things that lie in a folder."""
-    if not path.is_file() or path.name.startswith(".") or path.name == "DICOMDIR":
-        return False
-    return path.suffix.lower() in _SUFFIXES or not os.access(path, os.R_OK) or _is_dicom(path)
+def read_scan(path: Path, shape: Shape, window: Window = None) -> Floats:
+    """Has one channel or all of `shape`'s."""
+    return _scan_of(_read(path, shape, window), shape)
 
 
-def read_scan(path: Path, shape: Shape) -> Floats:
-    """Has one channel or `shape`'s three. A bad file may raise anything."""
-    picture = _from_dicom(path) if _is_dicom(path) else _from_picture(path)
-    planes = [picture] if picture.ndim == 2 else list(np.moveaxis(picture, -1, 0))
-    if len(planes) == 3 and shape[0] != 3:
-        planes = [sum(share * plane for share, plane in zip(_LUMA, planes, strict=True))]
-    return 4 * resized(planes, shape) - 2
+def read_with_mask(
+    path: Path, mask_path: Path, shape: Shape, window: Window, label: Callable[[Floats], Floats]
+) -> Floats:
+    """The mask is the last channel. `label` is given it first, at its own size."""
+    picture = _read(path, shape, window)
+    if nifti.is_nifti(mask_path):
+        mask = nifti.read(mask_path, may_turn=picture.affine is not None)
+    else:
+        mask = _read_flat_mask(mask_path)
+    _require_fit(mask, picture, mask_path)
+    classes = sampled(label(mask.values.astype(np.float32)), shape[1:])
+    return np.concatenate([_scan_of(picture, shape), classes])
 
 
-def patient_id(path: Path) -> str:
-    """Empty unless it is a DICOM file that has one."""
-    if not _is_dicom(path):
-        return ""
-    header = pydicom.dcmread(path, force=True, stop_before_pixels=True, specific_tags=["PatientID"])
-    return str(header.get("PatientID") or "").strip()
+def write_mask(stem: Path, chances: Floats, source: Path | None, shape: Shape) -> Path:
+    """The likeliest class at each of the pixels of `source`, as PNG if flat and else as NIfTI."""
+    chances = chances.reshape(len(chances), *(1, *shape[1:])[-3:])
+    picture = _read(source, shape, None) if source else Picture.of(chances)
+    best, mask = np.full(picture.size, -np.inf, np.float32), np.zeros(picture.size, np.uint16)
+    for number, chance in enumerate(chances):  # one by one, as each may be the size of a whole CT
+        [chance] = resized(chance[None], picture.size)
+        mask[chance > best], best = number, np.maximum(best, chance)
+    narrow = mask.astype(np.min_scalar_type(len(chances) - 1))
+    path = stem.with_name(f"{stem.name}.{'png' if len(shape) == 3 else 'nii.gz'}")
+    if len(shape) == 3:
+        Image.fromarray(narrow[0]).save(path)
+    else:
+        nifti.write(path, narrow, picture.affine, source or stem)
+    return path
 
 
-def resized(planes: list[Any], shape: Shape) -> Floats:
-    """Averages over all the pixels that a new one covers."""
-    pictures = (Image.fromarray(np.asarray(plane, np.float32)) for plane in planes)
-    size = (shape[2], shape[1])
-    return np.stack([np.asarray(each.resize(size, Image.Resampling.BILINEAR)) for each in pictures])
+def _read(path: Path, shape: Shape, window: Window) -> Picture:
+    """From 0 to 1, with the channels and the kind of size that the network takes."""
+    frames = shape[1] if len(shape) == 4 else 1
+    if nifti.is_nifti(path):
+        picture = nifti.read(path)
+        if len(picture.values) not in (1, shape[0]):
+            raise BadInputError(
+                f"its fourth axis has {len(picture.values)} channels, and the network takes "
+                f"{shape[0]}. Keep only those in the file, or ask for another `input_shape`."
+            )
+        picture = picture._replace(values=np.stack([windowed(c, window) for c in picture.values]))
+    elif path.is_dir():
+        picture = dicom.read_series(path, frames, window)
+    elif dicom.is_dicom(path):
+        picture = dicom.read_file(path, frames, window)
+    else:
+        picture = _read_flat(path, window)
+    if len(shape) == 3 and picture.size[0] > 1:
+        raise BadInputError(
+            f"it has {picture.size[0]} slices or frames, and the network takes flat pictures. "
+            "Leave it out, or ask for a network whose `input_shape` has four numbers."
+        )
+    if len(shape) == 4 and picture.size[0] == 1:
+        raise BadInputError(
+            "it is one flat picture, and the network takes volumes or clips. Name the folder of "
+            "its series, a cine file or a NIfTI file."
+        )
+    return picture
 
 
-def _is_dicom(path: Path) -> bool:
-    with path.open("rb") as file:
-        return file.read(132)[128:] == b"DICM" or path.suffix.lower() == ".dcm"
+def _scan_of(picture: Picture, shape: Shape) -> Floats:
+    values = picture.values
+    if len(values) == 3 and shape[0] != 3:
+        values = np.array([sum(share * plane for share, plane in zip(_LUMA, values, strict=True))])
+    return 4 * resized(values, shape[1:]) - 2
 
 
-def _from_picture(path: Path) -> NDArray[Any]:
-    """From 0 to 1, with any colours last."""
+def _may_be_clip(path: Path) -> bool:
+    """A file whose header cannot be read is tried alone, so that it is named."""
+    try:
+        return dicom.is_clip(path)
+    except Exception:
+        return True
+
+
+def _open(path: Path) -> Image.Image:
     try:
         with Image.open(path, formats=("PNG", "JPEG", "JPEG2000", "TIFF")) as opened:
-            picture = ImageOps.exif_transpose(opened)
+            return ImageOps.exif_transpose(opened)
     except UnidentifiedImageError:
-        raise ValueError("it is no DICOM, PNG or JPEG file") from None
+        raise ValueError("it is no DICOM, NIfTI, PNG or JPEG file") from None
+
+
+def _read_flat(path: Path, window: Window) -> Picture:
+    picture = _open(path)
     if picture.mode.startswith(("I", "F")):
-        return _stretched(np.asarray(picture))
+        return Picture.of(windowed(np.asarray(picture), window)[None, None])
     if picture.has_transparency_data:
         black = Image.new("RGBA", picture.size, "black")
         picture = Image.alpha_composite(black, picture.convert("RGBA"))
-    return _shares(np.asarray(picture.convert("L" if picture.mode in ("1", "L") else "RGB")), 255)
+    values = np.asarray(picture.convert("L" if picture.mode in ("1", "L") else "RGB")) / 255
+    return Picture.of(np.moveaxis(np.atleast_3d(values), -1, 0)[:, None])
 
 
-def _from_dicom(path: Path) -> NDArray[Any]:
-    study = pydicom.dcmread(path, force=True)
-    if "PixelData" not in study:
-        raise ValueError("it holds no picture")
-    if (frames := int(study.get("NumberOfFrames") or 1)) > 1:
-        raise ValueError(f"it holds {frames} frames, and a study is one")
-    # Files from before the standard had a header are of this syntax.
-    if "TransferSyntaxUID" not in study.file_meta:
-        study.file_meta.TransferSyntaxUID = pydicom.uid.ImplicitVRLittleEndian
-    stored, kind = study.pixel_array, study.PhotometricInterpretation
-    if kind == "PALETTE COLOR":
-        coloured = processing.apply_color_lut(stored, study)[..., :3]
-        return _shares(coloured, np.iinfo(coloured.dtype).max)
-    if stored.ndim == 3:
-        return _shares(stored, 2**study.BitsStored - 1)
-    shown = _windowed(processing.apply_modality_lut(stored, study), study)
-    return 1 - shown if kind == "MONOCHROME1" else shown
+def _read_flat_mask(path: Path) -> Picture:
+    """A mask that is only black and white has the values 0 and 1."""
+    values: NDArray[Any] = np.atleast_3d(np.asarray(_open(path)))[..., :3]
+    if values.shape[-1] == 3 and (values != values[..., :1]).any():
+        raise BadInputError(
+            f"its mask {path.name} is in colour. Save it in grey, with each class as its number."
+        )
+    values = values[None, None, :, :, 0]
+    return Picture.of(values > 0 if np.isin(values, (0, 255)).all() else values)
 
 
-def _windowed(values: NDArray[Any], study: pydicom.Dataset) -> NDArray[Any]:
-    """By the first window or table in the file, as in part 3 of the standard, C.11.2."""
-    centre, width = study.get("WindowCenter"), study.get("WindowWidth")
-    shown: NDArray[Any]
-    if centre is not None and width and (width := float(np.ravel(width)[0])) > 1:
-        offsets = values - float(np.ravel(centre)[0])
-        match study.get("VOILUTFunction"):
-            case "SIGMOID":
-                shown = 0.5 + 0.5 * np.tanh(2 * offsets / width)
-            case "LINEAR_EXACT":
-                shown = np.clip(offsets / width + 0.5, 0, 1)
-            case _:
-                shown = np.clip((offsets + 0.5) / (width - 1) + 0.5, 0, 1)
-    elif tables := study.get("VOILUTSequence"):
-        white = 2 ** tables[0].LUTDescriptor[2] - 1
-        shown = processing.apply_voi(np.rint(values).astype(np.int64), study) / white
-    else:
-        shown = values / 255 if values.dtype == np.uint8 else _stretched(values)
-    return shown
-
-
-def _stretched(values: NDArray[Any]) -> NDArray[Any]:
-    darkest, brightest = float(values.min()), float(values.max())
-    return _shares(values - darkest, brightest - darkest or 1)
-
-
-def _shares(values: NDArray[Any], white: float) -> NDArray[Any]:
-    shares: NDArray[Any] = values / white
-    return shares
+def _require_fit(mask: Picture, scan: Picture, path: Path) -> None:
+    fix = "Export the mask on the scan's own grid, or check that it is this study's."
+    if len(mask.values) > 1:
+        fix = "Save it with one, and with each class as its number."
+        raise BadInputError(f"its mask {path.name} has {len(mask.values)} channels. {fix}")
+    if mask.size != scan.size:
+        sizes = f"{spelt(mask.size)} pixels, and its scan is {spelt(scan.size)}"
+        raise BadInputError(f"its mask {path.name} is {sizes}. {fix}")
+    if scan.affine is None:
+        return
+    if mask.affine is None:
+        raise BadInputError(f"its mask {path.name} does not say where it lies. {fix}")
+    corners = np.array([[0, 0, 0, 1], [*np.subtract(scan.size, 1), 1]]).T
+    apart_mm = np.linalg.norm((mask.affine - scan.affine) @ corners, axis=0).max()
+    if apart_mm > np.linalg.norm(scan.affine[:3, :3], axis=0).max() / 2:
+        raise BadInputError(f"its mask {path.name} lies {apart_mm:.3g} mm off its scan. {fix}")

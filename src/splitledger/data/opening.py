@@ -8,6 +8,7 @@ from splitledger.config.job import Job
 from splitledger.data import medmnist, synthetic
 from splitledger.errors import BadInputError
 from splitledger.learning.studies import Studies
+from splitledger.protocol.accounts import MOST_TIMES_PLANNED, recount_problem
 
 if TYPE_CHECKING:
     from splitledger.data.fingerprint import Fingerprint
@@ -23,10 +24,25 @@ def check_data(job: Job) -> None:
 
 def open_studies(job: Job, name: str) -> Studies:
     if job.data.findings:
-        return _open_own(job, name).studies()
+        return open_own(job, name).studies()
     if job.data.npz is None:
         return synthetic.open_studies(job, name)
     return medmnist.open_studies(job, name)
+
+
+def counted(job: Job, name: str, studies: Studies) -> Job:
+    """The job as that hospital trains it: on as many studies as it has."""
+    return job.counting({name: studies.training_count}) if studies.training_count else job
+
+
+def warnings_of(job: Job, name: str, own: "OwnStudies") -> list[str]:
+    has, planned = len(own.training), job.planned_of(name)
+    misfit = (
+        f"{name} has {has:,} studies to train on, and the job plans for {planned:,}. It will train "
+        f"on all of them, but its learning rates would suit better if `studies` said {has:,}."
+    )
+    is_far_off = not planned / 2 <= has <= 2 * planned
+    return [words for words in (own.patients_warning(), misfit if is_far_off else None) if words]
 
 
 def findings_of(job: Job, name: str) -> tuple[str, ...]:
@@ -43,9 +59,10 @@ def open_held(
     from splitledger.data.fingerprint import Fingerprint
     from splitledger.learning.hospital import SampleOrder
 
-    own = _open_own(job, name)
+    own = open_own(job, name)
     studies = own.studies()
-    fingerprint = Fingerprint(kept, own, secret, SampleOrder(job, name, secret).places_in)
+    order = SampleOrder(counted(job, name, studies), name, secret)
+    fingerprint = Fingerprint(kept, own, secret, order.places_in)
     return fingerprint.guarding(studies), fingerprint
 
 
@@ -66,13 +83,15 @@ def open_hospital(
 ) -> "BottomAndHead":
     from splitledger.learning.hospital import BottomAndHead
 
-    return BottomAndHead(job, name, secret, open_studies(job, name), start)
+    studies = open_studies(job, name)
+    return BottomAndHead(counted(job, name, studies), name, secret, studies, start)
 
 
-def _open_own(job: Job, name: str) -> "OwnStudies":
+def open_own(job: Job, name: str) -> "OwnStudies":
     from splitledger.data.own_studies import OwnStudies
+    from splitledger.data.sources import Wanted
     from splitledger.learning.network.building import network_of
-    from splitledger.learning.network.check import loss_takes
+    from splitledger.learning.network.check import check_lone_study, loss_takes
 
     if job.scans is None:
         raise BadInputError(
@@ -80,6 +99,18 @@ def _open_own(job: Job, name: str) -> "OwnStudies":
             "that table to its node file or, on one machine, to the job file: see docs/scans.md."
         )
     network = network_of(job, len(job.data.findings))
-    own = OwnStudies(job, name, job.scans.of(name), network.input_shape)
+    wanted = Wanted(job.data.findings, network.task, network.input_shape)
+    own = OwnStudies(job, name, job.scans.of(name), wanted)
+    has = len(own.training)
+    if has != job.counted.get(name, has):
+        raise BadInputError(f"{own.origin}: {recount_problem(has, job.counted[name])}")
+    if has > MOST_TIMES_PLANNED * job.planned_of(name):
+        raise BadInputError(
+            f"{own.origin}: {name} has {has:,} studies to train on, which is over "
+            f"{MOST_TIMES_PLANNED} times the {job.planned_of(name):,} that the job plans its "
+            f"learning rates for. Have the job's `studies` say about {has:,}, or hold more out."
+        )
+    if has % job.batch_size == 1:
+        check_lone_study(network, name)
     own.check_blank_labels(functools.partial(loss_takes, network))
     return own

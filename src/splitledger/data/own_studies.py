@@ -17,46 +17,67 @@ from splitledger.config.scans import Scans
 from splitledger.data import sources, split
 from splitledger.data.cache import Cache, Known
 from splitledger.data.decoders import decoded, why
-from splitledger.data.sources import Study
+from splitledger.data.sources import Study, Wanted
 from splitledger.errors import BadInputError, FatalError, is_passing
 from splitledger.learning import draws
-from splitledger.learning.studies import Batch, Floats, Indices, Shape, Studies
+from splitledger.learning.studies import Batch, Floats, Identity, Indices, Studies
 from splitledger.protocol.steps import digest
 
 log = logging.getLogger(__name__)
 
 _SAY_EVERY_S = 10
 _OVERRULE = "If headers or paths do not tell patients apart, add a column `patient` to the labels."
-_BY_HAND = "say which are held out, as no draw of whole patients gives that number"
+_MOST_PROBLEMS_LISTED = 100
 
 
 class OwnStudies:
     """Raises `BadInputError` with all that is wrong with any of them."""
 
-    def __init__(self, job: Job, hospital: str, scans: Scans, shape: Shape) -> None:
-        self._job, self._hospital, self._shape = job, hospital, shape
+    def __init__(self, job: Job, hospital: str, scans: Scans, wanted: Wanted) -> None:
+        self._job, self._hospital, self._wanted = job, hospital, wanted
         self._cache = Cache(scans.cache)
         self.origin, listed, problems = (
-            sources.list_folder(scans, job.data.findings, shape)
+            sources.list_folder(scans, wanted)
             if scans.folder
-            else sources.list_dataset(scans, hospital, job.data.findings, shape)
+            else sources.list_dataset(scans, hospital, wanted)
         )
         self.known: dict[str, Known] = {}  # by the study's name
         problems += self._decode_all(listed, in_parallel=scans.folder is not None)
         if problems:
             heading = f"{self.origin}: {len(problems):,} of {hospital}'s studies cannot be used."
-            raise BadInputError("\n  ".join([heading, *problems]))
+            raise BadInputError("\n  ".join([heading, *_some(problems, scans)]))
         self._listed = listed
         self.training, self.held_out = split.divide(listed, self.known, scans.held_out_share)
         self._check_overlap(is_folder=scans.folder is not None)
+        self._check_sides()
 
     def studies(self) -> Studies:
-        self._check_count()
         return Studies(
             findings=self._job.data.findings,
             training=functools.partial(self._read, self.training),
             held_out=functools.partial(self._read, self.held_out),
             held_out_count=len(self.held_out),
+            training_count=len(self.training),
+            identify_held_out=functools.partial(self.identify, self.held_out),
+        )
+
+    def identify(self, studies: list[Study]) -> list[Identity]:
+        groups = split.groups_of(self._listed, self.known)
+        numbers = {self._listed[at].name: n for n, group in enumerate(groups) for at in group}
+        return [
+            Identity(study.name, study.patient or study.read_patient(), numbers[study.name])
+            for study in studies
+        ]
+
+    def patients_warning(self) -> str | None:
+        nameless = [s for s in self._listed if not (s.patient or self.known[s.name].patient)]
+        if not nameless:
+            return None
+        return (
+            f"{self.origin}: {len(nameless):,} of {self._hospital}'s {len(self._listed):,} "
+            f"studies, such as {nameless[0].name}, have no patient. A patient may then be both "
+            "trained on and held out, which makes the score too good. Give each a `patient`, or "
+            "name the column or key that has one in `scans.patient_column`."
         )
 
     def check_blank_labels(self, loss_takes: Callable[[Floats], bool]) -> None:
@@ -94,14 +115,19 @@ class OwnStudies:
         said_s = time.monotonic()
         for (study, stamp), scan in zip(lacking, scans, strict=True):
             if isinstance(scan, str):
-                yield f"{study.name}: cannot be read ({scan}). Replace it, or leave it out."
+                yield f"{study.name}: {scan}"
             else:
-                patient = study.read_patient()
-                self.known[study.name] = self._cache.write(self._key(study), stamp, scan, patient)
+                self.known[study.name] = known = self._known(study, scan)
+                self._cache.write(self._key(study), stamp, scan, known)
             if time.monotonic() - said_s > _SAY_EVERY_S:
                 said_s = time.monotonic()
                 # A warning, so that `preflight` and `run`, which keep no log, show it too.
                 log.warning("read %d of %d scans", len(self.known), len(listed))
+
+    def _known(self, study: Study, scan: Floats) -> Known:
+        whole, patient = digest(scan.tobytes()), study.read_patient()
+        pixels = digest(scan[:-1].tobytes()) if self._wanted.has_masks else whole
+        return Known(whole, pixels, digest(patient.encode()) if patient else None)
 
     def _check_overlap(self, is_folder: bool) -> None:
         if overlaps := list(split.overlaps(self.training, self.held_out, self.known)):
@@ -109,7 +135,8 @@ class OwnStudies:
                 "Give all of a patient's studies, and all copies of a scan, the same `held_out`, "
                 f"or remove that column to have them divided by patient. {_OVERRULE}"
                 if is_folder
-                else "Put all copies of a scan in the same `Dataset`, or return one to be divided."
+                else "Put all of a patient's studies, and all copies of a scan, in the same "
+                "`Dataset`, or return one to be divided."
             )
             heading = (
                 f"{self.origin}: {len(overlaps):,} of {self._hospital}'s held-out studies overlap "
@@ -117,38 +144,27 @@ class OwnStudies:
             )
             raise BadInputError("\n  ".join([heading, *overlaps]))
 
-    def _check_count(self) -> None:
-        wanted = self._job.studies_of(self._hospital)
-        has, spare = len(self.training), len(self.held_out)
-        is_by_share = any(study.is_held_out is None for study in self._listed)
-        if not spare:
+    def _check_sides(self) -> None:
+        if not self.training:
+            fix = "List some that are not held out, and see that their files are there."
+            raise BadInputError(f"{self.origin}: {self._hospital} has no study to train on. {fix}")
+        if not self.held_out:
             fix = "Hold some out to score on."
-            if is_by_share:
+            if any(study.is_held_out is None for study in self._listed):
                 fix = f"Raise `scans.held_out_share` to take a whole patient. {_OVERRULE}"
             raise BadInputError(f"{self.origin}: no study is held out. {fix}")
-        if has != wanted:
-            fix = f"add {wanted - has:,}" if has < wanted else f"hold out {has - wanted:,} more"
-            if is_by_share and wanted < has + spare:
-                share = 1 - wanted / (has + spare)
-                fits = len(split.divide(self._listed, self.known, share)[0]) == wanted
-                fix = f"set `scans.held_out_share = {share:.7g}`" if fits else _BY_HAND
-            raise BadInputError(
-                f"{self.origin}: {self._hospital} has {has:,} studies to train on, beside "
-                f"{spare:,} held out, but the job's `studies` says {wanted:,}. "
-                f"Either {fix}, or have the job say {has}."
-            )
 
     def _read(self, studies: list[Study], indices: Indices) -> Batch:
-        chosen = [studies[index] for index in indices]
-        scans = [self._scan(study).reshape(-1, *self._shape[1:]) for study in chosen]
-        return Batch(
-            np.stack([np.broadcast_to(scan, self._shape) for scan in scans]),
-            np.stack([study.labels for study in chosen]),
-        )
+        chosen, shape = [studies[index] for index in indices], self._wanted.shape
+        scans = [self._scan(study).reshape(-1, *shape[1:]) for study in chosen]
+        labels = [study.labels for study in chosen]
+        if self._wanted.has_masks:
+            scans, labels = [scan[:-1] for scan in scans], [scan[-1:] for scan in scans]
+        return Batch(np.stack([np.broadcast_to(scan, shape) for scan in scans]), np.stack(labels))
 
     def _scan(self, study: Study) -> Floats:
-        key, (expected, patient) = self._key(study), self.known[study.name]
-        if (scan := self._cache.read(key, expected)) is not None:
+        key, known = self._key(study), self.known[study.name]
+        if (scan := self._cache.read(key, known.digest)) is not None:
             return scan
         try:
             stamp, scan = study.stamp() if study.stamp else b"", study.decode()
@@ -157,12 +173,22 @@ class OwnStudies:
                 raise
             problem = f"can no longer be read ({why(error)})"
         else:
-            if digest(scan.tobytes()) == expected:
+            if digest(scan.tobytes()) == known.digest:
                 with contextlib.suppress(BadInputError):  # a full disk must cost only time
-                    self._cache.write(key, stamp, scan, patient)
+                    self._cache.write(key, stamp, scan, known)
                 return scan
             problem = "has changed since training began"
         raise FatalError(f"{self.origin}: {study.name} {problem}. Restore it, and start again.")
 
     def _key(self, study: Study) -> str:
         return f"{self._hospital}/{study.name}"
+
+
+def _some(problems: list[str], scans: Scans) -> list[str]:
+    """A public set's table has a hundred thousand rows, and a hospital may have a few of them."""
+    if len(problems) <= _MOST_PROBLEMS_LISTED:
+        return problems
+    rest = f"{len(problems) - _MOST_PROBLEMS_LISTED:,} more are not shown."
+    if scans.folder and not scans.skip_missing_files:
+        rest += " To pass over the rows whose files are absent, set `scans.skip_missing_files`."
+    return [*problems[:_MOST_PROBLEMS_LISTED], rest]

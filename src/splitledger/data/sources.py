@@ -1,28 +1,46 @@
-"""The two places that a hospital's own studies come from: a folder of files, and a `Dataset`."""
+"""The two places that a hospital's own studies come from: a folder of files, and a `Dataset`.
 
-import csv
+A mask is as large as a scan, so it is decoded and cached with its scan, as one more channel.
+"""
+
+import collections
 import functools
-import math
 import os
-import re
-from collections.abc import Callable
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from splitledger.config.scans import Scans
-from splitledger.data import images
+from splitledger.data import dicom, images, pictures
 from splitledger.data.decoders import Decode, why
+from splitledger.data.tables import Row, Table, by_names
 from splitledger.errors import BadInputError
 from splitledger.learning.network.user_code import imported
 from splitledger.learning.studies import Floats, Shape
-from splitledger.protocol.steps import digest
+from splitledger.learning.tasks.task import Task
 
-_LABELS = {"1": 1.0, "1.0": 1.0, "0": 0.0, "0.0": 0.0, "": math.nan, "na": math.nan}
-_IS_HELD_OUT = {"1": True, "true": True, "0": False, "false": False, "": False}
-_PATIENT_COLUMN = re.compile(r"patient([ _-]?id)?|subject[ _-]?id", re.IGNORECASE)
-_PATIENT_FOLDER = re.compile(r"(?:^|/)(patient[_-]?\d+)/", re.IGNORECASE)  # as in CheXpert
+_IN_THE_CACHE = np.empty(0, np.float32)  # the labels of a study that has a mask
+_ITEMS_READ_TWICE = 8
+
+
+class Wanted(NamedTuple):
+    """What the job and its network ask of every study."""
+
+    findings: Sequence[str]
+    task: Task
+    shape: Shape
+
+    @property
+    def has_masks(self) -> bool:
+        return self.task.label_kind == "mask"
+
+    def label(self, given: Floats) -> Floats:
+        try:
+            return np.asarray(self.task.label(given, self.findings), np.float32)
+        except ValueError as error:
+            raise BadInputError(str(error)) from None
 
 
 class Study(NamedTuple):
@@ -31,8 +49,8 @@ class Study(NamedTuple):
     is_held_out: bool | None  # None leaves it to `held_out_share`
     decode: Decode
     stamp: Callable[[], bytes] | None  # changes if the scan does, and is quicker than decoding
-    patient: bytes | None = None  # the digest of an ID, if the listing has one
-    read_patient: Callable[[], bytes | None] = lambda: None  # the same, from the file's header
+    patient: str = ""  # an ID, if the listing has one
+    read_patient: Callable[[], str] = lambda: ""  # the same, from the file's header
 
 
 class Listing(NamedTuple):
@@ -41,93 +59,102 @@ class Listing(NamedTuple):
     problems: list[str]
 
 
-def list_folder(scans: Scans, findings: tuple[str, ...], shape: Shape) -> Listing:
+def list_folder(scans: Scans, wanted: Wanted) -> Listing:
     """In the order of the files' names, so that sorting the rows changes nothing."""
-    folder = Path(str(scans.folder))
-    table = Path(scans.labels or folder / "labels.csv")
+    table, folder = Table(scans, wanted.findings, wanted.task), _Folder(Path(str(scans.folder)))
     studies: dict[str, Study] = {}
     problems = []
-    for line, row in _rows(table, findings):
-        name = row["file"]
-        path, place = folder / name, f"line {line}, {name}"
-        wrong = [finding for finding in findings if row[finding].lower() not in _LABELS]
-        wrong += ["held_out"] if row.get("held_out", "").lower() not in _IS_HELD_OUT else []
-        if wrong:
-            cell = row[wrong[0]]
-            problems.append(f"{place}: `{wrong[0]}` cannot be {cell!r}. Write 1, 0 or nothing.")
-        elif name in studies:
-            problems.append(f"{place}: an earlier row has this file too. Remove one.")
-        elif not (os.access(path, os.R_OK) and path.is_file()):
-            fix = "Put it there for this user to read, or remove the row."
-            problems.append(f"{place}: no such file in {folder}. {fix}")
-        else:
-            studies[name] = Study(
-                name,
-                np.array([_LABELS[row[finding].lower()] for finding in findings], np.float32),
-                _IS_HELD_OUT[row["held_out"].lower()] if "held_out" in row else None,
-                functools.partial(images.read_scan, path, shape),
-                functools.partial(_stamp, path, shape),
-                _listed_patient(row),
-                functools.partial(_patient_in, path),
-            )
-    return Listing(str(table), [studies[name] for name in sorted(studies)], problems)
+    for line, row in table.rows:
+        name = row[table.file_column]
+        if scans.skip_missing_files and not folder.find(name):
+            continue
+        try:
+            if name in studies:
+                raise ValueError("an earlier row has this file too. Remove one.")
+            studies[name] = _study_in(row, table, folder, scans, wanted)
+        except ValueError as error:
+            problems.append(f"line {line}, {name}: {error}")
+    return Listing(str(table.path), [studies[name] for name in sorted(studies)], problems)
 
 
-def _rows(table: Path, findings: tuple[str, ...]) -> list[tuple[int, dict[str, str]]]:
-    try:
-        with table.open(encoding="utf-8-sig", newline="") as file:
-            delimiter = max(",;\t", key=file.readline().count)
-            file.seek(0)
-            reader = csv.reader(file, delimiter=delimiter)
-            columns = [column.strip() for column in next(reader, [])]
-            rows = [(reader.line_num, [cell.strip() for cell in row]) for row in reader]
-    except OSError as error:
-        raise BadInputError(
-            f"{table}: {error.strerror}. Put the scans and their labels there, or say where they "
-            "are with `folder` and `labels` in `[scans]`: see docs/scans.md."
-        ) from None
-    except (UnicodeDecodeError, csv.Error):
-        raise BadInputError(f"{table}: not CSV in UTF-8. Save it as that.") from None
-    if missing := [column for column in ("file", *findings) if column not in columns]:
-        raise BadInputError(
-            f"{table}: its first line lacks {', '.join(f'`{each}`' for each in missing)}. Name "
-            "`file` and each of the job's `data.findings` there. A finding's column may be empty. "
-            f"It has: {', '.join(columns) or 'nothing'}."
+class _Folder:
+    def __init__(self, root: Path) -> None:
+        self.root = root
+
+    def find(self, name: str) -> Path | None:
+        """CheXpert's paths begin with the folder's own name, and NIH's have no folders at all."""
+        parts = Path(name).parts
+        if not parts:
+            return None
+        places = [self.root / name, *([self.root.joinpath(*parts[1:])] if parts[1:] else [])]
+        if found := next((place for place in places if os.access(place, os.R_OK)), None):
+            return found
+        alike = self._by_name.get(name, [])
+        return alike[0] if len(alike) == 1 else None
+
+    @functools.cached_property
+    def _by_name(self) -> dict[str, list[Path]]:
+        paths = collections.defaultdict(list)
+        for folder, _, names in os.walk(self.root):
+            for name in names:
+                paths[name].append(Path(folder, name))
+        return paths
+
+
+def _study_in(row: Row, table: Table, folder: _Folder, scans: Scans, wanted: Wanted) -> Study:
+    name = row[table.file_column]
+    labels = _IN_THE_CACHE if wanted.has_masks else table.labels(row)
+    if not (path := folder.find(name)):
+        raise ValueError(
+            f"no such file in {folder.root}. Put it there for this user to read, or remove the row."
         )
-    blanks = [""] * len(columns)
-    return [(n, dict(zip(columns, row + blanks, strict=False))) for n, row in rows if any(row)]
+    paths, decode = [path], functools.partial(images.read_scan, path, wanted.shape, scans.window)
+    if wanted.has_masks:
+        if not (mask := folder.find(row[table.mask_column])):
+            raise ValueError(
+                f"its mask {row[table.mask_column]!r} is no file in {folder.root}. Put it there "
+                "for this user to read, or remove the row."
+            )
+        paths.append(mask)
+        reading = wanted.shape, scans.window, wanted.label
+        decode = functools.partial(images.read_with_mask, path, mask, *reading)
+    # Whether a mask's values are allowed depends on the findings.
+    asked = wanted.shape, scans.window, wanted.findings if wanted.has_masks else ()
+    stamp, in_header = (
+        functools.partial(_stamp, paths, asked),
+        functools.partial(dicom.patient_id, path),
+    )
+    return Study(name, labels, table.is_held_out(row), decode, stamp, table.patient(row), in_header)
 
 
-def _listed_patient(row: dict[str, str]) -> bytes | None:
-    cells = [cell for column, cell in row.items() if _PATIENT_COLUMN.fullmatch(column)]
-    given = [cell for cell in cells if cell.lower() not in ("", "na")]
-    given += _PATIENT_FOLDER.findall(row["file"])
-    return digest(given[0].encode()) if given else None
-
-
-def _patient_in(path: Path) -> bytes | None:
-    return digest(given.encode()) if (given := images.patient_id(path)) else None
-
-
-def _stamp(path: Path, shape: Shape) -> bytes:
+def _stamp(paths: list[Path], asked: object) -> bytes:
     """A program can set a file's time of modification back, but not its time of change."""
-    status = path.stat()
-    return repr((str(path), status.st_size, status.st_mtime_ns, status.st_ctime_ns, shape)).encode()
+    files = [
+        each for path in paths for each in (sorted(path.iterdir()) if path.is_dir() else [path])
+    ]
+    statuses = [(str(file), file.stat()) for file in files]
+    stamps = [(name, each.st_size, each.st_mtime_ns, each.st_ctime_ns) for name, each in statuses]
+    return repr((stamps, asked)).encode()
 
 
-def list_dataset(scans: Scans, hospital: str, findings: tuple[str, ...], shape: Shape) -> Listing:
+def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
     origin = f"`scans.dataset` ({scans.dataset})"
     studies, problems = [], []
     for kind, is_held_out, dataset in datasets(scans, hospital, origin):
         for index in range(len(dataset)):
-            name, decode = f"{kind} {index}", functools.partial(scan_of, dataset, index, shape)
+            name, decode = f"{kind} {index}", functools.partial(_decoded, dataset, index, wanted)
             try:
-                labels = np.asarray(dataset[index][1], np.float32).flatten()
-                if len(labels) != len(findings) or ((labels < 0) | (labels > 1)).any():
-                    raise ValueError(f"it needs {len(findings)} labels, each 1, 0 or NaN")
-                if index < 8 and decode().tobytes() != decode().tobytes():
-                    raise ValueError("it differs each time: move augmentation into the bottom")
-                studies.append(Study(name, labels, is_held_out, decode, None))
+                item = dataset[index]
+                labels = _IN_THE_CACHE if wanted.has_masks else _labels_of(item, wanted)
+                if index < _ITEMS_READ_TWICE and decode().tobytes() != decode().tobytes():
+                    raise BadInputError(
+                        "it differs each time. Move its random transforms to the network's "
+                        "`augment`, where they replay."
+                    )
+                patient = _patient_of(item, scans.patient_column)
+                studies.append(Study(name, labels, is_held_out, decode, None, patient))
+            except BadInputError as error:
+                problems.append(f"{name}: {error}")
             except Exception as error:
                 problems.append(f"{name}: {why(error)}. Fix it, or leave it out.")
     return Listing(origin, studies, problems)
@@ -154,8 +181,55 @@ def datasets(scans: Scans, hospital: str, origin: str) -> list[tuple[str, bool |
 
 
 def scan_of(dataset: Any, index: int, shape: Shape) -> Floats:
-    scan = np.asarray(dataset[index][0], np.float32)
-    planes = [scan] if scan.ndim == 2 else list(scan)
-    if scan.ndim not in (2, 3) or len(planes) not in (1, shape[0]):
-        raise ValueError(f"its scan is {scan.shape}, not 1 or {shape[0]} channels × height × width")
-    return images.resized(planes, shape)
+    return pictures.resized(_with_four_axes(dataset[index], "image", shape), shape[1:])
+
+
+def _decoded(dataset: Any, index: int, wanted: Wanted) -> Floats:
+    if not wanted.has_masks:
+        return scan_of(dataset, index, wanted.shape)
+    item, size = dataset[index], wanted.shape[1:]
+    scan = _with_four_axes(item, "image", wanted.shape)
+    mask = _with_four_axes(item, "label", (1, *size))
+    if mask.shape[1:] != scan.shape[1:]:
+        raise BadInputError(
+            f"its mask is {pictures.spelt(mask.shape[1:])} pixels, and its scan is "
+            f"{pictures.spelt(scan.shape[1:])}. Resample both alike."
+        )
+    return np.concatenate(
+        [pictures.resized(scan, size), pictures.sampled(wanted.label(mask), size)]
+    )
+
+
+def _with_four_axes(item: Any, field: str, shape: Shape) -> Floats:
+    given = np.asarray(_field(item, field), np.float32)
+    values = given[None] if given.ndim == len(shape) - 1 else given
+    if values.ndim != len(shape) or len(values) not in (1, shape[0]):
+        channels = "1 channel" if shape[0] == 1 else f"1 or {shape[0]} channels"
+        axes = " × ".join([channels, *["slices", "height", "width"][1 - len(shape) :]])
+        raise BadInputError(f"its {field} is {given.shape}. Give {axes}.")
+    return values if len(shape) == 4 else values[:, None]
+
+
+def _labels_of(item: Any, wanted: Wanted) -> Floats:
+    if isinstance(item, Mapping) and all(finding in item for finding in wanted.findings):
+        given = [float(item[finding]) for finding in wanted.findings]
+    else:
+        given = _field(item, "label")
+    if isinstance(given, str):
+        return wanted.label(by_names(given, wanted.findings))
+    return wanted.label(np.asarray(given, np.float32))
+
+
+def _patient_of(item: Any, key: str | None) -> str:
+    given = _field(item, key) if key else isinstance(item, Mapping) and item.get("patient")
+    return "" if given is None or given is False else str(np.asarray(given).item())
+
+
+def _field(item: Any, name: str) -> Any:
+    """An item is a dictionary, as in MONAI, or a scan and its label."""
+    if not isinstance(item, Mapping) and name in ("image", "label"):
+        return item[("image", "label").index(name)]
+    if not isinstance(item, Mapping) or name not in item:
+        has = ", ".join(map(str, item)) if isinstance(item, Mapping) else "no keys"
+        raise BadInputError(f"it has {has}. Return a dictionary with the key `{name}`.")
+    return item[name]

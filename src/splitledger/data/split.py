@@ -11,6 +11,7 @@ from collections.abc import Iterator
 from splitledger.data.cache import Known
 from splitledger.data.sources import Study
 from splitledger.learning import draws
+from splitledger.protocol.steps import digest
 
 _Mark = tuple[str, bytes]  # what two studies can have in common: in words, and its digest
 
@@ -19,7 +20,7 @@ def divide(
     studies: list[Study], known: dict[str, Known], share: float
 ) -> tuple[list[Study], list[Study]]:
     """Those to train on, and those held out."""
-    groups, drawn = _groups(studies, known), set[int]()
+    groups, drawn = groups_of(studies, known), set[int]()
     wanted = round(share * len(studies))
     for number in draws.permutation(len(groups), "held out").tolist():
         if len(drawn) + len(groups[number]) <= wanted:
@@ -43,11 +44,11 @@ def overlaps(
 def _marks(study: Study, known: dict[str, Known]) -> list[_Mark]:
     """What the labels file says of the patient overrules the scan's own header."""
     scan = known[study.name]
-    patient = study.patient or scan.patient
-    return [("pixels", scan.digest)] + ([("patient", patient)] if patient else [])
+    patient = digest(study.patient.encode()) if study.patient else scan.patient
+    return [("pixels", scan.pixels)] + ([("patient", patient)] if patient else [])
 
 
-def _groups(studies: list[Study], known: dict[str, Known]) -> list[list[int]]:
+def groups_of(studies: list[Study], known: dict[str, Known]) -> list[list[int]]:
     """The places of related studies, in the order of each group's first."""
     leaders = list(range(len(studies)))
 

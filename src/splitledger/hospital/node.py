@@ -31,7 +31,7 @@ from splitledger.hospital.scoring import Scorer
 from splitledger.hospital.servers import Servers
 from splitledger.hospital.snapshots import OwnParts
 from splitledger.hospital.store import Store
-from splitledger.protocol.accounts import Batches
+from splitledger.protocol.accounts import Batches, recount_problem
 from splitledger.protocol.entries import (
     Admitted,
     Begin,
@@ -119,6 +119,7 @@ class Hospital:
     async def run(self) -> None:
         """Returns when its part of the final snapshot is filed and its model is scored."""
         self._require_own_key(self.state.key)
+        self._require_own_count(self.state.studies)
         await self._history.resume(self.state.cursor(self._name))  # even if it has finished
         await race(self._train_or_report(), self._history.keep_writing())
 
@@ -158,9 +159,9 @@ class Hospital:
     # Joining.
 
     async def _join(self, last: int) -> None:
-        voucher = None if last else self._voucher
+        voucher, studies = (None, 0) if last else (self._voucher, self._job.studies_of(self._name))
         join = self._store.signer.signed(
-            Join(self._name, last + 1, self._nonce, self._history.left_open(last), voucher)
+            Join(self._name, last + 1, self._nonce, self._history.left_open(last), voucher, studies)
         )
         await self._home.propose(join, lambda: self.state.incarnation > last)
 
@@ -168,7 +169,10 @@ class Hospital:
         if self._has_joined:
             raise FencedError("Another process has joined as this hospital, so this one stops.")
         self._require_own_key(joined.key)
-        self.state.key = joined.key
+        self._require_own_count(joined.studies)
+        self.state.key, self.state.studies = joined.key, joined.studies
+        # A checkpoint from before its first `Join` may have been made with another count.
+        self.state.batches.total = self._job.steps_of(self._name)
         self.state.incarnation, self.state.sequence = joined.incarnation, 0
         self._has_joined = joined.nonce == self._nonce
 
@@ -179,9 +183,14 @@ class Hospital:
                 "This hospital joined the run with another secret. Restore its secret."
             )
 
+    def _require_own_count(self, logged: int) -> None:
+        """Or a batch's number would stand for other studies than it did."""
+        if logged not in (0, own := self._job.studies_of(self._name)):
+            raise FatalError(recount_problem(own, logged))
+
     def _note_admitted(self, admitted: Admitted) -> None:
         admitted.terms.require(self._terms)
-        if admitted.studies != self._job.studies_of(self._name):
+        if admitted.studies != self._job.planned_of(self._name):
             raise FatalError(
                 f"This hospital was admitted with {admitted.studies} studies. "
                 "Make that the last number of `admitted` in its node file."

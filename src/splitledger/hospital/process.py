@@ -10,7 +10,7 @@ from splitledger.concurrency import Waits, race
 from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy
 from splitledger.crashes import check_in_child
-from splitledger.data.opening import findings_of, open_held
+from splitledger.data.opening import counted, findings_of, open_held, warnings_of
 from splitledger.errors import FatalError
 from splitledger.hospital.diary import DiaryFiles
 from splitledger.hospital.egress import EgressFile
@@ -48,6 +48,10 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
     secret, voucher = credentials.secret(), credentials.voucher(config.run)
     check_in_child(job, len(findings_of(job, config.name)), config.name)
     studies, fingerprint = open_held(job, config.name, secret, credentials.studies)
+    job = counted(job, config.name, studies)
+    if fingerprint:
+        for warning in warnings_of(job, config.name, fingerprint.own):
+            log.warning(warning)
     model = BottomAndHead(job, config.name, secret, studies, credentials.starting_weights())
     terms = own_terms(job)
     passes = ThreadWorkers(config.threads, "passes", PASS_NICENESS)

@@ -22,6 +22,7 @@ class HospitalState(msgspec.Struct):
     incarnation: int = 0
     sequence: int = 0  # with `incarnation`, its cursor
     key: bytes = b""  # with which the log says that it signs
+    studies: int = 0  # how many the log says that it trains on, once it has joined
     parts: dict[int, bytes] = {}  # the digests of its parts, by snapshot
     unfiled: list[int] = []  # snapshots whose part is written, but not yet in the log
     final_snapshot: int | None = None

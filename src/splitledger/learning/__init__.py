@@ -6,7 +6,7 @@ implement `protocol/models.py`: pure functions from bytes to bytes. The rest ser
     the network     network/ builds and checks it; stand_in.py is the default one
     an update       optimisers.py has the rules, and hyperparameters.py their learning rates
     the task        tasks/ has the labels, the loss and the metrics; scores.py sums those up
-    the data        studies.py says what is needed, and privacy.py adds noise
+    the data        studies.py says what is needed; privacy.py adds noise, augmentation.py variety
     bytes           tensors.py for weights and gradients, wire.py for what crosses the cut
     the same bits   numerics.py pins the kernels, terms.py proves it, draws.py is all randomness
     speed           products.py hands large matrix products to oneDNN; stopwatch.py times a step

@@ -9,6 +9,7 @@ import torch
 
 from splitledger.config.job import Job
 from splitledger.learning import draws, hyperparameters, optimisers, privacy
+from splitledger.learning.augmentation import augmented
 from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.network.definition import Loss
 from splitledger.learning.network.parts import Part, PartPass
@@ -19,7 +20,7 @@ from splitledger.protocol.models import Buffer, HospitalPass, Measure, NonFinite
 
 
 class HeldOut(NamedTuple):
-    """A row for each held-out study, in the order of `Studies.held_out`."""
+    """A row for each held-out study, as the task has condensed it, in `Studies`' order."""
 
     predictions: Floats
     labels: Floats
@@ -70,12 +71,18 @@ class BottomAndHead:
         )
 
     def read(self, batch: int) -> Batch:
-        """A batch as it is trained, protected as the job says."""
+        """A batch as it is trained: protected as the job says, and then augmented.
+
+        The noise is keyed by the pixels, so in the other order each epoch would draw it anew.
+        """
         true = self._studies.training(self._order.places_in(batch))
         labels, epsilon = true.labels, self._job.privacy.label_epsilon
         if epsilon is not None:
             labels = self.task.answers(true, self.findings, epsilon, self._secret)
-        return Batch(privacy.noisy_scans(true.scans, self._job.privacy, self._secret), labels)
+        scans = privacy.noisy_scans(true.scans, self._job.privacy, self._secret)
+        if (augment := self._network.augment) is None:
+            return Batch(scans, labels)
+        return augmented(augment, self._network.images(scans), labels, *self.chance_key(batch))
 
     def begin(self, state: bytes, batch: int) -> HospitalPass:
         key = self.chance_key(batch)
@@ -101,9 +108,12 @@ class BottomAndHead:
         # Learning rates fall with the site's own work, since a slow site trains on after the rest
         # are done.
         done = optimisers.updates_in(tensors) / steps
-        rules = hyperparameters.hospital_rules(self._job, steps, done, progress)
-        self.update(tensors, decode(gradient), rules)
+        self.update(tensors, decode(gradient), self.rules(steps, done, progress))
         return encode(tensors)
+
+    def rules(self, updates: int, done: float, progress: float) -> dict[str, Rule]:
+        own = self._network.schedule
+        return hyperparameters.hospital_rules(self._job, updates, done, progress, own)
 
     def update(self, state: Tensors, gradients: Tensors, rules: dict[str, Rule]) -> None:
         parts = [self._bottom, self._network.head]
@@ -119,10 +129,12 @@ class BottomAndHead:
         network, weights, studies = self._network, decode(state), self._held_out(batch)
         skips = self._bottom.skips(weights, self._images(studies)) if self._bottom.has_skips else ()
         logits = network.head.infer(weights, from_wire(features, network.feature_shape), skips)
-        labels = torch.tensor(studies.labels)
-        losses = network.loss(logits, labels).expand(len(labels))
+        return self._results(logits, torch.tensor(studies.labels))
+
+    def _results(self, logits: torch.Tensor, labels: torch.Tensor) -> bytes:
+        losses = self._network.loss(logits, labels).expand(len(labels))
         # In double precision, or the probabilities of sure findings would all be 1.
-        predictions = self.task.predict(logits.double())
+        predictions, labels = self.task.condense(self.task.predict(logits.double()), labels)
         return encode({"predictions": predictions, "labels": labels, "losses": losses})
 
     def held_out(self, results: list[bytes]) -> HeldOut:
@@ -137,10 +149,12 @@ class BottomAndHead:
 
     def unlearned(self) -> dict[str, Measure]:
         """What the held-out labels allow to be measured, whatever is predicted."""
-        batches = [self._held_out(batch).labels for batch in range(self.held_out_batches)]
-        labels = np.concatenate(batches)
-        guesses = self.task.predict(torch.zeros(len(labels), *self._network.logit_shape))
-        return self.task.measure(guesses.numpy(), labels, self.findings)
+        results = []
+        for batch in range(self.held_out_batches):
+            labels = torch.tensor(self._held_out(batch).labels)
+            logits = torch.zeros(len(labels), *self._network.logit_shape)
+            results.append(self._results(logits, labels))
+        return self.score(b"", results).measures
 
     def _images(self, held_out: Batch) -> torch.Tensor:
         scans = privacy.noisy_scans(held_out.scans, self._job.privacy, self._secret)

@@ -8,6 +8,7 @@ import math
 
 from splitledger.config.job import Job
 from splitledger.config.training import Optimiser
+from splitledger.learning.network.definition import Schedule
 from splitledger.learning.optimisers import Rule
 from splitledger.protocol.models import RoundFacts
 
@@ -22,14 +23,14 @@ _USUAL_HOSPITAL_STEPS = 2500
 _LOOK_AHEAD = 0.75  # the last round's change does not go on undiminished
 
 
-def trunk_rule(job: Job, facts: RoundFacts) -> Rule:
+def trunk_rule(job: Job, facts: RoundFacts, own: Schedule | None = None) -> Rule:
     training, rounds = job.training, _rounds(job)
     usual_learning_rate = _TRUNK_LEARNING_RATES[training.optimiser] * math.sqrt(
         min(1, _USUAL_ROUNDS / rounds)
     )
     learning_rate = _chosen(training.trunk_learning_rate, usual_learning_rate)
     done = facts.progress + facts.steps / job.total_steps
-    share = _schedule(job, warmth=done / 0.02, left=(1 - facts.progress) / 0.8)
+    share = _schedule(job, own, facts.progress, warmth=done / 0.02, left=(1 - facts.progress) / 0.8)
     learning_rate *= share
     if training.optimiser != "sgd":
         # These take a step of the same length whatever the gradient's norm. So that a round of few
@@ -44,7 +45,9 @@ def trunk_rule(job: Job, facts: RoundFacts) -> Rule:
     return Rule(training.optimiser, learning_rate, momentum, share, decay, _damping(job))
 
 
-def hospital_rules(job: Job, updates: int, done: float, progress: float) -> dict[str, Rule]:
+def hospital_rules(
+    job: Job, updates: int, done: float, progress: float, own: Schedule | None = None
+) -> dict[str, Rule]:
     """For a site that has made the share `done` of its `updates`, when the job is at `progress`."""
     training, left = job.training, (1 - done) / 0.6
     # A small site's bottom has as far to go as a large one's, in fewer steps.
@@ -52,12 +55,12 @@ def hospital_rules(job: Job, updates: int, done: float, progress: float) -> dict
     bottom_learning_rate = _chosen(
         training.bottom_learning_rate, _BOTTOM_LEARNING_RATES[training.optimiser] * haste
     )
-    bottom_share = _schedule(job, warmth=1, left=left)
+    bottom_share = _schedule(job, own, done, warmth=1, left=left)
     # Heads hold back early in the job: if they drift apart, they pull the trunk different ways.
     head_learning_rate = _chosen(
         training.head_learning_rate, _HEAD_LEARNING_RATES[training.optimiser]
     )
-    head_share = _schedule(job, warmth=progress / 0.4, left=left)
+    head_share = _schedule(job, own, done, warmth=progress / 0.4, left=left)
     # Muon is for hidden layers; the last one is left to Adam.
     head_optimiser: Optimiser = "sgd" if training.optimiser == "sgd" else "adam"
     momentum = _momentum(job, math.sqrt(_rounds(job)) / 4)
@@ -93,8 +96,10 @@ def _momentum(job: Job, memory: float) -> float:
     return _chosen(job.training.momentum, 1 - 1 / max(5, min(20, memory)))
 
 
-def _schedule(job: Job, warmth: float, left: float) -> float:
+def _schedule(job: Job, own: Schedule | None, done: float, warmth: float, left: float) -> float:
     """The share of its learning rate that a part is given: it rises, holds, and falls to zero."""
+    if own:  # rounded, since the last bit of a cosine may depend on the machine
+        return round(float(own(done)), 7)
     return 1.0 if job.training.schedule == "constant" else min(1.0, warmth, left)
 
 

@@ -27,7 +27,6 @@ from numpy.typing import NDArray
 
 from splitledger.config.job import Privacy
 from splitledger.learning import draws
-from splitledger.learning.network.definition import Loss
 from splitledger.learning.studies import Floats
 
 _THRESHOLDS = 32  # ε = 0.01 passes five of them, on average
@@ -53,15 +52,6 @@ def randomised(
     passed = (np.cumprod(1 - dice[:, 0], axis=1) > share_kept(choices, epsilon)).sum(axis=1)
     drawn = choices - 1 - (choices * dice[np.arange(len(dice)), 1, passed - 1]).astype(np.intp)
     return np.where(passed, drawn, truth.ravel()).reshape(truth.shape)
-
-
-def stretched(loss: Loss, choices: int, epsilon: float) -> Loss:
-    """Gives `loss` targets whose mean is the true label. That is noisy, but suits any logits.
-
-    The answers must be 1 for what was chosen, and 0 for the rest.
-    """
-    kept = share_kept(choices, epsilon)
-    return lambda logits, answers: loss(logits, (answers - (1 - kept) / choices) / kept)
 
 
 def noisy_scans(scans: Floats, privacy: Privacy, secret: bytes) -> Floats:

@@ -15,8 +15,16 @@ Floats = NDArray[np.floating]  # always float32, which NumPy's stubs lose track 
 
 
 class Batch(NamedTuple):
-    scans: Floats  # studies × channels × height × width, centred near zero; grey needs no channels
+    scans: Floats  # studies × the network's `input_shape`, near zero. A flat one may have any size.
     labels: Floats  # studies × the task's `label_shape`, with NaN for what is unknown
+
+
+class Identity(NamedTuple):
+    """Whose a study is. This is for the hospital's own people, and never leaves."""
+
+    name: str
+    patient: str  # empty if it is not known
+    group: int  # shared by a patient's studies and by copies of a scan, which are not independent
 
 
 @dataclass(frozen=True)
@@ -27,3 +35,12 @@ class Studies:
     training: Callable[[Indices], Batch]
     held_out: Callable[[Indices], Batch]
     held_out_count: int
+    # Of a hospital's own studies, which it has counted itself. Others are as many as the job says.
+    training_count: int | None = None
+    identify_held_out: Callable[[], list[Identity]] | None = None
+
+    def held_out_identities(self) -> list[Identity]:
+        """In the order of `held_out`. A study that is not a hospital's own stands alone."""
+        if self.identify_held_out:
+            return self.identify_held_out()
+        return [Identity(f"held-out study {n}", "", n) for n in range(self.held_out_count)]

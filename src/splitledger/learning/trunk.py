@@ -106,7 +106,7 @@ class Trunk:
         trunk = self._network.trunk
         before = {name: tensors[name].clone() for name in trunk.trained}
         gradients = {name: sums[name] / self._job.round_steps for name in trunk.trained}
-        rules = {"trunk": hyperparameters.trunk_rule(self._job, facts)}
+        rules = {"trunk": hyperparameters.trunk_rule(self._job, facts, self._network.schedule)}
         optimisers.update(tensors, gradients, [trunk], rules, self._network.optimisers)
         if facts.weight > _LEAST_WEIGHT:
             measured = {name: sums[name] / facts.weight for name in trunk.momenta}

@@ -181,24 +181,28 @@ class _Machine:
         return f"allows this job, whose network is {code}"
 
     def _data(self) -> str:
-        from splitledger.data.opening import open_held
+        from splitledger.data.opening import counted, open_held, warnings_of
         from splitledger.learning.hospital import BottomAndHead
         from splitledger.learning.scores import coverage
 
         job, name, kept = self._job, self._config.name, self._credentials.studies
         secret = self._credentials.secret() if kept.exists() else b""  # it may have none yet
         studies, fingerprint = open_held(job, name, secret, kept)
-        self._studies, self._findings = studies, len(studies.findings)
+        self._job = job = counted(job, name, studies)
+        self._findings = len(studies.findings)
         if fingerprint and fingerprint.changes:
             heading = (
                 "these studies have changed. The hospital will accept them as it starts, if the "
                 "log shows that no saved step has read them."
             )
             raise DoubtError(fingerprint.listed(heading, fingerprint.changes))
+        self._studies = studies  # only now, as no pass may read a study that has changed
         words = f"{job.studies_of(name):,} studies, {self._findings} findings"
         if fingerprint:
             model = BottomAndHead(job, name, secret, studies)
             words += f". Its {model.task.metric} will be {coverage(model.unlearned())}"
+            if warnings := warnings_of(job, name, fingerprint.own):
+                raise DoubtError("\n".join([f"{words}.", *warnings]))
         return words
 
     def _network(self) -> str:

@@ -140,8 +140,10 @@ def _in_kit(job: Job, hospital: str, root: Path, is_trial: bool) -> Scans:
     """Where a kit's scans are, until its hospital says otherwise."""
     if job.scans and job.scans.dataset and is_trial:
         return replace(job.scans, path=job.scans.path and str(root / _CODE), cache=None)
-    scans = Scans(folder=str(RunFolder(root).scans(hospital)))
-    return replace(scans, held_out_share=(job.scans or scans).held_out_share)
+    folder = str(RunFolder(root).scans(hospital))
+    if job.scans is None:
+        return Scans(folder=folder)
+    return replace(job.scans, folder=folder, labels=None, dataset=None, path=None, cache=None)
 
 
 def _check_folder(folder: RunFolder, job: Job, alliance: Alliance) -> None:

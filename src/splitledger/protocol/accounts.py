@@ -7,6 +7,10 @@ import msgspec
 
 from splitledger.protocol.entries import Save, Score
 
+# A hospital counts its own studies. The job's figure sets the learning rates, and the count sets
+# how long the run lasts, so a hospital may not claim more than so many times that figure.
+MOST_TIMES_PLANNED = 4
+
 
 class Batches(msgspec.Struct):
     """Which of a hospital's batches are saved. It stays small, as they are tried lowest first."""
@@ -35,7 +39,8 @@ class Batches(msgspec.Struct):
 
 class Account(msgspec.Struct):
     batches: Batches
-    studies: int
+    planned: int  # about how many studies it has, as the job or its `Admit` says
+    counted: int = 0  # how many it has, from its first `Join` on
     incarnation: int = 0  # with `sequence`, its cursor; 0 until it first joins
     sequence: int = 0  # of its oldest undecided step
     prepared: dict[int, Save] = {}  # of its undecided steps, by sequence
@@ -43,7 +48,19 @@ class Account(msgspec.Struct):
     score: Score | None = None
     key: bytes = b""  # with which it signs, from its first `Join` on
 
+    @property
+    def studies(self) -> int:
+        return self.counted or self.planned
+
     def move_on(self) -> None:
         """Decides the step at the cursor: nothing can count for its ID again."""
         self.prepared.pop(self.sequence, None)
         self.sequence += 1
+
+
+def recount_problem(has: int, joined_with: int) -> str:
+    return (
+        f"This hospital has {has:,} studies to train on, but it joined the run with "
+        f"{joined_with:,}, and its batches were drawn from those. Put its studies and its "
+        "`[scans]` back as they were, and keep the change for the next run."
+    )

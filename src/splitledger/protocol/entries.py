@@ -104,6 +104,7 @@ class Join(Tagged, frozen=True):
     nonce: Digest  # tells two processes that want the same incarnation which of them got it
     left_open: Annotated[tuple[Step, ...], msgspec.Meta(max_length=64)]
     voucher: Voucher | None = None  # in its first
+    studies: Number = 0  # likewise: how many it has counted, or 0 for as many as are planned
     signature: Signature = UNSIGNED
 
 
@@ -300,6 +301,7 @@ class Joined(Tagged, frozen=True):
     incarnation: int
     nonce: bytes
     key: bytes  # with which it signs
+    studies: int  # which its first `Join` has settled for good
 
 
 class Closed(Tagged, frozen=True):

@@ -334,7 +334,8 @@ class Status(Tagged, frozen=True):
     settled: bool  # finished, and this server has the log, and its replicas and snapshots
     held_bytes: int
     peak_held_bytes: int
-    studies_by_hospital: dict[str, int]
+    studies_by_hospital: dict[str, int]  # as planned
+    steps_by_hospital: dict[str, int]  # by each one's own count, once it has joined
     roster: Roster
     pauses: int  # that are over
     paused: bool

@@ -27,7 +27,7 @@ from typing import assert_never
 import msgspec
 
 from splitledger.config.job import Job
-from splitledger.protocol.accounts import Account, Batches
+from splitledger.protocol.accounts import MOST_TIMES_PLANNED, Account, Batches
 from splitledger.protocol.entries import (
     TRUNK,
     Add,
@@ -200,11 +200,24 @@ class State(msgspec.Struct):
         key = account.key or self._vouched_key(join)
         if not is_signed_by(key, join):
             return []
+        if not account.incarnation and not self._count(account, join.studies or account.planned):
+            return []
         account.key = key
         own = (step for step in join.left_open if step.id.hospital == join.hospital)
         refused = [fact for step in own for fact in self._refuse(Refuse(step, "fenced"))]
         account.incarnation, account.sequence, account.prepared = join.incarnation, 0, {}
-        return [*refused, Joined(join.hospital, join.incarnation, join.nonce, key)]
+        return [*refused, Joined(join.hospital, join.incarnation, join.nonce, key, account.studies)]
+
+    def _count(self, account: Account, studies: int) -> bool:
+        """No step can have been granted before a first `Join`, so no batch changes its meaning."""
+        if studies > MOST_TIMES_PLANNED * account.planned:
+            return False
+        self.steps_left += self._steps_for(studies) - account.batches.total
+        account.batches.total, account.counted = self._steps_for(studies), studies
+        return True
+
+    def _steps_for(self, studies: int) -> int:
+        return self.epochs * math.ceil(studies / self.batch_size)
 
     def _vouched_key(self, join: Join) -> bytes:
         assert self.terms is not None
@@ -360,9 +373,10 @@ class State(msgspec.Struct):
         return cls(0, first_chain_hash(run), *limits, accounts, *sizes, roster)
 
     def grown(self, job: Job) -> Job:
-        """The job with the hospitals and servers that have come since it began."""
+        """The job with the hospitals and servers that have come since, and the sites' counts."""
         later = list(self.accounts.values())[len(job.studies) :]
-        return job.grown((of.studies for of in later), len(self.roster.places) - job.trunk_servers)
+        job = job.grown((of.planned for of in later), len(self.roster.places) - job.trunk_servers)
+        return job.counting({name: of.counted for name, of in self.accounts.items() if of.counted})
 
     @property
     def metric(self) -> str:
@@ -402,7 +416,7 @@ class State(msgspec.Struct):
         assert self.terms is not None
         if admit.hospital != f"hospital-{len(self.accounts)}" or self.is_trained:
             return []
-        steps = self.epochs * math.ceil(admit.studies / self.batch_size)
+        steps = self._steps_for(admit.studies)
         self.accounts[admit.hospital] = Account(Batches(steps), admit.studies)
         self.steps_left += steps
         return [Admitted(admit.hospital, admit.studies, self.terms, self.paused)]

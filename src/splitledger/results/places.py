@@ -6,11 +6,17 @@ run's, or kits copied over each other: there the user names a hospital, and the 
 
 from pathlib import Path
 
+from splitledger.audit.baseline import check_hospital
 from splitledger.audit.findings import Findings
 from splitledger.audit.sources.servers import TrunkServers
 from splitledger.config.folder import RunFolder, load_kit
+from splitledger.config.job import load_job
 from splitledger.config.node import NodeConfig, role_of
+from splitledger.config.policy import Policy
+from splitledger.data.opening import open_studies
 from splitledger.errors import BadInputError
+from splitledger.learning.network.user_code import code_digest
+from splitledger.learning.studies import Identity
 from splitledger.results.trunks import choose
 from splitledger.storage.files import exclusive
 
@@ -32,6 +38,18 @@ def hospital_in(place: Path, name: str | None) -> NodeConfig:
     if role_of(config.name) != "hospital" or name not in (None, config.name):
         raise BadInputError(f"{place} is the kit of {config.name}. Name the hospital's own.")
     return config
+
+
+def held_out_in(place: Path, name: str | None) -> list[Identity]:
+    """It needs no run, so a hospital can see the list before it joins one."""
+    if place.is_file():
+        job = load_job(place)
+        check_hospital(job, name := name or job.hospitals[0], "--hospital")
+    else:
+        config = hospital_in(place, name)
+        job, name = config.own_job(), config.name
+        (config.policy or Policy()).require(job, code_digest(job.network))
+    return open_studies(job, name).held_out_identities()
 
 
 def has_several_nodes(folder: RunFolder) -> bool:

@@ -2,10 +2,12 @@
 
 import functools
 import itertools
+import re
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
 import numpy as np
+import torch
 
 from splitledger.config.scans import Scans
 from splitledger.data import images, sources
@@ -15,22 +17,27 @@ from splitledger.learning import privacy
 from splitledger.learning.studies import Floats, Shape
 from splitledger.learning.tensors import decode, from_wire
 from splitledger.protocol.models import NonFiniteError
+from splitledger.protocol.steps import digest
 from splitledger.results.model import TrainedModel
 
 NewScans = dict[str, Decode]  # by name
 
 
-def in_files(paths: list[Path], shape: Shape) -> NewScans:
+def in_files(paths: list[Path], model: TrainedModel) -> NewScans:
     """A folder stands for all the scans in it and below it."""
+    own = model.config.scans
+    shape, window = model.network.input_shape, own.window if own else None
 
     def files() -> Iterator[Path]:
         for path in paths:
-            found = sorted(filter(images.is_scan, path.rglob("*"))) if path.is_dir() else [path]
+            found = list(images.scans_in(path, shape)) if path.is_dir() else [path]
             if not (found and path.exists()):
-                raise BadInputError(f"{path}: no DICOM, PNG or JPEG file there. Check the path.")
+                raise BadInputError(
+                    f"{path}: no DICOM, NIfTI, PNG or JPEG file there. Check the path."
+                )
             yield from found
 
-    return {str(path): functools.partial(images.read_scan, path, shape) for path in files()}
+    return {str(path): functools.partial(images.read_scan, path, shape, window) for path in files()}
 
 
 def in_dataset(function: str, model: TrainedModel) -> NewScans:
@@ -45,18 +52,39 @@ def in_dataset(function: str, model: TrainedModel) -> NewScans:
 
 async def predict(
     model: TrainedModel, scans: NewScans, in_parallel: bool
-) -> AsyncIterator[tuple[str, list[float] | str]]:
-    """Yields each scan's name with its predictions, or with why it is unread."""
+) -> AsyncIterator[tuple[str, Floats | str]]:
+    """Yields each scan's name with its predictions, or with its problem and the fix."""
     results = zip(scans, decoded(list(scans.values()), in_parallel), strict=True)
     while batch := list(itertools.islice(results, model.job.batch_size)):
         shape = model.network.input_shape
         readable = [np.broadcast_to(each, shape) for _, each in batch if not isinstance(each, str)]
-        scores = iter(await _score(model, np.stack(readable)) if readable else [])
+        scores = iter([*await _score(model, np.stack(readable))] if readable else [])
         for name, each in batch:
             yield name, each if isinstance(each, str) else next(scores)
 
 
-async def _score(model: TrainedModel, scans: Floats) -> list[list[float]]:
+def columns(model: TrainedModel) -> list[str]:
+    task, logits = model.network.task, torch.zeros(1, *model.network.logit_shape)
+    return list(task.row(task.predict(logits)[0].numpy(), model.findings))
+
+
+def cells(model: TrainedModel, prediction: Floats) -> list[str]:
+    row = model.network.task.row(prediction, model.findings)
+    return [cell if isinstance(cell, str) else f"{cell:.6g}" for cell in row.values()]
+
+
+def write_mask(folder: Path, name: str, is_file: bool, chances: Floats, shape: Shape) -> Path:
+    """Named after the scan's whole path, since many scans have the same last part."""
+    stem = folder / re.sub(r"[^\w-]+", "_", name).strip("_")[-150:]
+    stem = stem.with_name(f"{stem.name}-{digest(name.encode()).hex()[:8]}")
+    try:
+        folder.mkdir(parents=True, exist_ok=True)
+        return images.write_mask(stem, chances, Path(name) if is_file else None, shape)
+    except OSError as error:
+        raise BadInputError(f"{folder}: {error.strerror}. Give `--masks` another place.") from None
+
+
+async def _score(model: TrainedModel, scans: Floats) -> Floats:
     network, weights = model.network, decode(model.own_part)
     noisy = privacy.noisy_scans(scans, model.job.privacy, model.secret)
     given = network.images(noisy)
@@ -70,4 +98,4 @@ async def _score(model: TrainedModel, scans: Floats) -> list[list[float]]:
             "this snapshot's trunk is at fault: choose another snapshot."
         ) from None
     logits = network.head.infer(weights, features, model.bottom.skips(weights, given))
-    return network.task.predict(logits).tolist()
+    return network.task.predict(logits).numpy()

@@ -23,7 +23,7 @@ from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.job import Job, load_job
 from splitledger.config.node import role_of
 from splitledger.config.policy import Policy
-from splitledger.data.opening import open_studies
+from splitledger.data.opening import counted, open_studies
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.credentials import Credentials
 from splitledger.learning import draws
@@ -110,11 +110,13 @@ def rehearse(job: Job, name: str | None, steps: int) -> Victim:
     """Trains the job's network on one site's studies alone, for about `steps` at most."""
     check_hospital(job, name, "--hospital")
     name = name or min(job.hospitals, key=job.studies_of)
+    studies = open_studies(job, name)
+    job = counted(job, name, studies)
     count = min(job.studies_of(name), steps * job.batch_size)
     epochs = min(job.epochs, steps * job.batch_size // count)
     alone = replace(central_job(replace(job, epochs=epochs), count), privacy=job.privacy)
     # Drawn from all, since a site's list may be sorted by finding.
-    studies, drawn = open_studies(job, name), draws.permutation(job.studies_of(name), "rehearsal")
+    drawn = draws.permutation(job.studies_of(name), "rehearsal")
     some = dataclasses.replace(studies, training=lambda numbers: studies.training(drawn[numbers]))
     victim = Victim(alone, "hospital-0", mock_secret(job, name), some)
     with ThreadPoolExecutor(THREADS) as threads:

@@ -71,7 +71,9 @@ class Feed(contextlib.ExitStack):
         if any(feed != longest[: len(feed)] for feed in feeds.values()):
             raise FatalError(f"{tellers} tell this hospital different stories.")
         findings.notes.append(f"its {len(longest)} facts are as told by {tellers}")
-        return Log(self._job, self.config.run, [], longest, self._state(longest, is_done), is_done)
+        state = self._state(longest, is_done)
+        job = self._job.counting({name: of.studies for name, of in state.accounts.items()})
+        return Log(job, self.config.run, [], longest, state, is_done)
 
     async def _hear(self, server: str) -> list[Item]:
         feed: list[Item] = []
@@ -94,8 +96,9 @@ class Feed(contextlib.ExitStack):
             match item.fact:
                 case Begun(terms=terms) | Admitted(terms=terms):
                     state.terms = terms
-                case Joined(incarnation=incarnation):
-                    account.incarnation = incarnation
+                case Joined(incarnation=incarnation, studies=studies):
+                    account.incarnation, account.counted = incarnation, studies
+                    account.batches.total = job.counting({name: studies}).steps_of(name)
                 case Saved(save=save):
                     account.batches.add(save.step.batch)
                     state.saved += 1

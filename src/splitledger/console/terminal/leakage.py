@@ -16,30 +16,42 @@ from splitledger.errors import BadInputError
 _PICTURED = 8
 
 
-def describe(victims: list[Victim], labels: LabelLeak, scans: ScanLeak | None) -> dict[str, Any]:
-    privacy, findings = victims[0].job.privacy, len(victims[0].studies.findings)
-    epsilon, recoveries = privacy.label_epsilon, scans.recoveries if scans else {}
+def describe(
+    victims: list[Victim], labels: LabelLeak | None, scans: ScanLeak | None
+) -> dict[str, Any]:
+    privacy, recoveries = victims[0].job.privacy, scans.recoveries if scans else {}
+    return {
+        **(_of_labels(labels, privacy.label_epsilon, len(victims[0].findings)) if labels else {}),
+        "label_epsilon": privacy.label_epsilon,
+        "scan_noise": privacy.scan_noise,
+        "scan_recovery": {name: each._asdict() for name, each in recoveries.items()},
+        "steps": sum(len(victim.overheard) for victim in victims),
+    }
+
+
+def _of_labels(labels: LabelLeak, epsilon: float | None, findings: int) -> dict[str, Any]:
     return {
         "label_attack_auroc": {n: a for n, a in labels.as_sent.items() if n not in FROM_SCANS},
         "label_from_scans_auroc": {name: labels.as_sent[name] for name in FROM_SCANS},
         "shuffled_label_auroc": labels.shuffled,
-        "label_epsilon": epsilon,
         "study_epsilon": epsilon and epsilon * findings,
         "auroc_bound": epsilon and bound(epsilon),
         "auroc_margin": labels.margin,
-        "scan_noise": privacy.scan_noise,
-        "scan_recovery": {name: each._asdict() for name, each in recoveries.items()},
-        "steps": sum(len(victim.overheard) for victim in victims),
         "studies": labels.studies,
     }
 
 
 def show(found: dict[str, Any]) -> None:
     console = Console(highlight=False, markup=False)
-    labels = _table("Labels (AUROC; 0.5 is a guess)", "as sent", "shuffled")
-    for name, area in (found["label_attack_auroc"] | found["label_from_scans_auroc"]).items():
-        labels.add_row(_spelt(name), f"{area:.3f}", f"{found['shuffled_label_auroc'][name]:.3f}")
-    console.print("", labels, "", _verdict(found), sep="\n")
+    if "label_attack_auroc" in found:
+        labels = _table("Labels (AUROC; 0.5 is a guess)", "as sent", "shuffled")
+        for name, area in (found["label_attack_auroc"] | found["label_from_scans_auroc"]).items():
+            labels.add_row(
+                _spelt(name), f"{area:.3f}", f"{found['shuffled_label_auroc'][name]:.3f}"
+            )
+        console.print("", labels, "", _verdict(found), sep="\n")
+    else:
+        console.print("No attack suits this task's labels. Unless protected, assume them known.")
     if found["scan_recovery"]:
         scans = _table("Scans (1 is perfect)", "likeness", "detail", "matched")
         for name, recovery in found["scan_recovery"].items():

@@ -24,7 +24,7 @@ def describe(
         retired = ", retired" if name in newest.retired else ""
         mean = newest.score_by_hospital.get(name)
         score = "" if mean is None else f", held-out {newest.metric} {mean:.3f}"
-        yield f"{name}: saved {saved:,} of {job.steps_of(name):,} steps{score}{retired}"
+        yield f"{name}: saved {saved:,} of {newest.steps_by_hospital[name]:,} steps{score}{retired}"
     if newest.score_by_hospital:
         yield "each score is over that site's own findings and studies, however few: only it knows"
     for name, place in newest.roster.places.items():

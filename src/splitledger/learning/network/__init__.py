@@ -12,5 +12,6 @@ pretrained.py    starts a whole model from a file of weights
 parts.py         makes each of its three modules a pure function of named weights
 torch_draws.py   makes dropout and initial weights a pure function of a key
 check.py         tries a user's network for what would spoil a run
+check_task.py    tries its task, its augmentation and its schedule likewise
 joined.py        makes one module of the three, and loads an exported one
 """

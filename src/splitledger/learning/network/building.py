@@ -32,6 +32,7 @@ from splitledger.learning.network.user_code import file_digest, folder_of, load_
 from splitledger.learning.products import reroute_products
 from splitledger.learning.shortcuts import guard_shortcuts
 from splitledger.learning.studies import Floats
+from splitledger.learning.tasks.findings import Findings
 from splitledger.learning.tasks.task import Task
 from splitledger.learning.tensors import from_wire, to_wire
 from splitledger.learning.wire import WIRES
@@ -80,8 +81,9 @@ def as_defined(choice: NetworkChoice, setting: Setting) -> SplitNetwork:
         raise fault(choice, f"`task` is {network.task!r}. Give a `Task`, such as `Findings()`.")
     if not re.fullmatch(r"[A-Za-z]\w{0,30}", getattr(network.task, "metric", ""), re.ASCII):
         raise fault(choice, 'the task has no `metric`. Name it in one word: `metric = "F1"`.')
-    if len(network.input_shape) != 3:
-        raise fault(choice, "`input_shape` is not of one scan. Give channels, height and width.")
+    if len(network.input_shape) not in (3, 4):
+        fix = "Give channels, height and width, with slices or frames second if it has them."
+        raise fault(choice, f"`input_shape` is not of one scan. {fix}")
     return network
 
 
@@ -112,7 +114,8 @@ class BuiltNetwork:
         network = build_network(choice, self.setting)
         self.input_shape = tuple(network.input_shape)
         self.task, self.optimisers = network.task, network.optimisers
-        self.loss = network.loss or network.task.loss
+        self.loss = self.task.using(network.loss) if network.loss else self.task.loss
+        self.augment, self.schedule = network.augment, network.schedule
         self.bottom = Part("bottom", network.parts["bottom"])
         self.trunk = Part("trunk", network.parts["trunk"])
         self.head = Part("head", network.parts["head"])
@@ -156,13 +159,16 @@ class BuiltNetwork:
     def images(self, scans: Floats) -> Tensor:
         """The bottom's input. Scans of another size are resized; grey ones fill every channel."""
         writable = np.require(scans, requirements=["C", "W"])  # as torch asks, if only to read it
-        given = torch.from_numpy(writable).view(len(scans), -1, *scans.shape[-2:])
+        given = torch.from_numpy(writable).view(
+            len(scans), -1, *scans.shape[1 - len(self.input_shape) :]
+        )
         if given.shape[2:] != self.input_shape[1:]:
             size = self.input_shape[1:]
             given = nn.functional.interpolate(given, size, mode="bilinear", antialias=True)
         # With one channel either layout is the same memory, but the strides choose the output's.
         shape = (len(scans), *self.input_shape)
-        return torch.empty(shape, memory_format=torch.channels_last).copy_(given)
+        layout = torch.channels_last if len(shape) == 4 else torch.channels_last_3d
+        return torch.empty(shape, memory_format=layout).copy_(given)
 
     def made_up_scans(self, studies: int) -> Tensor:
         return self.images(draws.uniform((studies, *self.input_shape), "made-up scans") - 0.5)
@@ -221,6 +227,12 @@ def network_of(job: Job, findings: int | None = None) -> BuiltNetwork:
     """Raises `BadInputError` if the network cannot be built, or its parts do not fit together."""
     findings = findings or len(job.data.findings)
     network = _built(msgspec.msgpack.encode(job.network), job.seed, findings or _MADE_UP_FINDINGS)
+    if not findings and not (isinstance(network.task, Findings) and len(network.input_shape) == 3):
+        raise fault(
+            job.network,
+            "synthetic and MedMNIST studies are flat pictures with yes-or-no findings, which this "
+            "network is not for. Give the job `data.findings` and `[scans]`: see docs/tasks.md.",
+        )
     if not network.fits(findings := findings or network.findings):
         wanted = _spelt(network.task.logit_shape(findings, network.input_shape))
         raise fault(

@@ -24,6 +24,7 @@ from splitledger.learning.network.building import (
     fault,
     network_of,
 )
+from splitledger.learning.network.check_task import check_task
 from splitledger.learning.network.own_files import files_read
 from splitledger.learning.network.parts import Part
 from splitledger.learning.studies import Floats
@@ -54,6 +55,8 @@ def check_network(job: Job, findings: int | None = None, node: str = "") -> None
     inputs = network.made_up_scans(4)
     sites = [node] if node in job.hospitals else job.hospitals
     fewest = min(job.batch_studies(name, job.batches_of(name) - 1) for name in sites)
+    if job.data.findings:  # only a hospital knows how many it has: see `check_lone_study`
+        fewest = min(job.batch_size, len(inputs))
     for part in network.parts:
         _check_short_batch(network, part, inputs[torch.arange(fewest) % len(inputs)])
         inputs = _check_pure(network, part, inputs)
@@ -62,9 +65,21 @@ def check_network(job: Job, findings: int | None = None, node: str = "") -> None
         with blamed(job.network, "the model fails on a batch", "Fix its `forward`."):
             check_agreement(build_network(job.network, network.setting), (fewest, job.batch_size))
     _check_loss(network, inputs)
-    if job.data.findings:
+    check_task(network, inputs.detach(), job.data.findings)
+    if job.data.findings and network.task.label_kind != "mask":
         _check_missing_labels(network, inputs)
     _check_scans_stay(network)
+
+
+def check_lone_study(network: BuiltNetwork, hospital: str) -> None:
+    """For a hospital whose own studies leave one over for its last batch."""
+    problem = f"it cannot train on a batch of 1, as {hospital}'s last one is"
+    fix = "Use GroupNorm for BatchNorm, or have that hospital hold out one study more."
+    values = network.made_up_scans(1)
+    with blamed(network.choice, problem, fix):
+        for part in network.parts:
+            skips = network.made_up_skips(part, 1)
+            values = as_received(part.train(part.initial, values, skips=skips).output)
 
 
 def _check_files(choice: NetworkChoice) -> None:

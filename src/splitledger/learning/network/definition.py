@@ -8,7 +8,7 @@ from __future__ import annotations
 
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING, Literal
+from typing import TYPE_CHECKING, Any, Literal
 
 if TYPE_CHECKING:
     from torch import Tensor, nn
@@ -18,6 +18,8 @@ if TYPE_CHECKING:
 
 PartName = Literal["bottom", "trunk", "head"]
 Loss = Callable[["Tensor", "Tensor"], "Tensor"]  # of logits and labels
+Augment = Callable[[dict[str, Any]], Mapping[str, Any]]  # of one study's `image` and `label`
+Schedule = Callable[[float], float]  # from the share of the work done to that of a learning rate
 OptimiserFactory = Callable[[list["nn.Parameter"]], "Optimizer"]
 
 
@@ -48,9 +50,11 @@ class SplitNetwork:
     bottom: nn.Module | None = None
     trunk: nn.Module | None = None
     head: nn.Module | None = None
-    input_shape: tuple[int, int, int]  # of one scan: channels, height, width
+    input_shape: tuple[int, ...]  # of one scan: channels, any slices or frames, height and width
     task: Task = field(default_factory=_findings)
     loss: Loss | None = None  # in place of the task's own
+    augment: Augment | None = None  # changes each training study at random
+    schedule: Schedule | None = None  # in place of the job's `training.schedule`
     # A part that is left out follows the job's `[training]` table.
     optimisers: Mapping[PartName, OptimiserFactory] = field(default_factory=dict)
 

@@ -17,7 +17,13 @@ class Findings(Task):
     """A label is 1 where the finding is present and 0 where it is absent."""
 
     metric = "AUROC"
+    label_kind = "yes or no"
     prediction = "each finding's probability"
+
+    def label(self, given: Floats, findings: Sequence[str]) -> Floats:
+        if ((given < 0) | (given > 1)).any():
+            raise ValueError("a label is outside 0 to 1. Give each finding 1, 0 or NaN.")
+        return super().label(given, findings)
 
     def loss(self, logits: Tensor, labels: Tensor) -> Tensor:
         return loss_of_known_labels(logits, labels)
@@ -44,14 +50,20 @@ class Findings(Task):
         return np.where(np.isnan(batch.labels), np.nan, said).astype(np.float32)
 
     def loss_of_answers(self, loss: Loss, epsilon: float) -> Loss:
+        kept = privacy.share_kept(2, epsilon)
+
         def by_likelihood(logits: Tensor, answers: Tensor) -> Tensor:
             """With the log odds that the answer is yes, which lie within ±ε."""
             shift = logsigmoid(epsilon - logits) - logsigmoid(epsilon + logits)
             return loss(logits + shift, answers)
 
+        def stretched(logits: Tensor, answers: Tensor) -> Tensor:
+            """With targets whose mean is the true label. It is noisier, but suits any logits."""
+            return loss(logits, (answers - (1 - kept) / 2) / kept)
+
         # Only of this task's own loss is it known that a logit is the log odds of one finding.
         is_own = loss in (self.loss, loss_of_known_labels)
-        return by_likelihood if is_own else privacy.stretched(loss, 2, epsilon)
+        return by_likelihood if is_own else stretched
 
 
 def counted(labels: Floats) -> dict[str, int]:

@@ -9,8 +9,9 @@ for what is unknown. *Logits* are what the head gives, and *predictions* are wha
 
 import abc
 from collections.abc import Sequence
-from typing import ClassVar
+from typing import ClassVar, Literal
 
+import numpy as np
 from torch import Tensor, nn
 
 from splitledger.errors import BadInputError
@@ -25,23 +26,48 @@ class Task(abc.ABC):
     # Of the number that `measure` gives for each finding. Its lower case is a key of report.json.
     metric: ClassVar[str]
     higher_is_better: ClassVar[bool] = True
+    # How a hospital's table gives a label: as numbers, as 1, 0 or names, or as a file.
+    label_kind: ClassVar[Literal["numbers", "yes or no", "mask"]] = "numbers"
     prediction: ClassVar[str] = "a number for each finding"  # what `predict` gives, in words
 
     def label_shape(self, findings: int, input_shape: Shape) -> Shape:
         """Of one study's label."""
-        return (findings,)
+        return (1, *input_shape[1:]) if self.label_kind == "mask" else (findings,)
 
     def logit_shape(self, findings: int, input_shape: Shape) -> Shape:
         """Of what the head must give for one study."""
         return (findings,)
 
+    def label(self, given: Floats, findings: Sequence[str]) -> Floats:
+        """From what a table, a mask or a `Dataset` gives. A `ValueError` says how to fix that."""
+        if self.label_kind == "mask":
+            return given
+        if given.size != len(findings) or np.isinf(given).any():
+            raise ValueError(f"it needs {len(findings)} labels. Give each a number or NaN.")
+        return given.flatten()
+
     @abc.abstractmethod
     def loss(self, logits: Tensor, labels: Tensor) -> Tensor:
         """One number for a batch."""
 
+    def using(self, loss: Loss) -> Loss:
+        """What is trained on if the network has a `loss` of its own."""
+        return loss
+
     def predict(self, logits: Tensor) -> Tensor:
         """For a batch. It is also the last layer of an exported model."""
         return logits
+
+    def row(self, prediction: Floats, findings: Sequence[str]) -> dict[str, str | float]:
+        """One study's cells in the table that `splitledger predict` writes."""
+        values = prediction.flatten().tolist()
+        is_one_each = len(values) == len(findings)
+        names = findings if is_one_each else [f"prediction_{n}" for n in range(len(values))]
+        return dict(zip(names, values, strict=True))
+
+    def condense(self, predictions: Tensor, labels: Tensor) -> tuple[Tensor, Tensor]:
+        """What is kept of a held-out batch for `measure`, still with a row for each study."""
+        return predictions, labels
 
     @abc.abstractmethod
     def measure(

@@ -1,0 +1,81 @@
+"""A decoded file of any kind, and how it is turned upright and brought to the network's size.
+
+Every picture has four axes: channels, slices or frames, rows and columns. A flat one has one slice.
+A volume that knows where it lies in the patient is turned so that its slices run from feet to head,
+its rows from front to back, and its columns from the patient's right to left. So a DICOM series and
+a NIfTI mask fit each other, however each was stored.
+"""
+
+import itertools
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+from PIL import Image
+
+from splitledger.learning.studies import Floats, Shape
+
+Window = tuple[float, float] | None  # the values that are shown as black and as white
+
+_PATIENT_AXES = (2, 1, 0)  # along which slices, rows and columns run, among DICOM's x, y and z
+
+
+class Picture(NamedTuple):
+    values: NDArray[Any]  # of a long clip, only the frames that the network takes
+    size: Shape  # slices or frames, rows and columns, as in the file
+    # From a slice, row and column to millimetres in DICOM's coordinates, as a 4×4 matrix.
+    affine: NDArray[Any] | None = None
+
+    @classmethod
+    def of(cls, values: NDArray[Any]) -> "Picture":
+        return cls(values, values.shape[1:])
+
+    def upright(self, affine: NDArray[Any]) -> "Picture":
+        """`affine` says where the values lie as they are now."""
+        cosines = np.abs(affine[:3, :3]) / np.linalg.norm(affine[:3, :3], axis=0)
+        orders = itertools.permutations(range(3))
+        order = max(orders, key=lambda axes: cosines[_PATIENT_AXES, axes].sum())
+        values, affine = self.values.transpose(0, *np.add(order, 1)), affine[:, [*order, 3]]
+        for axis, along in enumerate(_PATIENT_AXES):
+            if affine[along, axis] < 0:
+                affine[:, 3] += affine[:, axis] * (values.shape[axis + 1] - 1)
+                affine[:, axis] *= -1
+                values = np.flip(values, axis + 1)
+        return Picture(values, values.shape[1:], affine)
+
+
+def resized(values: NDArray[Any], size: Shape) -> Floats:
+    """Averages over all the pixels that a new one covers. `size` may leave out the slices."""
+    slices, rows, columns = (1, *size)[-3:]
+    channels = []
+    for channel in values:
+        planes = np.stack([_resized_plane(plane, rows, columns) for plane in channel])
+        channels.append(_resized_plane(planes.reshape(len(planes), -1), slices, rows * columns))
+    return np.stack(channels).reshape(len(values), *size)
+
+
+def sampled(values: NDArray[Any], size: Shape) -> Floats:
+    """Takes the nearest pixel, as the mean of two classes is no class."""
+    for axis, length in enumerate((1, *size)[-3:], start=1):
+        values = values.take(evenly(length, values.shape[axis]), axis)
+    return values.astype(np.float32).reshape(len(values), *size)
+
+
+def evenly(count: int, among: int) -> NDArray[np.intp]:
+    return (2 * np.arange(count) + 1) * among // (2 * count)
+
+
+def windowed(values: NDArray[Any], window: Window) -> NDArray[Any]:
+    """From 0 to 1. Without a window, from the darkest value to the brightest."""
+    black, white = window or (float(values.min()), float(values.max()))
+    shown: NDArray[Any] = np.clip((values - black) / (white - black or 1), 0, 1)
+    return shown
+
+
+def spelt(size: Shape) -> str:
+    return "×".join(map(str, size[1:] if size[0] == 1 else size))
+
+
+def _resized_plane(plane: NDArray[Any], rows: int, columns: int) -> Floats:
+    picture = Image.fromarray(np.asarray(plane, np.float32))
+    return np.asarray(picture.resize((columns, rows), Image.Resampling.BILINEAR))

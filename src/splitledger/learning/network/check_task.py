@@ -1,0 +1,77 @@
+"""Tries a user's task, augmentation and schedule, which would otherwise fail late in a run."""
+
+import math
+import random
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+import torch
+from torch import Tensor
+
+from splitledger.learning import draws
+from splitledger.learning.augmentation import augmented
+from splitledger.learning.network.building import BuiltNetwork, blamed, fault
+from splitledger.learning.network.definition import Augment, Schedule
+from splitledger.protocol.models import Measure
+from splitledger.protocol.steps import digest
+
+_AUGMENTED_STUDIES = 32  # so that a transform with a small probability takes its turn
+_SCHEDULE_POINTS = 1000
+
+
+def check_task(network: BuiltNetwork, logits: Tensor, findings: Sequence[str]) -> None:
+    _check_scoring(network, logits, findings or [*map(str, range(network.findings))])
+    if network.augment is not None:
+        _check_augment(network, network.augment)
+    if network.schedule is not None:
+        _check_schedule(network, network.schedule)
+
+
+def _check_scoring(network: BuiltNetwork, logits: Tensor, findings: Sequence[str]) -> None:
+    task, labels = network.task, torch.tensor(_labels(network, len(logits)))
+    fix = "Let `measure` return a `Measure` of plain numbers for each finding: see docs/tasks.md."
+    with blamed(network.choice, "the task cannot score made-up studies", fix):
+        predictions = task.predict(logits.double())
+        task.row(predictions[0].numpy(), findings)
+        kept = [each.numpy() for each in task.condense(predictions, labels)]
+        measures = task.measure(kept[0], kept[1], findings)
+        msgspec.json.decode(msgspec.json.encode(measures), type=dict[str, Measure])
+
+
+def _check_augment(network: BuiltNetwork, augment: Augment) -> None:
+    def results() -> tuple[object, ...]:
+        scans, labels = network.made_up_scans(4), _labels(network, 4)
+        keys = range(_AUGMENTED_STUDIES // len(scans))
+        batches = (augmented(augment, scans, labels, "check", key) for key in keys)
+        digests = [digest(b"".join(each.tobytes() for each in batch)) for batch in batches]
+        return digests, random.getstate(), repr(np.random.get_state())
+
+    fix = (
+        "It takes and returns a dictionary with one study's `image` and `label`, and keeps their "
+        'shapes. Use MONAI\'s dictionary transforms, such as `RandFlipd(keys="image")`.'
+    )
+    with blamed(network.choice, "`augment` fails", fix):
+        first, second = results(), results()
+    if first != second:
+        raise fault(
+            network.choice,
+            "`augment` is not deterministic, so a run could not be replayed. Give MONAI's "
+            "`Compose` itself, or draw from torch's default generator and not from NumPy's.",
+        )
+
+
+def _check_schedule(network: BuiltNetwork, schedule: Schedule) -> None:
+    fix = "Let it take the share of the work done, 0 to 1, and give a factor of 0 or more."
+    points = [point / _SCHEDULE_POINTS for point in range(_SCHEDULE_POINTS)]
+    with blamed(network.choice, "`schedule` fails", fix):
+        shares = [float(schedule(done)) for done in points]
+        for done, share in zip(points, shares, strict=True):
+            if not 0 <= share < math.inf:
+                raise ValueError(f"it gives {share:g} for {done:g}")
+        if shares != [float(schedule(done)) for done in points]:
+            raise ValueError("it gives other factors the second time")
+
+
+def _labels(network: BuiltNetwork, studies: int) -> np.ndarray:
+    return draws.uniform((studies, *network.label_shape), "labels").round()

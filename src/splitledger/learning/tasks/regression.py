@@ -1,0 +1,117 @@
+"""A measurement for each finding, such as an ejection fraction, scored by mean absolute error.
+
+The task is told the range of each. So the head and the loss work with numbers from -2 to 2 whatever
+the unit, a site that writes 0.55 where others write 55 is noticed, and a label can be protected.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+from torch import Tensor
+
+from splitledger.errors import BadInputError
+from splitledger.learning import draws, privacy
+from splitledger.learning.network.definition import Loss
+from splitledger.learning.studies import Batch, Floats, Shape
+from splitledger.learning.tasks.task import Task
+from splitledger.protocol.models import Measure
+
+Bound = float | Sequence[float]  # for all findings, or for each
+
+
+class Regression(Task):
+    """Labels and predictions are in the findings' own units, from `low` to `high`."""
+
+    metric = "MAE"
+    higher_is_better = False
+    prediction = "each finding's value, in the labels' unit"
+
+    def __init__(self, low: Bound, high: Bound) -> None:
+        self._low, self._high = np.array(np.broadcast_arrays(low, high), np.float32)
+        if not (np.isfinite(self._high - self._low) & (self._low < self._high)).all():
+            raise ValueError("`Regression` needs a finite `low` that is below its `high`")
+        self._middle = ((self._low + self._high) / 2).tolist()
+        self._unit = ((self._high - self._low) / 4).tolist()
+
+    def logit_shape(self, findings: int, input_shape: Shape) -> Shape:
+        if self._low.shape not in ((), (findings,)):
+            raise BadInputError(
+                f"`Regression` has {self._low.size} ranges, and the job has {findings} findings. "
+                "Give one range for all, or one for each of `data.findings`."
+            )
+        return (findings,)
+
+    def label(self, given: Floats, findings: Sequence[str]) -> Floats:
+        label = super().label(given, findings)
+        for finding, value, low, high in np.broadcast(findings, label, self._low, self._high):
+            if value < low or value > high:
+                raise ValueError(
+                    f"`{finding}` is {value:g}, outside the task's range of {low:g} to {high:g}. "
+                    "Check its unit, or ask for a network with a wider range."
+                )
+        return label
+
+    def loss(self, logits: Tensor, labels: Tensor) -> Tensor:
+        """The squared error, averaged over the labels that are not missing."""
+        known = ~labels.isnan()
+        errors = logits[known] - self._scaled(labels)[known]
+        return errors.square().sum() / max(1, len(errors))
+
+    def using(self, loss: Loss) -> Loss:
+        return lambda logits, labels: loss(logits, self._scaled(labels))
+
+    def predict(self, logits: Tensor) -> Tensor:
+        return logits.clamp(-2, 2) * logits.new_tensor(self._unit) + logits.new_tensor(self._middle)
+
+    def measure(
+        self, predictions: Floats, labels: Floats, findings: Sequence[str]
+    ) -> dict[str, Measure]:
+        return dict(zip(findings, map(_measure, predictions.T, labels.T), strict=True))
+
+    def protection(self, epsilon: float) -> str:
+        return f"Labels are protected, with epsilon {epsilon:g} for each finding's value."
+
+    def answers(
+        self, batch: Batch, findings: Sequence[str], epsilon: float, secret: bytes
+    ) -> Floats:
+        """Each value is rounded to `low` or `high` at random, which keeps its mean.
+
+        That one bit then gets randomised response. A missing label stays missing.
+        """
+        keys = [
+            ("label rounding", secret, study, finding)
+            for study in map(privacy.digest_of, batch.scans)
+            for finding in findings
+        ]
+        dice = draws.uniform_for_each((), keys).reshape(batch.labels.shape)
+        is_high = dice * (self._high - self._low) < batch.labels - self._low
+        said = privacy.randomised(batch.scans, is_high, findings, 2, epsilon, secret)
+        ends = np.where(said, self._high, self._low)
+        return np.where(np.isnan(batch.labels), np.nan, ends).astype(np.float32)
+
+    def loss_of_answers(self, loss: Loss, epsilon: float) -> Loss:
+        """Noise draws the answers' mean towards the middle, so they are stretched away from it."""
+        kept = privacy.share_kept(2, epsilon)
+
+        def stretched(logits: Tensor, answers: Tensor) -> Tensor:
+            middle = answers.new_tensor(self._middle)
+            return loss(logits, middle + (answers - middle) / kept)
+
+        return stretched
+
+    def _scaled(self, labels: Tensor) -> Tensor:
+        return (labels - labels.new_tensor(self._middle)) / labels.new_tensor(self._unit)
+
+
+def _measure(values: Floats, labels: Floats) -> Measure:
+    known = ~np.isnan(labels)
+    counts, errors = {"studies": int(known.sum())}, values[known] - labels[known]
+    if not known.any():
+        return Measure(None, counts)
+    squared, variance = float(np.square(errors).mean()), float(labels[known].var(dtype=float))
+    others = {
+        "rmse": squared**0.5,
+        "bias": float(errors.mean()),
+        "r2": 1 - squared / variance if variance else None,
+    }
+    return Measure(float(np.abs(errors).mean()), counts, others)

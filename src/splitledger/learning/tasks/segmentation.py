@@ -1,0 +1,86 @@
+"""A class for each pixel, trained by cross-entropy and Dice together, and scored by Dice."""
+
+from collections.abc import Sequence
+
+import torch
+from torch import Tensor
+
+from splitledger.errors import BadInputError
+from splitledger.learning.studies import Floats, Shape
+from splitledger.learning.tasks.task import Task
+from splitledger.protocol.models import Measure
+
+
+class Segmentation(Task):
+    """A mask counts the findings from 0, and the first finding is the background."""
+
+    metric = "Dice"
+    label_kind = "mask"
+    prediction = "each finding's probability at each pixel"
+
+    def logit_shape(self, findings: int, input_shape: Shape) -> Shape:
+        if findings < 2:
+            raise BadInputError(
+                '`Segmentation` needs a background. Put "background" first in `data.findings`.'
+            )
+        return (findings, *input_shape[1:])
+
+    def label(self, given: Floats, findings: Sequence[str]) -> Floats:
+        if len(others := given[(given < 0) | (given >= len(findings)) | (given != given.round())]):
+            meanings = ", ".join(f"{number} for {name}" for number, name in enumerate(findings))
+            raise ValueError(
+                f"its mask has the value {others[0]:g}. Write {meanings}, or name more in the "
+                "job's `data.findings`."
+            )
+        return given
+
+    def loss(self, logits: Tensor, labels: Tensor) -> Tensor:
+        """Dice is taken over the whole batch, so a study without a structure does no harm."""
+        logs, truth = logits.log_softmax(1), _one_hot(labels, logits.shape[1])
+        shares, over = logs.exp(), (0, *range(2, logits.dim()))
+        dice = (2 * (shares * truth).sum(over) + 1) / (shares.sum(over) + truth.sum(over) + 1)
+        return 1 - dice[1:].mean() - (logs * truth).sum(1).mean()
+
+    def predict(self, logits: Tensor) -> Tensor:
+        return logits.softmax(1)
+
+    def row(self, prediction: Floats, findings: Sequence[str]) -> dict[str, str | float]:
+        """The share of the scan that each structure fills."""
+        mask = prediction.argmax(0)
+        return {name: float((mask == n).mean()) for n, name in enumerate(findings) if n}
+
+    def condense(self, predictions: Tensor, labels: Tensor) -> tuple[Tensor, Tensor]:
+        """Pixels by finding: those predicted and those rightly so; and those that are labelled."""
+        chosen = _one_hot(predictions.argmax(1, keepdim=True), predictions.shape[1]).flatten(2)
+        truth = _one_hot(labels, predictions.shape[1]).flatten(2)
+        return torch.stack([chosen.sum(2), (chosen & truth).sum(2)], 2), truth.sum(2)
+
+    def measure(
+        self, predictions: Floats, labels: Floats, findings: Sequence[str]
+    ) -> dict[str, Measure]:
+        """The mean over the studies whose mask has the structure."""
+
+        def measure(number: int) -> Measure:
+            (predicted, right), true = predictions[:, number].T, labels[:, number]
+            has = true > 0
+            if not has.any():
+                return Measure(None, {"studies": 0})
+            right, both = right[has], predicted[has] + true[has]
+            others = {
+                "iou": float((right / (both - right)).mean()),
+                "false_alarms": None if has.all() else float((predicted[~has] > 0).mean()),
+            }
+            return Measure(float((2 * right / both).mean()), {"studies": len(both)}, others)
+
+        return {finding: measure(number) for number, finding in enumerate(findings) if number}
+
+    def protection(self, epsilon: float) -> str:
+        raise BadInputError(
+            "`privacy.label_epsilon` would promise nothing for a segmentation: epsilon adds up "
+            "over a mask's pixels, so noise on each leaves the outline plain. Remove the key, "
+            "and use only trunk servers that may see the masks."
+        )
+
+
+def _one_hot(masks: Tensor, classes: int) -> Tensor:
+    return masks == torch.arange(classes).view(-1, *[1] * (masks.dim() - 2))

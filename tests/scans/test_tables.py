@@ -1,0 +1,173 @@
+"""Labels as others write them: NIH's and CheXpert's tables, other headings, and dictionaries."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+from PIL import Image
+
+from splitledger.config.scans import Scans
+from splitledger.data.opening import open_own, open_studies, warnings_of
+from splitledger.errors import BadInputError
+from tests.clusters import splitledger
+from tests.tasks.tasked import NAME, job_of
+
+NAN = np.nan
+NIH = """Image Index,Finding Labels,Follow-up #,Patient ID,Patient Age,OriginalImage[Width,Height]
+00000001_000.png,Cardiomegaly,0,1,58,2682,2749
+00000001_001.png,Cardiomegaly|Pleural_Thickening,1,1,58,2894,2729
+00000002_000.png,No Finding,0,2,81,2500,2048
+00000003_000.png,Hernia|Pleural_Thickening,0,3,81,2582,2991
+"""
+CHEXPERT = """Path,Sex,Age,Frontal/Lateral,No Finding,Cardiomegaly,Pleural Effusion
+CheXpert-v1.0-small/train/patient00001/study1/view1_frontal.jpg,Female,68,Frontal,1.0,,0.0
+CheXpert-v1.0-small/train/patient00002/study1/view1_frontal.jpg,Female,83,Frontal,,-1.0,1.0
+"""
+
+
+def site(home: Path, table: str, findings, task="findings", place=str, **scans):
+    """`place` says where the file of a row's first cell lies, if it is there at all."""
+    (home / "labels.csv").write_text(table)
+    for number, row in enumerate(table.splitlines()[1:]):
+        if name := place(row.split(",")[0]):
+            (home / name).parent.mkdir(parents=True, exist_ok=True)
+            Image.new("L", (8, 8), 40 * number).save(home / name)
+    return job_of(findings, Scans(folder=str(home), held_out_share=0.5, **scans), task=task)
+
+
+def labels_of(job) -> np.ndarray:
+    """In the order of the table's rows."""
+    studies = open_studies(job, NAME)
+    training = studies.training(np.arange(studies.training_count))
+    both = zip(training, studies.held_out(np.arange(studies.held_out_count)), strict=True)
+    scans, labels = map(np.concatenate, both)
+    return labels[scans[:, 0, 0, 0].argsort()]
+
+
+def test_nihs_table_is_read_as_it_is(tmp_path: Path) -> None:
+    job = site(tmp_path, NIH, ("cardiomegaly", "pleural thickening"), place="1/images/{}".format)
+    assert labels_of(job).tolist() == [[1, 0], [1, 1], [0, 0], [0, 1]]
+    assert not open_own(job, NAME).patients_warning()
+
+
+def test_rows_without_a_file_are_passed_over_only_on_request(tmp_path: Path) -> None:
+    table = NIH + "".join(f"absent{n}.png,Hernia,0,9\n" for n in range(150))
+    some = {"place": lambda name: name.startswith("0") and name}
+    with pytest.raises(BadInputError, match=r"50 more .* set `scans.skip_missing_files`"):
+        labels_of(site(tmp_path, table, ("Hernia",), **some))
+    assert len(labels_of(site(tmp_path, table, ("Hernia",), **some, skip_missing_files=True))) == 4
+
+
+def test_a_finding_that_no_row_names_is_pointed_out(tmp_path: Path, caplog) -> None:
+    labels_of(site(tmp_path, NIH, ("Hernia", "Cardiomegally")))
+    assert "names Cardiomegally. Check the spelling" in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("scans", "expected"),
+    [
+        ({}, [[NAN, 0], [NAN, 1]]),
+        ({"uncertain": "present", "blank": "absent"}, [[0, 0], [1, 1]]),
+        ({"uncertain": "absent"}, [[NAN, 0], [0, 1]]),
+    ],
+)
+def test_chexperts_table_is_read_as_it_is(tmp_path: Path, scans, expected) -> None:
+    findings, within = ("Cardiomegaly", "Pleural Effusion"), lambda path: path.partition("/")[2]
+    job = site(tmp_path, CHEXPERT, findings, place=within, **scans)
+    np.testing.assert_array_equal(labels_of(job), expected)
+
+
+def test_columns_may_have_any_names(tmp_path: Path) -> None:
+    table = "Bild,Befund,Fall\n0.png,b,x\n1.png,,y\n2.png,a,y\n3.png,B,x"
+    names = {"file_column": "Bild", "findings_column": "Befund", "patient_column": "Fall"}
+    job = site(tmp_path, table, ("a", "b"), "classes", **names)
+    np.testing.assert_array_equal(labels_of(job), [[0, 1], [NAN, NAN], [1, 0], [0, 1]])
+    first, second = open_studies(job, NAME).held_out_identities()
+    assert first[1:] == second[1:] and first.patient in ("x", "y")
+
+
+@pytest.mark.parametrize(
+    ("table", "task", "scans", "words"),
+    [
+        ("Bild,a,b\n0.png,1,0", "findings", {}, "lacks `file`.* `scans.file_column`. It has: Bild"),
+        ("file,a\n0.png,1", "findings", {}, "lacks `b`. Give each .* a column"),
+        ("file,a,b\n0.png,1,0", "findings", {"patient_column": "MRN"}, "lacks `MRN`. Change"),
+        ("file,label\n0.png,1", "findings", {}, "no row's `label` names a, b. .* has: 1"),
+        (
+            "file,class\n0.png,a|b",
+            "classes",
+            {},
+            "line 2, 0.png: .* exactly one of the classes a, b",
+        ),
+        ("file,class\n0.png,a\n1.png,c", "classes", {}, "line 3, 1.png: .* add its class"),
+        ("file,a,b\n0.png,0.55,50", "regression", {}, "`a` is 0.55, outside .* Check its unit"),
+        ("file,a,b\n0.png,55%,50", "regression", {}, "`a` cannot be '55%'. Write a number"),
+        ("file,a,b\n0.png,1,0", "segmentation", {}, "lacks `mask`.* `scans.mask_column`"),
+    ],
+)
+def test_a_bad_table_is_given_its_fix(tmp_path: Path, table, task, scans, words) -> None:
+    with pytest.raises(BadInputError, match=words):
+        open_studies(site(tmp_path, table, ("a", "b"), task, **scans), NAME)
+
+
+def test_a_site_without_patients_is_warned(tmp_path: Path) -> None:
+    job = site(tmp_path, NIH.replace("Patient ID", "MRN"), ("Hernia",))
+    warning = warnings_of(job, NAME, open_own(job, NAME))[0]
+    assert "4 of hospital-0's 4 studies" in warning and "`scans.patient_column`" in warning
+
+
+def test_a_site_lists_its_held_out_studies(tmp_path: Path) -> None:
+    site(tmp_path, "file,held_out,MRN,a\n0.png,1,x,1\n1.png,0,y,1\n2.png,1,x,0", ("a",))
+    job = 'studies = [1]\n[data]\nfindings = ["a"]\n[scans]\nfolder = "."\npatient_column = "MRN"'
+    (tmp_path / "job.toml").write_text(job)
+    printed = splitledger("held-out", tmp_path / "job.toml").stdout
+    assert printed.splitlines() == ["file,patient,group", "0.png,x,0", "2.png,x,0"]
+
+
+ITEMS: list[dict] = []
+
+
+def items(hospital: str) -> list[dict]:
+    return ITEMS
+
+
+def dataset_job(task: str, *fields: dict, shape=(1, 8, 8)):
+    ITEMS[:] = [{"image": np.full(shape[1:], n)} | own for n, own in enumerate(fields)]
+    scans = Scans(dataset=f"{__name__}:items", held_out_share=0.5)
+    return job_of(("a", "b"), scans, task=task, shape=shape)
+
+
+@pytest.mark.parametrize(
+    ("task", "fields", "expected"),
+    [
+        ("findings", [{"label": [1, 0]}, {"a": 0, "b": NAN}], [[1, 0], [0, NAN]]),
+        ("classes", [{"label": 1}, {"label": "a"}], [[0, 1], [1, 0]]),
+        ("regression", [{"label": [11, 12]}, {"a": 13, "b": 14}], [[11, 12], [13, 14]]),
+        ("segmentation", [{"label": np.eye(8)}] * 2, [[np.eye(8)]] * 2),
+    ],
+)
+def test_a_datasets_items_may_be_dictionaries(task: str, fields, expected) -> None:
+    np.testing.assert_array_equal(labels_of(dataset_job(task, *fields)), expected)
+
+
+def test_a_dataset_of_volumes_is_divided_by_patient() -> None:
+    fields = [{"label": 0, "patient": number % 2} for number in range(6)]
+    studies = open_studies(dataset_job("classes", *fields, shape=(1, 2, 4, 4)), NAME)
+    assert [each.patient for each in studies.held_out_identities()] in (["0"] * 3, ["1"] * 3)
+
+
+@pytest.mark.parametrize(
+    ("task", "fields", "words"),
+    [
+        (
+            "findings",
+            {"target": 1},
+            "it has image, target. Return a dictionary with the key `label`",
+        ),
+        ("classes", {"label": 2}, "exactly one of the classes"),
+        ("segmentation", {"label": np.eye(7)}, "mask is 7×7 pixels, and its scan is 8×8. Resample"),
+    ],
+)
+def test_a_bad_item_is_given_its_fix(task: str, fields: dict, words: str) -> None:
+    with pytest.raises(BadInputError, match=f"item 0: .*{words}"):
+        open_studies(dataset_job(task, fields), NAME)
