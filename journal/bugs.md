@@ -732,3 +732,12 @@ before it had noted that marker as durable. It then waited for that for good. It
 
 - **Symptom.** A server failed every new batch size, a hospital hung, and a killed fork stopped its server for good.
 - **Cause and fix.** There were [three causes](shortages.md#the-causes). Spoilt threads and lost forks are now replaced.
+
+## A member that stood back left another alone in a cluster
+
+- **Symptom.** Seed 15097, during the change to four members. One member was gone, and another's etcd exited once during a
+  bootstrap. Saving had not resumed 15 s later.
+- **Cause.** A member whose etcd had failed to start turned down invitations from fewer than all four, for 12 s. The host
+  could not know that, and each time another guest had already accepted, and sat alone in its etcd for 4 s or more.
+- **Fix.** That rule is deleted. Such a member shows its disk later instead, so it is not invited: 2 s later after one
+  failure, and longer after each further one.

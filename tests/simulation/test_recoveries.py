@@ -5,6 +5,7 @@ import pytest
 from splitledger.config.job import MEMBERS
 from splitledger.trunk.log import reader
 from tests.simulation.machines import Alliance
+from tests.simulation.raft import Etcd, Log
 from tests.simulation.run import RESUME_S
 from tests.simulation.test_callers import training_at_length
 
@@ -68,3 +69,37 @@ def test_a_server_copies_the_log_as_fast_as_it_can_write_it(
         alliance.wires.cuts.subtract(cuts)
         run_for(alliance, 4)
         assert server.disk.records.whole(("log", 600))
+
+
+def test_a_bootstrap_of_three_outlives_one_etcd_that_exits() -> None:
+    """Its member once turned invitations down, after another guest had already accepted them."""
+    with training_at_length(servers=3) as alliance:
+        *three, fourth = alliance.members
+        run_for(alliance, 1)
+        fourth.is_gone = True
+        for member in alliance.members:
+            member.go_down(power=False)
+            member.come_up()
+        alliance.world.run(lambda: all(member.etcd for member in three))
+        three[1].etcd.exit()
+        assert saves_within(alliance, RESUME_S)
+
+
+@pytest.mark.parametrize("broken", range(4))
+def test_three_members_go_on_beside_one_whose_etcd_never_starts(
+    broken: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """One of the three is late, so the first bootstrap counts on the broken one."""
+    seat = Log.seat
+
+    def unless_broken(log: Log, etcd: Etcd, *cluster: object) -> None:
+        etcd.exit() if etcd.host == MEMBERS[broken] else seat(log, etcd, *cluster)
+
+    with training_at_length(servers=3) as alliance:
+        members = alliance.members
+        run_for(alliance, 1)
+        monkeypatch.setattr(Log, "seat", unless_broken)
+        for member in members:
+            member.go_down(power=False)
+            alliance.world.after(2 if member is members[broken - 1] else 0, member.come_up)
+        assert saves_within(alliance, RESUME_S)

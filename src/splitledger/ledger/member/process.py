@@ -133,7 +133,7 @@ class _Member:
             self._patience_s = min(self._patience_s * 1.5, LONGEST_MEMBER_PATIENCE_S)
 
     async def _try_the_disk(self) -> None:
-        """If the disk is why our etcd failed, we need not be wary once it works again."""
+        """If the disk is why our etcd failed, we need not stand back once it works again."""
         try:
             await self._at_disk.run(self._disk.try_a_write)
         except OSError:
@@ -144,15 +144,21 @@ class _Member:
         async def wait() -> Invitation | Admission:
             credentials = Credentials(Path(self._config.credentials))
             tls = self._trust.revocations.guard(credentials.server_context())
-            wary_s = 2 * self._patience_s if self._failed_to_start else 0
-            endpoint = RecoveryEndpoint(self._config.name, self._generation.number, wary_s)
+            endpoint = RecoveryEndpoint(self._config.name, self._generation.number)
             async with endpoint.open(self._listen_peer, tls):
                 return await self._supervisor.way_in(endpoint)
 
         return await self._outlast_errors(wait)
 
     async def _read_disk(self) -> Found:
-        """A disk that cannot be read just now is not lost, so it must not pass for an empty one."""
+        """A disk that cannot be read just now is not lost, so it must not pass for an empty one.
+
+        No bootstrap counts on us before this returns. If our etcd keeps failing to start, we would
+        otherwise draw the other three into failing clusters by turns, and never leave them free.
+        """
+        if self._failed_to_start:
+            self._say_waiting("the other members to go ahead, as its own etcd failed to start")
+            await asyncio.sleep(self._patience_s - MEMBER_PATIENCE_S)
         self._say_waiting("its disk to be read")
         return await self._outlast_errors(lambda: self._at_disk.run(self._disk.read))
 

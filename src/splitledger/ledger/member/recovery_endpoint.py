@@ -13,7 +13,7 @@ import io
 import secrets
 import socket
 import ssl
-from collections.abc import AsyncIterator, Mapping, Sized
+from collections.abc import AsyncIterator, Mapping
 from dataclasses import dataclass
 from typing import TypeVar
 
@@ -21,13 +21,12 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
-from splitledger.concurrency import now_s
 from splitledger.config.node import Member, role_of, split_address
 from splitledger.config.timing import LOG_TRANSFER_S, MEMBER_ANSWER_S
 from splitledger.errors import BadInputError
 from splitledger.identity.credentials import peer_certificate
 from splitledger.ledger.layout import Bootstrap
-from splitledger.ledger.member.rules import QUORUM, Found
+from splitledger.ledger.member.rules import Found
 
 Reply = TypeVar("Reply")
 
@@ -44,31 +43,18 @@ class Invitation(msgspec.Struct, frozen=True):
 
 
 class RecoveryEndpoint:
-    """This member's own, for one wait.
+    """This member's own, for one wait."""
 
-    For `wary_s` it bootstraps only with all the other members: see `may_bootstrap_with`.
-    """
-
-    def __init__(self, name: str, generation: int, wary_s: float) -> None:
+    def __init__(self, name: str, generation: int) -> None:
         self.nonce = secrets.token_hex(8)
         self.found: Found | None = None  # until it has read its disk, and may take part
         self.invitation: asyncio.Future[Invitation] = asyncio.get_running_loop().create_future()
         self._name = name
         self._generation = generation
-        self._wary_until_s = now_s() + wary_s
-
-    def may_bootstrap_with(self, members: Sized) -> bool:
-        """Not in a cluster that would need us, if our last etcd has just failed to start.
-
-        We would draw the other three into such failing clusters by turns, and they would never be
-        free to bootstrap one with each other.
-        """
-        return len(members) > QUORUM or now_s() >= self._wary_until_s
 
     def accept(self, invitation: Invitation) -> bool:
         """One invitation at most: accepting it ends the wait."""
-        is_for_us = invitation.nonces.get(self._name) == self.nonce
-        if self.invitation.done() or not (is_for_us and self.may_bootstrap_with(invitation.nonces)):
+        if self.invitation.done() or invitation.nonces.get(self._name) != self.nonce:
             return False
         self.invitation.set_result(invitation)
         return True

@@ -111,8 +111,6 @@ class Supervisor:
                 case Wait(on):
                     self._say_waiting(on)
                     waited_turns = 0
-                case BootstrapFrom() if not endpoint.may_bootstrap_with(nonces):
-                    self._say_waiting("the fourth ledger member, as its own etcd failed to start")
                 case BootstrapFrom() if waited_turns < sorted(nonces).index(name):
                     self._say_waiting(f"{min(nonces)} to bootstrap the ledger")
                     waited_turns += 1
