@@ -45,9 +45,16 @@ def labels_of(job) -> np.ndarray:
 
 
 def test_nihs_table_is_read_as_it_is(tmp_path: Path) -> None:
-    job = site(tmp_path, NIH, ("cardiomegaly", "pleural thickening"), place="1/images/{}".format)
+    job = site(
+        tmp_path, NIH, ("cardiomegaly", "pleural thickening"), place="images_007/images/{}".format
+    )
     assert labels_of(job).tolist() == [[1, 0], [1, 1], [0, 0], [0, 1]]
     assert not open_own(job, NAME).patients_warning()
+
+
+def test_a_file_of_that_name_in_another_folder_is_not_taken(tmp_path: Path) -> None:
+    with pytest.raises(BadInputError, match="no such file"):
+        labels_of(site(tmp_path, NIH, ("Hernia",), place="masks/{}".format))
 
 
 def test_rows_without_a_file_are_passed_over_only_on_request(tmp_path: Path) -> None:

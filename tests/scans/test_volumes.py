@@ -176,6 +176,11 @@ def test_a_volume_is_refused_by_a_network_for_flat_pictures(tmp_path: Path) -> N
         open_studies(site(tmp_path, shape=(1, 6, 8)), NAME)
 
 
+def test_an_enhanced_volume_is_not_taken_for_a_clip() -> None:
+    with pytest.raises(BadInputError, match="Convert it to NIfTI"):
+        images.read_scan(Path(get_testdata_file("emri_small.dcm")), SHAPE)
+
+
 def test_without_nibabel_the_extra_is_named(tmp_path: Path, monkeypatch) -> None:
     job = site(tmp_path)
     monkeypatch.setitem(sys.modules, "nibabel", None)

@@ -21,6 +21,11 @@ class Unmeasured(Findings):
         return dict.fromkeys(findings, 0.5)
 
 
+class Forgetful(Findings):
+    def answers(self, batch, findings, epsilon, secret):
+        return np.random.rand(*batch.labels.shape).astype(np.float32)
+
+
 def monai_transforms():
     from monai import transforms
 
@@ -41,6 +46,7 @@ TASKS = {
     "segmentation": Segmentation(),
     "a class": Classes,
     "nameless": Nameless(),
+    "forgetful": Forgetful(),
     "unmeasured": Unmeasured(),
 }
 CHANGES = {

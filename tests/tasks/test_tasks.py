@@ -190,6 +190,7 @@ def test_protection_is_refused_where_it_would_promise_nothing(network: str, word
             replace(job_of(task="classes"), data=Data()),
             r"Give the job `data.findings` and `\[scans",
         ),
+        (replace(job_of(task="forgetful"), privacy=Privacy(label_epsilon=1)), "same noisy labels"),
         (job_of(change="numpy"), "`augment` is not deterministic"),
         (job_of(change="crop"), r"`image` \(1, 7, 8\), not \(1, 8, 8\).* keeps their shapes"),
         (job_of(change="array"), "Use MONAI's dictionary transforms"),

@@ -95,4 +95,5 @@ def _describe(job: Job) -> str:
         )
     else:
         labels = network_of(job).task.protection(epsilon)
-    return f"{size}, steps {job.total_steps:,}.\n{labels}"
+    about = "about " if job.data.findings else ""  # each hospital counts its own studies
+    return f"{size}, steps {about}{job.total_steps:,}.\n{labels}"

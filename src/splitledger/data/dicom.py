@@ -44,7 +44,8 @@ def patient_id(path: Path) -> str:
 def read_file(path: Path, frames: int, window: Window) -> Picture:
     """Of a clip it takes so many frames, evenly. To average them would blur what moves."""
     study = _read(path)
-    if "PerFrameFunctionalGroupsSequence" in study and _frames(study) > 1:
+    is_enhanced = "Enhanced" in pydicom.uid.UID(study.get("SOPClassUID") or "").name
+    if _frames(study) > 1 and (is_enhanced or "PerFrameFunctionalGroupsSequence" in study):
         raise BadInputError(
             "it is an enhanced multi-frame file, whose geometry is not read. Convert it to NIfTI, "
             "for example with dcm2niix."

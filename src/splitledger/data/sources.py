@@ -3,7 +3,6 @@
 A mask is as large as a scan, so it is decoded and cached with its scan, as one more channel.
 """
 
-import collections
 import functools
 import os
 from collections.abc import Callable, Mapping, Sequence
@@ -78,27 +77,21 @@ def list_folder(scans: Scans, wanted: Wanted) -> Listing:
 
 
 class _Folder:
+    """Knows two public sets' layouts. A wider search could take another study's file, or a mask."""
+
     def __init__(self, root: Path) -> None:
         self.root = root
+        self._of_nih = [root / "images", *sorted(root.glob("images_*/images"))]
 
     def find(self, name: str) -> Path | None:
-        """CheXpert's paths begin with the folder's own name, and NIH's have no folders at all."""
-        parts = Path(name).parts
-        if not parts:
-            return None
-        places = [self.root / name, *([self.root.joinpath(*parts[1:])] if parts[1:] else [])]
-        if found := next((place for place in places if os.access(place, os.R_OK)), None):
-            return found
-        alike = self._by_name.get(name, [])
-        return alike[0] if len(alike) == 1 else None
-
-    @functools.cached_property
-    def _by_name(self) -> dict[str, list[Path]]:
-        paths = collections.defaultdict(list)
-        for folder, _, names in os.walk(self.root):
-            for name in names:
-                paths[name].append(Path(folder, name))
-        return paths
+        """CheXpert's paths begin with the set's own folder, and NIH's have no folder at all."""
+        first, _, rest = name.partition("/")
+        places = [self.root / name] if name else []
+        if rest and first.startswith("CheXpert"):
+            places.append(self.root / rest)
+        elif name and not rest:
+            places += [folder / name for folder in self._of_nih]
+        return next((place for place in places if os.access(place, os.R_OK)), None)
 
 
 def _study_in(row: Row, table: Table, folder: _Folder, scans: Scans, wanted: Wanted) -> Study:
@@ -132,7 +125,7 @@ def _stamp(paths: list[Path], asked: object) -> bytes:
     files = [
         each for path in paths for each in (sorted(path.iterdir()) if path.is_dir() else [path])
     ]
-    statuses = [(str(file), file.stat()) for file in files]
+    statuses = [(str(file), file.stat()) for file in files if file.is_file()]
     stamps = [(name, each.st_size, each.st_mtime_ns, each.st_ctime_ns) for name, each in statuses]
     return repr((stamps, asked)).encode()
 

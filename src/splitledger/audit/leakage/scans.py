@@ -22,6 +22,7 @@ from torch.nn import functional
 
 from splitledger.audit.leakage.wiretap import Victim
 from splitledger.config.job import Privacy
+from splitledger.errors import BadInputError
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import build_network, network_of
 from splitledger.learning.network.cutting import Piece
@@ -54,6 +55,11 @@ def attack_scans(victim: Victim) -> ScanLeak:
     """Attacks the last steps that were overheard, and is scored on the fullest of them."""
     job, studies = victim.job, victim.studies
     network = network_of(job, len(studies.findings))
+    if len(network.input_shape) > 3:
+        raise BadInputError(
+            "The attacks on scans are for flat pictures, and this network takes volumes or clips. "
+            "Do without them, and assume that a trunk server can reconstruct its scans."
+        )
     steps = sorted(victim.steps()[-_STEPS:], key=lambda step: -len(step.features))
     sent = [victim.begin(step.state, step.batch).activations for step in steps]
     overheard = [network.wire.unpack(each) for each in sent]

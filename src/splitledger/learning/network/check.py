@@ -65,7 +65,7 @@ def check_network(job: Job, findings: int | None = None, node: str = "") -> None
         with blamed(job.network, "the model fails on a batch", "Fix its `forward`."):
             check_agreement(build_network(job.network, network.setting), (fewest, job.batch_size))
     _check_loss(network, inputs)
-    check_task(network, inputs.detach(), job.data.findings)
+    check_task(job, network, inputs)
     if job.data.findings and network.task.label_kind != "mask":
         _check_missing_labels(network, inputs)
     _check_scans_stay(network)

@@ -9,10 +9,12 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from splitledger.config.job import Job
 from splitledger.learning import draws
 from splitledger.learning.augmentation import augmented
 from splitledger.learning.network.building import BuiltNetwork, blamed, fault
 from splitledger.learning.network.definition import Augment, Schedule
+from splitledger.learning.studies import Batch
 from splitledger.protocol.models import Measure
 from splitledger.protocol.steps import digest
 
@@ -20,8 +22,11 @@ _AUGMENTED_STUDIES = 32  # so that a transform with a small probability takes it
 _SCHEDULE_POINTS = 1000
 
 
-def check_task(network: BuiltNetwork, logits: Tensor, findings: Sequence[str]) -> None:
-    _check_scoring(network, logits, findings or [*map(str, range(network.findings))])
+def check_task(job: Job, network: BuiltNetwork, logits: Tensor) -> None:
+    findings = job.data.findings or [*map(str, range(network.findings))]
+    _check_scoring(network, logits.detach(), findings)
+    if job.privacy.label_epsilon is not None:
+        _check_answers(network, logits.detach(), findings, job.privacy.label_epsilon)
     if network.augment is not None:
         _check_augment(network, network.augment)
     if network.schedule is not None:
@@ -37,6 +42,19 @@ def _check_scoring(network: BuiltNetwork, logits: Tensor, findings: Sequence[str
         kept = [each.numpy() for each in task.condense(predictions, labels)]
         measures = task.measure(kept[0], kept[1], findings)
         msgspec.json.decode(msgspec.json.encode(measures), type=dict[str, Measure])
+
+
+def _check_answers(
+    network: BuiltNetwork, logits: Tensor, findings: Sequence[str], epsilon: float
+) -> None:
+    task, count = network.task, len(logits)
+    batch = Batch(network.made_up_scans(count).numpy(), _labels(network, count))
+    fix = "Let `answers` give each study the same noisy labels every time: see docs/tasks.md."
+    with blamed(network.choice, "the task cannot protect made-up labels", fix):
+        first, second = (task.answers(batch, findings, epsilon, b"made up") for _ in range(2))
+        if first.tobytes() != second.tobytes():
+            raise ValueError("its answers differ the second time")
+        task.loss_of_answers(network.loss, epsilon)(logits, torch.tensor(first))
 
 
 def _check_augment(network: BuiltNetwork, augment: Augment) -> None:

@@ -88,7 +88,7 @@ class Task(abc.ABC):
         self, batch: Batch, findings: Sequence[str], epsilon: float, secret: bytes
     ) -> Floats:
         """The noisy labels that are trained on. A study must get the same ones every time."""
-        raise NotImplementedError
+        raise NotImplementedError("it has `protection`, and no `answers`")
 
     def loss_of_answers(self, loss: Loss, epsilon: float) -> Loss:
         """What is trained on in place of `loss`, which is for true labels."""
