@@ -741,3 +741,9 @@ before it had noted that marker as durable. It then waited for that for good. It
   could not know that, and each time another guest had already accepted, and sat alone in its etcd for 4 s or more.
 - **Fix.** That rule is deleted. Such a member shows its disk later instead, so it is not invited: 2 s later after one
   failure, and longer after each further one.
+
+## A hospital stopped for a lease that worked
+
+- **Symptom.** Seed 31181, before the change was released. Outages of the ledger made a hospital's first steps overrun, and
+  it stopped for good, although its trial passes took 0.4 s of a lease of 0.7 s and other hospitals were saving steps.
+- **Fix.** It stops early only if its passes take longer than the whole lease, and after 45 s instead of 20 s.

@@ -33,3 +33,16 @@ each. Before, 160 took 0.25 s each.
 **Where the simulator itself was wrong.** It took a server for retired when a bootstrap had lost the `Retire`. It
 took a hospital for finished while that waited to start again after a passing error. And it asked a hospital for a
 damaged part that pruning had made impossible to compute again, now that this no longer stops the hospital.
+
+## Later: the whole member, and the real client
+
+The above is of three members. With four, the safety of the ledger also rests on how a member changes its seat, and its
+speed on when a member gives an etcd up. Both had been modelled, as had the servers' client.
+
+Now the model begins below them, at the calls to etcd, and counts each majority from etcd's seats. Keeping the modelled
+member was not tried: it would have been a second copy of the rules that it is meant to test. A seed costs about as much
+as before, 0.25 s of one core. The new model found a deadlock and three stalls in the member's own code in its first
+sweeps. The deadlock showed only because a simulated etcd, like a real one, answers no client before it has had a leader.
+
+A bootstrap that believes only two disks loses a committed entry in 6 of the first 100 seeds against the ledger. A
+forgotten epoch would rarely lose an entry, so the checker watches the promise itself: no two clusters with a leader share an epoch.

@@ -159,3 +159,14 @@ def test_sites_whose_heads_are_slow_are_told_how_long_servers_must_wait(monkeypa
     monkeypatch.setattr(timing, "_adopted", timing.Timing(reclaim_s=reclaim_s))
     with running(job) as alliance:
         assert finishes(alliance, within_s=300)
+
+
+@pytest.mark.parametrize(("pass_leases", "for_s"), [(0.6, 120), (3, 30)], ids=["tight", "brief"])
+def test_a_passing_fault_at_the_start_does_not_stop_a_hospital(
+    upload_s: Uploads, pass_leases: float, for_s: float
+) -> None:
+    upload_s[Ask], upload_s[Recompute] = 3 * JOB.lease_s, pass_leases * JOB.lease_s
+    with running(JOB) as alliance:
+        assert not finishes(alliance, within_s=for_s) and not alliance.world.failure
+        upload_s.clear()
+        assert finishes(alliance, within_s=60)

@@ -35,7 +35,7 @@ SCHEDULE_AT_LEAST_EVERY_S = 0.02  # while a step waits, as its spacing may run o
 
 # Hospitals.
 LONGEST_CONVERSATION_S = 60.0  # beyond two leases: one to wait for memory, and one to use it
-TOO_SLOW_AT_FIRST_S = 20.0  # a hospital whose passes are too slow for the lease stops after this
+TOO_SLOW_AT_FIRST_S = 45.0  # a hospital whose passes are too slow for the lease stops after this
 TOO_SLOW_LATER_S = 3600.0  # or after this, if they have been quick enough before
 FOLLOW_APART_S = 0.005  # however fast a server answers, it is asked for news no more often
 NO_NEWS_S = 1.0  # a hospital is told that nothing has happened after this long

@@ -82,7 +82,9 @@ class Overruns(contextlib.AbstractContextManager["Overruns"]):
         fix = f"raise `lease_s` in every job file to {lease_for(max(slow_s))}"
         self._advise(fix)
         # The first batch is as large as any. If that was saved, what is slow now may recover.
-        patience_s = TOO_SLOW_LATER_S if self._state.batches.below else TOO_SLOW_AT_FIRST_S
+        # And if a pass does fit, a passing fault may be what the steps lost their time to.
+        is_hopeless = not self._state.batches.below and min(slow_s) >= lease_s
+        patience_s = TOO_SLOW_AT_FIRST_S if is_hopeless else TOO_SLOW_LATER_S
         if len(slow_s) == _TRIALS and now_s() - self._slow_since_s >= patience_s:
             raise FatalError(
                 f"Every step overruns its lease. A pass through the trunk takes {pass_s:.1f} s "
