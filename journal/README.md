@@ -52,6 +52,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [One machine](one-machine.md) | keep each node to six cores | a dozen knobs that did nothing |
 | [Replay](replay.md) | small tasks, on a process for each core | threads |
 | [Compression](compression.md) | bfloat16 or 8 bits, on request | one scale for each study |
+| [The sparse cut](sparse-cut.md) | a bitmap for each study, proved harmless on autograd's graph | one bitmap for the batch; a trial alone |
 | [Benchmarks](benchmarks.md) | each reference at its best | its usual, slower way |
 
 | learning | we chose | over |

@@ -26,6 +26,7 @@ from tests.repository import EXAMPLES
 
 SMALL = f'trunk_servers = 1\n[network]\nbuild = "small:build"\npath = "{EXAMPLES / "networks"}"'
 STUDY_BYTES = 4 * 8 * 32 * 32  # of that network's activations
+FULL_BITMAP = b"\xff" * (STUDY_BYTES // 32)  # this network has a sparse cut
 
 
 @contextlib.contextmanager
@@ -66,7 +67,7 @@ def scores(kits: Kits, studies: int) -> bool:
             async with network.dial("trunk-0") as channel:
                 await channel.send(Recompute(0, studies, backward=True))
                 await channel.receive(Grant)
-                await channel.send(Activations(), bytes(studies * STUDY_BYTES))
+                await channel.send(Activations(), studies * (FULL_BITMAP + bytes(STUDY_BYTES)))
                 await channel.receive(Features)
 
     with contextlib.suppress(LinkError):

@@ -46,6 +46,7 @@ def job_of(kind, cut_after=None, **options):
         build="tests.learning.whole_models:build",
         options={"kind": kind, **options},
         cut_after=cut_after or CUTS.get(kind, PLAIN),
+        cut="float32",
     )
     return Job(studies=(67,), network=network, training=UNSTALE, data=Data(held_out=33))
 

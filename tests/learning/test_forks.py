@@ -9,6 +9,8 @@ import psutil
 import pytest
 
 from splitledger.config.job import Job
+from splitledger.config.network import NetworkChoice
+from splitledger.learning.network.building import network_of
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.models import ModelError, NonFiniteError
 from splitledger.trunk.forks import ForkedTrunk
@@ -51,6 +53,21 @@ def side_by_side(trunk: Trunk, count: int) -> list[tuple[bytes, bytes, bytes, fl
 
 def test_they_give_the_same_bits_as_threads_also_when_the_slots_run_out(forks) -> None:
     assert side_by_side(forks[0], 11) == side_by_side(Trunk(JOB), 11)
+
+
+def test_a_sparse_gradient_is_as_short_from_a_fork_as_from_a_thread() -> None:
+    job, others = (
+        Job(studies=(2,), network=NetworkChoice(cut="sparse")),
+        psutil.Process().children(),
+    )
+    trunks, network = [ForkedTrunk(job, None, forks=1), Trunk(job)], network_of(job)
+    [nursery] = set(psutil.Process().children()) - set(others)
+    sent = network.wire.pack(network.bottom.infer(network.bottom.initial, network.made_up_scans(2)))
+    passes = [each.forward(each.served(each.initial_state()), sent) for each in trunks]
+    forked, own = (each.backward(each.features) for each in passes)
+    nursery.kill()
+    nursery.wait()
+    assert forked == own and len(own[0]) < len(sent)
 
 
 def test_a_pass_that_fails_or_is_dropped_leaves_its_slot_and_a_lost_fork_is_told(forks) -> None:

@@ -30,7 +30,7 @@ from splitledger.learning.tasks.findings import auroc
 from splitledger.learning.tensors import decode
 from splitledger.learning.terms import own_terms
 from splitledger.learning.trunk import Trunk
-from splitledger.learning.wire import WIRES
+from splitledger.learning.wire import wire_of
 from splitledger.protocol.models import RoundFacts
 from tests.clusters import event, splitledger, train, write_job
 from tests.learning.plain import weights_in
@@ -41,7 +41,7 @@ UNSTALE = Training(round_steps=1, staleness_steps=0, schedule="constant")
 
 
 def job_of(**options):
-    network = NetworkChoice(build="tests.learning.networks:build", options=options)
+    network = NetworkChoice(build="tests.learning.networks:build", options=options, cut="float32")
     return Job(studies=(129,), network=network, training=UNSTALE, data=Data(held_out=40))
 
 
@@ -259,7 +259,7 @@ def test_the_package_imports_no_torch() -> None:
 @pytest.mark.parametrize("shape", [(3, 5, 7), (9,), (4, 6)])
 @pytest.mark.parametrize(("cut", "error"), [("float32", 0), ("bfloat16", 2**-8), ("int8", 1 / 250)])
 def test_a_packed_cut_has_its_declared_size_and_small_errors(cut, error, shape) -> None:
-    wire = WIRES[cut](shape)
+    wire = wire_of(cut, shape)
     sizes = torch.tensor([1e-9, 1e3, 0]).view(3, *[1] * len(shape))  # each study has its own scale
     sent = torch.randn((3, *shape), generator=torch.Generator().manual_seed(0)) * sizes
     packed = wire.pack(sent)

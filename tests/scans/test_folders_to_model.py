@@ -84,7 +84,7 @@ def test_one_machine(tmp_path: Path) -> None:
 def test_kits(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     job = make_scans(tmp_path, "--hospitals", 2, "--studies", 64, "--epochs", 4000)
     agreed = job.read_text().partition("[scans]")[0]
-    network = f'[network]\nbuild = "small:build"\npath = "{EXAMPLES / "networks"}"'
+    network = f'[network]\nbuild = "small:build"\ncut = "float32"\npath = "{EXAMPLES / "networks"}"'
     site, new = tmp_path / "hospital-0", tmp_path / "new"
     table, private = site / "labels.csv", "Jane-Roe-1961"
     (site / "00001.png").rename(site / f"{private}.png")

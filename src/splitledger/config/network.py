@@ -8,7 +8,7 @@ from splitledger.config.files import Section
 
 STAND_IN = "splitledger.learning.stand_in:build"
 
-CutFormat = Literal["float32", "bfloat16", "int8"]
+CutFormat = Literal["float32", "bfloat16", "int8", "sparse", "sparse-bfloat16", "sparse-int8"]
 
 
 class NetworkChoice(Section, frozen=True, kw_only=True):
@@ -19,7 +19,8 @@ class NetworkChoice(Section, frozen=True, kw_only=True):
     weights: str | None = None  # a file beside the code, from which a whole model starts
     # Each file beside the code that it reads, with its digest. `run` and `provision` fill this in.
     files: dict[str, str] = {}
-    cut: CutFormat = "float32"  # how activations and their gradient travel
+    # How activations and their gradient travel. If it is not set, `BuiltNetwork` chooses.
+    cut: CutFormat | None = None
 
     def __post_init__(self) -> None:
         for key, names in {"files": [*self.files], "weights": [self.weights or ""]}.items():

@@ -3,7 +3,8 @@
 All that leaves goes through `Outlet.send`. That lets out only the messages in `Outgoing`, which
 hold small numbers, digests, signatures, reasons from a closed list and the hospital's own name and
 certificate, so there is no place in them for a text. Only two have a payload: once in a pass each,
-and of the size that the cut gives. Every message is in the egress record before it is on the wire.
+and of the size that the cut and its bitmaps give. Every message is in the egress record before it
+is on the wire.
 """
 
 import asyncio
@@ -94,6 +95,8 @@ class Outlet:
     async def send(self, message: Outgoing, parcel: Parcel | None = None) -> None:
         message, kind = self._declared(message), type(message)
         size_bytes = memoryview(parcel.data).nbytes if parcel else None
+        if size_bytes is not None and isinstance(message, Activations):
+            size_bytes += message.spared_bytes  # which `Exchange.upload` has held to the bitmaps
         if size_bytes != self._payload_bytes.pop(kind, None):
             raise _stopped(kind)
         if isinstance(message, Ask):
@@ -146,7 +149,8 @@ class Exchange:
     def __init__(self, outlet: Outlet, channel: Channel, cut: Cut, studies: int) -> None:
         self._outlet = outlet
         self._channel = channel
-        self._activation_bytes = studies * cut.activation_bytes
+        self._cut, self._studies = cut, studies
+        self._gradient_bytes = 0  # known once the activations are
         self._feature_bytes = studies * cut.feature_bytes
         self.is_granted = False
         # What the server says that it read and computed, once the pass has turned back.
@@ -165,7 +169,12 @@ class Exchange:
         return None
 
     async def upload(self, activations: Parcel) -> None:
-        await self._outlet.send(Activations(), activations)
+        cut, sent_bytes = self._cut, memoryview(activations.data).nbytes
+        if len(cut.split(activations.data)) != self._studies:
+            raise _stopped(Activations)
+        self._gradient_bytes = cut.gradient_bytes(self._studies, sent_bytes)
+        spared_bytes = self._studies * cut.activation_bytes - sent_bytes
+        await self._outlet.send(Activations(spared_bytes), activations)
         reach("hospital.uploaded")
 
     async def features(self) -> memoryview:
@@ -177,7 +186,7 @@ class Exchange:
         await self._outlet.send(FeatureGradient(), Parcel.of(feature_gradient))
         reach("hospital.turned")
         self.said = await self._channel.receive(ActivationGradient)
-        activation_gradient = await self._channel.receive_payload(self._activation_bytes)
+        activation_gradient = await self._channel.receive_payload(self._gradient_bytes)
         reach("hospital.downloaded")
         return activation_gradient
 
@@ -226,7 +235,7 @@ class Boundary:
 
     async def infer(self, server: str, version: int, activations: Parcel) -> bytes:
         """The features that this version of the trunk gives, for studies that are not trained."""
-        studies = len(activations.data) // self._cut.activation_bytes
+        studies = len(self._cut.split(activations.data))
         async with self.exchange(server, studies) as exchange:
             await exchange.ask(Recompute(version, studies, backward=False))
             await exchange.upload(activations)

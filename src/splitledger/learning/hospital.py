@@ -13,6 +13,7 @@ from splitledger.learning.augmentation import augmented
 from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.network.definition import Loss
 from splitledger.learning.network.parts import Part, PartPass
+from splitledger.learning.network.zeros import last_arithmetic, without_minus_zero
 from splitledger.learning.optimisers import Rule
 from splitledger.learning.studies import Batch, Floats, Indices, Studies
 from splitledger.learning.tensors import Tensors, decode, encode, from_wire, require_finite, to_wire
@@ -94,7 +95,8 @@ class BottomAndHead:
         try:
             own = self.begin(self.initial_state(), batch)
             own.turn(np.ones(studies * self.cut.feature_bytes // 4, np.float32).tobytes())
-            own.finish(own.activations)
+            wire, sent = self._network.wire, own.activations
+            own.finish(wire.pack_gradient(wire.unpack(sent), wire.bitmaps_in(sent)))
         except NonFiniteError:
             return False
         return True
@@ -183,7 +185,9 @@ class _Pass:
         self._bottom = bottom.train(weights, images, *key)
         self._head: PartPass | None = None
         self._head_gradients: Tensors = {}
-        self.activations = network.wire.pack(self._bottom.output)
+        # The check has seen one pass. A `forward` that takes another way here still loses nothing.
+        with_zeros = bool(network.cut.bitmap_bits and last_arithmetic(self._bottom.output))
+        self.activations = network.wire.pack(self._bottom.output, with_zeros)
         self.loss = math.nan
 
     def turn(self, features: Buffer) -> bytes:
@@ -199,7 +203,8 @@ class _Pass:
         return bytes(to_wire(feature_gradient))
 
     def finish(self, activation_gradient: Buffer) -> bytes:
-        received = self._network.wire.unpack(activation_gradient)
+        wire = self._network.wire
+        received = wire.unpack_gradient(activation_gradient, wire.bitmaps_in(self.activations))
         gradients = self._bottom.gradients(self._bottom.output, received, self._head)
         require_finite("the bottom's gradient is", gradients.values())
-        return encode(gradients | self._head_gradients)
+        return encode(without_minus_zero(gradients) | self._head_gradients)

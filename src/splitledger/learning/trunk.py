@@ -136,18 +136,19 @@ class _Pass:
     ) -> None:
         received = network.wire.unpack(activations).requires_grad_()
         # A hospital that rebuilds its weights names no step, but it does send the same activations.
-        key = blake3(activations).digest() if network.trunk.is_random else b""
+        # They are hashed as unpacked, so that leaving out their zeros changes no draw.
+        key = blake3(to_wire(received)).digest() if network.trunk.is_random else b""
         forward = network.trunk.train(weights, received, key)
         # Every activation reaches every feature of its study, so 16 MiB need not be searched.
         require_finite("the activations or the trunk's features are", [forward.output])
-        self._held = [(received, forward)]
+        self._held = [(received, forward, network.wire.bitmaps_in(activations))]
         self._network, self._centring = network, centring
         self.gradient_norm = 0.0
         self.features = bytes(to_wire(forward.output))
 
     @_users_code()
     def backward(self, feature_gradient: Buffer) -> tuple[memoryview, bytes]:
-        received, forward = self._held.pop()
+        received, forward, bitmaps = self._held.pop()
         pulled = from_wire(feature_gradient, self._network.feature_shape)
         if self._centring:
             pulled = pulled.sub(pulled.mean(0), alpha=self._centring)
@@ -158,4 +159,4 @@ class _Pass:
         self.gradient_norm = require_finite(
             "the trunk's gradient is", [gradients[n] for n in trunk.trained]
         )
-        return self._network.wire.pack(activation_gradient), encode(gradients)
+        return self._network.wire.pack_gradient(activation_gradient, bitmaps), encode(gradients)

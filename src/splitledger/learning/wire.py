@@ -1,45 +1,67 @@
-"""How activations and their gradient cross the cut: whole, or compressed for a thin link.
+"""How activations and their gradient cross the cut: whole, rounded, or without their zeros.
 
 Packing and unpacking are pure functions, and a pass computes with what was unpacked. So a
 compressed run replays to the same bits, like any other. The gradient of rounding is taken to be 1.
+
+A *sparse* cut wraps one of the other formats, and gives the same weights as that. It leaves out the
+activations that are +0.0, and their gradient, which `network/zeros.py` has shown to be of no use.
 """
 
 import math
+from typing import Any
 
+import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor
 
 from splitledger.config.network import CutFormat
 from splitledger.learning.tensors import flat_tensor, from_wire, to_wire
-from splitledger.protocol.models import Buffer
+from splitledger.protocol.models import Buffer, Cut
+
+Bitmaps = list[NDArray[np.uint8]]  # one for each study
 
 
 class Wire:
     """float32: the tensor's own memory, channels last."""
 
+    value_bytes = 4
+
     def __init__(self, study_shape: tuple[int, ...]) -> None:
         self._shape = study_shape
         self._values = math.prod(study_shape)
+        self.study_bytes = self.scale_bytes + self.value_bytes * self._values  # at most
+        # What a study's packed forms weigh, while they lie in memory beside its tensor.
+        self.copied_bytes = self.study_bytes if self.value_bytes < 4 else 0
+        self.cut = Cut(self.study_bytes, feature_bytes=0)
 
     @property
-    def study_bytes(self) -> int:
-        return 4 * self._values
+    def scale_bytes(self) -> int:
+        """Of one study. The scales of all studies come before all values."""
+        return 0
 
-    def pack(self, tensor: Tensor) -> memoryview:
+    def pack(self, tensor: Tensor, with_zeros: bool = False) -> memoryview:
         return to_wire(tensor)
 
     def unpack(self, buffer: Buffer) -> Tensor:
         return from_wire(buffer, self._shape)
 
+    def bitmaps_in(self, activations: Buffer) -> Bitmaps:
+        return []
+
+    def pack_gradient(self, tensor: Tensor, bitmaps: Bitmaps) -> memoryview:
+        return self.pack(tensor)
+
+    def unpack_gradient(self, buffer: Buffer, bitmaps: Bitmaps) -> Tensor:
+        return self.unpack(buffer)
+
 
 class _Bfloat16(Wire):
     """The upper half of each float32, rounded."""
 
-    @property
-    def study_bytes(self) -> int:
-        return 2 * self._values
+    value_bytes = 2
 
-    def pack(self, tensor: Tensor) -> memoryview:
+    def pack(self, tensor: Tensor, with_zeros: bool = False) -> memoryview:
         return to_wire(tensor.detach().bfloat16().view(torch.int16))
 
     def unpack(self, buffer: Buffer) -> Tensor:
@@ -52,15 +74,17 @@ class _Int8(Wire):
     A gradient is uneven over the scan, and one scale for all of it is half as wrong again.
     """
 
+    value_bytes = 1
+
     @property
-    def study_bytes(self) -> int:
-        return 4 * self._rows + self._values
+    def scale_bytes(self) -> int:
+        return 4 * self._rows
 
     @property
     def _rows(self) -> int:
         return self._shape[1] if len(self._shape) > 2 else 1
 
-    def pack(self, tensor: Tensor) -> memoryview:
+    def pack(self, tensor: Tensor, with_zeros: bool = False) -> memoryview:
         packed = torch.empty(len(tensor) * self.study_bytes, dtype=torch.int8)
         # A study at a time stays in the cache, and needs no second copy of the batch.
         for study, scales, levels in zip(tensor.detach(), *self._fields(packed), strict=True):
@@ -75,9 +99,84 @@ class _Int8(Wire):
 
     def _fields(self, packed: Tensor) -> tuple[Tensor, Tensor]:
         studies = len(packed) // self.study_bytes
-        scales, levels = packed.tensor_split([4 * self._rows * studies])
+        scales, levels = packed.tensor_split([self.scale_bytes * studies])
         rows = (studies, self._rows, -1)
         return scales.view(torch.float32).view(rows), levels.view(rows)
 
 
-WIRES: dict[CutFormat, type[Wire]] = {"float32": Wire, "bfloat16": _Bfloat16, "int8": _Int8}
+class _Sparse(Wire):
+    """Study after study: its bitmap, any scales, and the values that the bitmap marks.
+
+    A gradient has no bitmaps, since the hospital knows them. Lists of places are several times
+    quicker than indexing with a mask, and are made a study at a time to keep them small.
+    """
+
+    def __init__(self, whole: Wire) -> None:
+        self._whole, self._values = whole, whole._values
+        self._kind = np.dtype(f"u{whole.value_bytes}")
+        self._bitmap_bytes = Cut(0, 0, self._values).bitmap_bytes
+        self.study_bytes = self._bitmap_bytes + whole.study_bytes
+        self.copied_bytes = whole.copied_bytes + self.study_bytes
+        self.cut = Cut(self.study_bytes, 0, self._values, whole.value_bytes)
+
+    def pack(self, tensor: Tensor, with_zeros: bool = False) -> memoryview:
+        # By their bits, so that -0.0 is sent. And before rounding, as a value that is rounded to
+        # zero still needs its gradient.
+        laid_out = to_wire(tensor)
+        bitmaps = np.zeros((len(tensor), self._bitmap_bytes), np.uint8)
+        studies = np.frombuffer(laid_out, np.uint32).reshape(len(tensor), -1)
+        for bitmap, study in zip(bitmaps, studies, strict=True):
+            marks = np.ones(self._values, bool) if with_zeros else study != 0
+            bitmap[: math.ceil(self._values / 8)] = np.packbits(marks, bitorder="little")
+        return self._thinned(from_wire(laid_out, self._whole._shape), [*bitmaps], is_sent=True)
+
+    def unpack(self, buffer: Buffer) -> Tensor:
+        return self._filled(buffer, self.bitmaps_in(buffer), self._bitmap_bytes)
+
+    def bitmaps_in(self, activations: Buffer) -> Bitmaps:
+        """They are copies, so that the activations can be freed or written over."""
+        if not (studies := self.cut.split(activations)):
+            raise ValueError("the bitmaps do not account for the activations")
+        return [np.array(study[: self._bitmap_bytes]) for study in studies]
+
+    def pack_gradient(self, tensor: Tensor, bitmaps: Bitmaps) -> memoryview:
+        return self._thinned(tensor, bitmaps, is_sent=False)
+
+    def unpack_gradient(self, buffer: Buffer, bitmaps: Bitmaps) -> Tensor:
+        return self._filled(buffer, bitmaps, bitmap_bytes=0)
+
+    def _thinned(self, tensor: Tensor, bitmaps: Bitmaps, is_sent: bool) -> memoryview:
+        """`is_sent` says whether the bitmaps are."""
+        packed, end = np.empty(len(bitmaps) * self.study_bytes, np.uint8), 0
+        fields = self._fields(np.frombuffer(self._whole.pack(tensor), np.uint8))
+        for bitmap, scales, values in zip(bitmaps, *fields, strict=True):
+            kept = values.take(self._places(bitmap)).view(np.uint8)
+            for piece in (bitmap, scales, kept) if is_sent else (scales, kept):
+                packed[end : (end := end + len(piece))] = piece
+        return packed[:end].data
+
+    def _filled(self, buffer: Buffer, bitmaps: Bitmaps, bitmap_bytes: int) -> Tensor:
+        """`bitmap_bytes` is what to skip before each study."""
+        whole = torch.empty(len(bitmaps) * self._whole.study_bytes, dtype=torch.uint8).numpy()
+        rest = np.frombuffer(buffer, np.uint8)
+        for bitmap, scales, values in zip(bitmaps, *self._fields(whole), strict=True):
+            places, start = self._places(bitmap), bitmap_bytes + len(scales)
+            end = start + len(places) * self._kind.itemsize
+            scales[:], values[:] = rest[bitmap_bytes:start], 0
+            values[places] = rest[start:end].view(self._kind)
+            rest = rest[end:]
+        return self._whole.unpack(whole.data)
+
+    def _places(self, bitmap: NDArray[np.uint8]) -> NDArray[np.intp]:
+        return np.flatnonzero(np.unpackbits(bitmap, bitorder="little").view(bool))
+
+    def _fields(self, whole: NDArray[np.uint8]) -> tuple[NDArray[np.uint8], NDArray[Any]]:
+        """The scales and the values of a payload in the other format, a row for each study."""
+        studies, scale_bytes = len(whole) // self._whole.study_bytes, self._whole.scale_bytes
+        scales, values = np.split(whole, [studies * scale_bytes])
+        return scales.reshape(studies, scale_bytes), values.view(self._kind).reshape(studies, -1)
+
+
+def wire_of(cut: CutFormat, study_shape: tuple[int, ...]) -> Wire:
+    rounding = {"bfloat16": _Bfloat16, "int8": _Int8}.get(cut.removeprefix("sparse-"), Wire)
+    return _Sparse(rounding(study_shape)) if cut.startswith("sparse") else rounding(study_shape)

@@ -207,12 +207,14 @@ class _Machine:
 
     def _network(self) -> str:
         from splitledger.crashes import check_in_child
+        from splitledger.learning.network.building import network_of
         from splitledger.trunk.process import check_budget
 
         check_in_child(self._job, self._findings, self._config.name)
         if role_of(self._config.name) == "trunk":
             check_budget(self._job, Path(self._config.job))
-        return self._job.network.build
+        cut_format = network_of(self._job, self._findings).cut_format
+        return f"{self._job.network.build}, whose activations travel as {cut_format}"
 
     def _export(self) -> str:
         from splitledger.results.export import export_warning

@@ -94,7 +94,7 @@ class Redirect(Tagged, frozen=True):
 
 
 class Activations(Tagged, frozen=True):
-    pass
+    spared_bytes: Number = 0  # how much less than the most a sparse cut's payload weighs
 
 
 class Features(Tagged, frozen=True):

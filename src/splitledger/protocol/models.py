@@ -25,10 +25,41 @@ class ModelError(Exception):
 
 
 class Cut(msgspec.Struct, frozen=True):
-    """What one study weighs at the two cuts. Each gradient weighs the same on the way back."""
+    """What one study weighs at the two cuts.
 
-    activation_bytes: int
+    In a sparse cut each study's activations begin with a bitmap, which has a bit for each value,
+    lowest bit first. A value whose bit is 0 is left out. A gradient weighs the same on the way back
+    as what it answers, less the bitmaps.
+    """
+
+    activation_bytes: int  # at most, which is with no value left out
     feature_bytes: int
+    bitmap_bits: int = 0
+    value_bytes: int = 4
+
+    @property
+    def bitmap_bytes(self) -> int:
+        return 4 * math.ceil(self.bitmap_bits / 32)  # so that the values after it stay aligned
+
+    def gradient_bytes(self, studies: int, sent_bytes: int) -> int:
+        return sent_bytes - studies * self.bitmap_bytes
+
+    def may_weigh(self, studies: int, sent_bytes: int) -> bool:
+        spared_bytes = studies * self.activation_bytes - sent_bytes
+        return 0 <= spared_bytes <= studies * self.bitmap_bits * self.value_bytes
+
+    def split(self, activations: Buffer) -> list[memoryview]:
+        """Each study's part. There are none if the bitmaps do not account for every byte."""
+        rest, studies = memoryview(activations).cast("B"), []
+        while rest:
+            bitmap = int.from_bytes(rest[: self.bitmap_bytes], "little")
+            left_out = self.bitmap_bits - bitmap.bit_count()
+            size_bytes = self.activation_bytes - left_out * self.value_bytes
+            if bitmap >> self.bitmap_bits or size_bytes > len(rest):
+                return []
+            studies.append(rest[:size_bytes])
+            rest = rest[size_bytes:]
+        return studies
 
 
 class RoundFacts(msgspec.Struct, frozen=True):

@@ -53,6 +53,7 @@ class _Order(msgspec.Struct, array_like=True):
 class _Answer(msgspec.Struct, array_like=True):
     data: bytes  # the features, the trunk's gradient, or what went wrong
     gradient_norm: float = 0.0
+    size_bytes: int = 0  # of the activations' gradient, which a sparse cut makes shorter
     error: str = ""
     is_spoilt: bool = False  # the fork can compute no more
 
@@ -181,7 +182,7 @@ class _ForkedPass:
     def backward(self, feature_gradient: Buffer) -> tuple[memoryview, bytes]:
         answer = self._fork.ask(self._start, len(self._slot), False, bytes(feature_gradient))
         self.gradient_norm = answer.gradient_norm
-        return self._slot, answer.data
+        return self._slot[: answer.size_bytes], answer.data
 
 
 def _run_in_child(name: str, parents_own: socket.socket, work: Callable[[], object]) -> None:
@@ -198,8 +199,9 @@ def _run_in_child(name: str, parents_own: socket.socket, work: Callable[[], obje
 
 
 def _go_backward(trunk_pass: TrunkPass, feature_gradient: bytes, slot: memoryview) -> _Answer:
-    slot[:], gradient = trunk_pass.backward(np.frombuffer(feature_gradient, np.uint8).copy().data)
-    return _Answer(gradient, trunk_pass.gradient_norm)
+    packed, gradient = trunk_pass.backward(np.frombuffer(feature_gradient, np.uint8).copy().data)
+    slot[: len(packed)] = packed
+    return _Answer(gradient, trunk_pass.gradient_norm, len(packed))
 
 
 def _send(line: socket.socket, message: _Order | _Answer) -> None:

@@ -156,11 +156,13 @@ def _pauses_are_heeded(log: Log) -> Iterator[str]:
 def _sent_whole(log: Log, cut: Cut) -> Iterator[str]:
     for saved in log.facts(Saved):
         save, step = saved.save, saved.save.step
-        real_bytes = log.job.batch_studies(step.id.hospital, step.batch) * cut.activation_bytes
-        if not save.activation_bytes == save.gradient_bytes == real_bytes:
+        studies = log.job.batch_studies(step.id.hospital, step.batch)
+        is_answered = save.gradient_bytes == cut.gradient_bytes(studies, save.activation_bytes)
+        if not (is_answered and cut.may_weigh(studies, save.activation_bytes)):
             yield (
                 f"step {step.id.text(log.run)} sent {save.activation_bytes} bytes and got "
-                f"{save.gradient_bytes} back, but its activations weigh {real_bytes}"
+                f"{save.gradient_bytes} back, but its activations weigh "
+                f"{studies * cut.activation_bytes}{' at most' if cut.bitmap_bits else ''}"
             )
 
 

@@ -16,10 +16,11 @@ from collections.abc import Iterator
 import msgspec
 import numpy as np
 import torch
+from msgspec.structs import replace
 from torch import Tensor, nn
 
 from splitledger.config.job import Job
-from splitledger.config.network import NetworkChoice
+from splitledger.config.network import STAND_IN, CutFormat, NetworkChoice
 from splitledger.errors import BadInputError, is_passing
 from splitledger.learning import draws
 from splitledger.learning.network.cutting import CutError, cut
@@ -29,14 +30,14 @@ from splitledger.learning.network.parts import Part, Skips
 from splitledger.learning.network.pretrained import load_weights
 from splitledger.learning.network.torch_draws import KeyedDraws
 from splitledger.learning.network.user_code import file_digest, folder_of, load_function
+from splitledger.learning.network.zeros import why_zeros_matter
 from splitledger.learning.products import reroute_products
 from splitledger.learning.shortcuts import guard_shortcuts
 from splitledger.learning.studies import Floats
 from splitledger.learning.tasks.findings import Findings
 from splitledger.learning.tasks.task import Task
 from splitledger.learning.tensors import from_wire, to_wire
-from splitledger.learning.wire import WIRES
-from splitledger.protocol.models import Cut
+from splitledger.learning.wire import wire_of
 
 _MADE_UP_FINDINGS = 2
 _TRIAL_STUDIES = 2  # BatchNorm may need more than one
@@ -130,8 +131,9 @@ class BuiltNetwork:
         self.label_shape = self.task.label_shape(self.findings, self.input_shape)
         self.activation_shape = tuple(activations.shape[1:])
         self.feature_shape = tuple(features.shape[1:])
-        self.wire = WIRES[choice.cut](self.activation_shape)
-        self.cut = Cut(self.wire.study_bytes, 4 * math.prod(self.feature_shape))
+        self.cut_format = self._choose_format()
+        self.wire = wire_of(self.cut_format, self.activation_shape)
+        self.cut = replace(self.wire.cut, feature_bytes=4 * math.prod(self.feature_shape))
         # Beside what autograd keeps, a layer's backward pass holds a gradient in and one out.
         self._inner_bytes = math.ceil((sum(kept) + 2 * max(kept, default=0)) / _TRIAL_STUDIES)
         self._weight_bytes = sum(weight.nbytes for weight in self.trunk.initial.values())
@@ -142,8 +144,7 @@ class BuiltNetwork:
     def held_bytes(self, studies: int) -> int:
         # The activations and their gradient are both alive in the last layer's backward pass.
         study_bytes = 2 * 4 * math.prod(self.activation_shape) + self._inner_bytes
-        if self.choice.cut != "float32":
-            study_bytes += self.cut.activation_bytes  # one of them packed, beside its tensor
+        study_bytes += self.wire.copied_bytes
         return studies * study_bytes + _WEIGHT_COPIES * self._weight_bytes
 
     def bottom_of(self, job: Job, secret: bytes) -> Part:
@@ -178,6 +179,21 @@ class BuiltNetwork:
         if part is not self.head or not self.bottom.has_skips:
             return ()
         return self.bottom.skips(self.bottom.initial, self.made_up_scans(studies))
+
+    def _choose_format(self) -> CutFormat:
+        """It follows from the code, so all parties choose alike. The fingerprint shows if not."""
+        asked = self.choice.cut or ("float32" if self.choice.build == STAND_IN else "sparse")
+        if not asked.startswith("sparse"):
+            return asked
+        with blamed(self.choice, "the bottom fails in a step", "Fix its `forward`."):
+            reason = why_zeros_matter(self.bottom, self.made_up_scans(_TRIAL_STUDIES))
+        if reason and self.choice.cut:
+            raise BadInputError(
+                f'`network.cut` cannot be "{asked}": the bottom may need the gradient of '
+                f"activations that are zero, because {reason}. End the bottom with a ReLU, or with "
+                "a ReLU and pooling by the maximum, or remove the key."
+            )
+        return "float32" if reason else asked
 
     def _try(self, part: Part, inputs: Tensor, source: str) -> tuple[Tensor, list[int]]:
         """Returns the output, and the size of each block of memory that autograd kept for it."""
@@ -246,7 +262,7 @@ def network_of(job: Job, findings: int | None = None) -> BuiltNetwork:
 def listing_files(job: Job) -> Job:
     """With all that a build of its network reads in `network.files`."""
     network_of(job)
-    return msgspec.structs.replace(job, network=with_files(job.network))
+    return replace(job, network=with_files(job.network))
 
 
 @functools.lru_cache(maxsize=4)

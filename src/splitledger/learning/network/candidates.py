@@ -17,7 +17,7 @@ from torch.utils.flop_counter import FlopCounterMode
 from splitledger.config.job import Job
 from splitledger.learning.network.cutting import CutError, enclosing, plan, untraceable
 from splitledger.learning.network.recording import Recording, UntraceableError, record
-from splitledger.learning.wire import WIRES
+from splitledger.learning.wire import wire_of
 
 _ENOUGH_LAYERS = 12  # unless a depth is given, the list goes deeper until it has so many
 
@@ -58,7 +58,7 @@ def candidates(
         except CutError as error:
             return Candidate((first, second), error.problem)
         assert bottom and trunk
-        wire = WIRES[job.network.cut](bottom.study_shape)
+        wire = wire_of(job.network.cut or "float32", bottom.study_shape)
         step_bytes = job.batch_size * (wire.study_bytes + 4 * math.prod(trunk.study_shape))
         share = 1 - (work[second] - work[first]) / max(1, work[""])
         return Candidate((first, second), "", (bottom.shapes, trunk.shapes), step_bytes, share)

@@ -34,12 +34,12 @@ class Granted:
         await self.channel.send(Grant())
         reach("trunk.granted")
 
-    async def receive(self, expected: type[M], size_bytes: int) -> memoryview:
-        """The hospital's next payload. If it is long in beginning, the memory may be reclaimed."""
+    async def receive(self, expected: type[M]) -> M:
+        """The hospital's next message. If it is long in coming, the memory may be reclaimed."""
         self._claim.awaited_since_s = now_s()
-        await self.channel.receive(expected)
+        message = await self.channel.receive(expected)
         self._claim.awaited_since_s = None
-        return await self.channel.receive_payload(size_bytes)
+        return message
 
 
 @dataclass

@@ -209,8 +209,13 @@ class Passes:
 
     async def _receive_activations(self, granted: Granted, studies: int) -> Buffer:
         await granted.send_grant()
-        size_bytes = studies * self._model.cut.activation_bytes
-        activations = await granted.receive(Activations, size_bytes)
+        cut, announced = self._model.cut, await granted.receive(Activations)
+        size_bytes = studies * cut.activation_bytes - announced.spared_bytes
+        if not cut.may_weigh(studies, size_bytes):
+            raise DeclinedError("forbidden")
+        activations = await granted.channel.receive_payload(size_bytes)
+        if len(cut.split(activations)) != studies:
+            raise DeclinedError("forbidden")
         reach("trunk.received")
         return activations
 
@@ -224,7 +229,8 @@ class Passes:
         self, granted: Granted, studies: int, trunk_pass: TrunkPass
     ) -> tuple[memoryview, bytes]:
         size_bytes = studies * self._model.cut.feature_bytes
-        feature_gradient = await granted.receive(FeatureGradient, size_bytes)
+        await granted.receive(FeatureGradient)
+        feature_gradient = await granted.channel.receive_payload(size_bytes)
         gradients = await self._compute(trunk_pass.backward, feature_gradient)
         reach("trunk.backwarded")
         return gradients
