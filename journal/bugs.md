@@ -747,3 +747,9 @@ before it had noted that marker as durable. It then waited for that for good. It
 - **Symptom.** Seed 31181, before the change was released. Outages of the ledger made a hospital's first steps overrun, and
   it stopped for good, although its trial passes took 0.4 s of a lease of 0.7 s and other hospitals were saving steps.
 - **Fix.** It stops early only if its passes take longer than the whole lease, and after 45 s instead of 20 s.
+
+## A hospital dialled silent servers one by one
+
+- **Symptom.** Seed 34506, during the same work. Five of six servers were on a host that was gone. The sixth was not yet ready
+  at its turn, and its next turn came 10 s later.
+- **Fix.** A hospital that has had no news for 3 s asks every server at once, and makes the first that answers its home.

@@ -103,3 +103,18 @@ def test_three_members_go_on_beside_one_whose_etcd_never_starts(
             member.go_down(power=False)
             alliance.world.after(2 if member is members[broken - 1] else 0, member.come_up)
         assert saves_within(alliance, RESUME_S)
+
+
+def test_a_hospital_finds_two_servers_among_many_silent_ones() -> None:
+    """It once dialled them one by one, for 2 s each, and the two were not ready at their turn."""
+    with training_at_length(servers=16) as alliance:
+        [hospital] = alliance.hospitals[1:]
+        run_for(alliance, 1)
+        hospital.go_down(power=False)
+        alliance.log.outages += 1
+        alliance.wires.cuts.update((each.host, hospital.host) for each in alliance.servers[2:])
+        hospital.come_up()
+        run_for(alliance, 5)
+        alliance.log.outages -= 1
+        run_for(alliance, 4)
+        assert alliance.oracle.replay.sites[hospital.name].cursor[0] == 2

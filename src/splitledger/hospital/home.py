@@ -4,12 +4,13 @@ Each request is tried until it works. When the home fails, `servers.py` picks an
 """
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import TypeVar
 
-from splitledger.concurrency import Signal, Waits
-from splitledger.config.timing import ANSWER_S, RETRY_SOON_S
+from splitledger.concurrency import Signal, Waits, race
+from splitledger.config.timing import ANSWER_S, NO_NEWS_S, RETRY_SOON_S, timing
 from splitledger.errors import FatalError
 from splitledger.hospital.boundary import Boundary, Parcel
 from splitledger.hospital.servers import Servers
@@ -38,7 +39,21 @@ class HomeServer:
 
     async def news(self, follow: Follow) -> News:
         what = "a trunk server that is in touch with the ledger"
-        return await self.insist(what, lambda server: self._boundary.follow(server, follow))
+        at_home = self.insist(what, lambda server: self._boundary.follow(server, follow))
+        return await race(at_home, self._news_from_anywhere(follow))
+
+    async def _news_from_anywhere(self, follow: Follow) -> News:
+        """Each silent server costs seconds, so once news is late it asks them all at once."""
+
+        async def ask(server: str) -> tuple[str, News]:
+            while True:
+                with contextlib.suppress(LinkError):
+                    return server, await self._boundary.follow(server, follow)
+                await asyncio.sleep(ANSWER_S)
+
+        await asyncio.sleep(NO_NEWS_S + timing().silence_s)
+        self._servers.home, news = await race(*map(ask, self._servers.known))
+        return news
 
     async def propose(self, entry: Join | Refuse | Part, is_settled: Callable[[], bool]) -> None:
         """A timeout means unknown, so this asks again until the feed shows how it ended."""

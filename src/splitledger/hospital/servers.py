@@ -29,6 +29,10 @@ class Servers:
         self._vacated: list[str] = []  # one for each step that has ended and has no successor yet
         self.home = chance.choice(network.servers)
 
+    @property
+    def known(self) -> list[str]:
+        return list(self._network.servers)
+
     def heard(self, ready: list[str], together: list[list[str]]) -> None:
         if not self._ready:
             self._failed_s.clear()  # no server is to blame for not being up before the first news
