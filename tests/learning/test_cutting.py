@@ -1,5 +1,6 @@
 """A whole model that is cut by the names of two layers trains as it would uncut, or is refused."""
 
+import json
 import re
 import shutil
 from concurrent.futures import ThreadPoolExecutor
@@ -143,6 +144,7 @@ def test_only_what_the_trunk_needs_is_sent(kind, values) -> None:
         ("skip from the scans", PLAIN, "would send the scans themselves .* first cut later"),
         ("hidden scans", PLAIN, "would send the scans themselves"),
         ("written scans", PLAIN, "would send the scans themselves"),
+        ("scans through NumPy", PLAIN, "would send the scans themselves"),
         ("shared", PLAIN, "the bottom and the trunk would share `middle.weight`. Move a cut"),
         ("branch", PLAIN, "`Plain.forward` cannot be traced, as it reads .* a layer of its own"),
         ("loop", PLAIN, "`Plain.forward` cannot be traced, as it does something else"),
@@ -213,6 +215,30 @@ def test_run_refuses_a_cut_that_does_not_exist_before_it_writes_anything(tmp_pat
     said = splitledger("run", job, "--dir", tmp_path / "run", status=2).stderr
     assert "job.toml: `network.cut_after`" in said and "Did you mean `layer1`?" in said
     assert not (tmp_path / "run").exists()
+
+
+def listed(home, kind, cut_after, *arguments):
+    job = write_job(home, "studies = [64]", table_for(kind, cut_after), "[data]\nheld_out = 32")
+    found = json.loads(splitledger("cuts", job, "--json", *arguments).stdout)
+    return found["cut_after"], *({r["layer"]: r for r in found[cut]} for cut in ("first", "second"))
+
+
+def test_cuts_lists_the_bytes_that_a_step_really_sends_and_the_work(tmp_path) -> None:
+    chosen, first, second = listed(tmp_path, "resnet", CUTS["resnet"], "--depth", 3)
+    assert chosen == [*CUTS["resnet"]] and first[chosen[0]]["tensors"] == [[8, 16, 16]] * 2
+    for layer in ("conv1", "layer2.0.bn1"):
+        cut = network_of(job_of("resnet", (layer, "avgpool"))).cut
+        assert first[layer]["step_bytes"] == 32 * (cut.activation_bytes + cut.feature_bytes)
+    shares = [row["hospital_share"] for row in first.values() if "refused" not in row]
+    assert shares == sorted(shares) and 0 < shares[0] < shares[-1] <= 1
+    assert "the head would have nothing" in second["fc"]["refused"]
+
+
+def test_cuts_offers_a_cut_when_the_jobs_does_not_exist_and_attacks_on_request(tmp_path) -> None:
+    chosen, first, _ = listed(tmp_path, "none", ("no", "such"), "--attack", "stem", "--steps", 2)
+    assert chosen == ["stem", "wide"] and "the scans themselves" in first["scaling"]["refused"]
+    assert first["stem"]["scan_likeness"]["known_bottom"] > 0.8
+    assert not first["clipped"]["scan_likeness"]
 
 
 def test_a_cluster_replays_skips_and_several_tensors_through_lost_disks(tmp_path) -> None:

@@ -33,6 +33,7 @@ from splitledger.learning.trunk import Trunk
 from splitledger.learning.wire import wire_of
 from splitledger.protocol.models import RoundFacts
 from tests.clusters import event, splitledger, train, write_job
+from tests.learning import test_cutting
 from tests.learning.plain import weights_in
 from tests.repository import EXAMPLES, ROOT
 
@@ -271,8 +272,10 @@ def test_a_packed_cut_has_its_declared_size_and_small_errors(cut, error, shape) 
         assert not wire.unpack(wire.pack(sent)).isfinite().all()
 
 
-def test_held_bytes_bound_what_a_pass_really_takes() -> None:
-    job = Job(studies=(32,), network=NetworkChoice(build="small:build", path=str(NETWORKS)))
+@pytest.mark.parametrize("kind", ["small", "resnet", "vit"])  # the last two send several tensors
+def test_held_bytes_bound_what_a_pass_really_takes(kind) -> None:
+    small = Job(studies=(32,), network=NetworkChoice(build="small:build", path=str(NETWORKS)))
+    job = small if kind == "small" else test_cutting.job_of(kind)
     hospital, trunk = open_hospital(job, "hospital-0", b"secret"), Trunk(job)
     activations = bytes(hospital.begin(hospital.initial_state(), 0).activations)
     served = trunk.served(trunk.initial_state())

@@ -33,6 +33,11 @@ class Clipped(nn.Module):
         return maps if maps.abs().max() < 100 else maps / 2
 
 
+class ThroughNumpy(nn.Module):
+    def forward(self, maps, scans):
+        return maps + torch.tensor(scans.numpy()[..., ::2, ::2])
+
+
 class Plain(nn.Module):
     """As a researcher might write it, with one `habit` more."""
 
@@ -46,6 +51,7 @@ class Plain(nn.Module):
         self.relu = nn.ReLU(inplace=True)
         self.drop = nn.Dropout(0.0)
         self.clipped = Clipped()
+        self.through_numpy = ThroughNumpy()
         self.offset = nn.Parameter(torch.randn(4, 1, 1))
         self.wide = nn.Linear(4 * 16 * 16, 8)
         self.last = nn.Linear(8, findings)
@@ -66,6 +72,8 @@ class Plain(nn.Module):
         if habit == "written scans":
             first = first.clone()
             first[:, 0].add_(scans[:, 0, ::2, ::2])
+        if habit == "scans through NumPy":
+            first = self.through_numpy(first, scans)
         if habit == "shared":
             first = self.middle(first)
         maps = self.clipped(first)

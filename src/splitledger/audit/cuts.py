@@ -7,7 +7,7 @@ from splitledger.audit.leakage.wiretap import rehearse
 from splitledger.config.job import Job
 from splitledger.data.opening import findings_of
 from splitledger.errors import BadInputError
-from splitledger.learning.network.building import as_defined, blamed, fault
+from splitledger.learning.network.building import as_defined, blamed, fault, network_of
 from splitledger.learning.network.candidates import Candidates, candidates
 from splitledger.learning.network.definition import Setting
 
@@ -36,4 +36,9 @@ def to_attack(found: Candidates, asked: list[str]) -> list[tuple[str, str]]:
 def attack(job: Job, cut_after: tuple[str, str], steps: int) -> dict[str, Recovery]:
     """Trains on the smallest site's studies with these cuts, and attacks what would be sent."""
     cut = replace(job, network=replace(job.network, cut_after=cut_after))
+    if len(network_of(cut).input_shape) != 3:
+        raise BadInputError(
+            "There are attacks only on flat pictures. Leave `--attack` out, and assume that a "
+            "trunk server can work out volumes and clips: see docs/tasks.md."
+        )
     return attack_scans(rehearse(cut, None, steps)).recoveries

@@ -1,5 +1,6 @@
 """Shows where a whole model could be cut."""
 
+import collections
 import json
 from typing import Any
 
@@ -10,6 +11,8 @@ from splitledger.audit.leakage.scans import Recovery
 from splitledger.learning.network.candidates import Candidate, Candidates
 
 Attacks = dict[str, dict[str, Recovery]]  # by the layer of the first cut
+
+_WIDEST_COLUMNS = 1000
 
 
 def describe(found: Candidates, attacks: Attacks) -> dict[str, Any]:
@@ -34,7 +37,9 @@ def describe(found: Candidates, attacks: Attacks) -> dict[str, Any]:
 
 
 def show(described: dict[str, Any]) -> None:
-    console, (first, second) = Console(markup=False, highlight=False), described["cut_after"]
+    # A name that was folded to fit the screen could not be copied into the job.
+    console = Console(markup=False, highlight=False, width=_WIDEST_COLUMNS)
+    first, second = described["cut_after"]
     titles = {
         "first": f"The first cut, with the second after {second}",
         "second": f"The second cut, with the first after {first}",
@@ -59,7 +64,7 @@ def show(described: dict[str, Any]) -> None:
 def _table(rows: list[dict[str, Any]]) -> Table:
     table = Table(box=None)
     for heading in ("after", "tensors a study"):
-        table.add_column(heading, overflow="fold")
+        table.add_column(heading)
     is_attacked = any(row["scan_likeness"] for row in rows)
     likeness = ["likeness, known", "likeness, secret"] if is_attacked else []
     for heading in ("MiB a step", "hospital's work", *likeness):
@@ -67,9 +72,14 @@ def _table(rows: list[dict[str, Any]]) -> Table:
     for row in rows:
         table.add_row(
             row["layer"],
-            " + ".join("×".join(map(str, shape)) or "1" for shape in row["tensors"]),
+            _spelt(row["tensors"]),
             f"{row['step_bytes'] / 2**20:,.2f}",
             f"{row['hospital_share']:.1%}",
             *(f"{each:.2f}" for each in row["scan_likeness"].values()),
         )
     return table
+
+
+def _spelt(shapes: list[tuple[int, ...]]) -> str:
+    counted = collections.Counter("×".join(map(str, shape)) or "1" for shape in shapes)
+    return " + ".join(each if n == 1 else f"{n} of {each}" for each, n in counted.items())

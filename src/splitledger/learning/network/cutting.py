@@ -226,7 +226,7 @@ def _programs(recording: Recording, first: str, second: str) -> list[Program]:
             f"the {'head' if trunk else 'trunk'} would have nothing to compute",
             "Leave layers between the two cuts, and after the second.",
         )
-    if raw := [node for node in up if node.meta["source"] == Source.SCANS]:
+    if raw := [node for node in up if node.meta["source"] != Source.ACTIVATIONS]:
         reader = next(node for node in trunk if raw[0] in node.all_input_nodes)
         layer = reader.target if reader.op == "call_module" else reader.meta["caller"]
         raise CutError(

@@ -120,7 +120,9 @@ class _Recorder(TorchFunctionMode):
         self._closed_depth = 0
         self._names = {id(each): name for name, each in tensors_of(self.model).items()}
         self._nodes: dict[int, tuple[Tensor, fx.Node]] = {}  # held, so that no ID is used again
-        self._sources = {_memory(weight): Source.WEIGHTS for weight in model.parameters()}
+        self._sources = {_memory(t): Source.CONSTANTS for t in tensors_of(self.model).values()}
+        self._sources |= {_memory(weight): Source.WEIGHTS for weight in model.parameters()}
+        self._from_outside = Source.CONSTANTS  # until a layer hands the scans to NumPy or Python
         self._results: list[tuple[Tensor, fx.Node]] = []
         self.scans, self.studies = (self._add("placeholder", name) for name in ("scans", "studies"))
         for name, module in [*self.model.named_modules()][1:]:
@@ -151,16 +153,24 @@ class _Recorder(TorchFunctionMode):
         versions = {id(each): each._version for each in given}
         result = func(*args, **kwargs)
         written = [each for each in given if each._version != versions[id(each)]]
-        sources = set(map(self._source, given))
-        if Source.WEIGHTS in sources and _MIXES.search(name):
-            sources = {min(source, Source.ACTIVATIONS) for source in sources}
-        for tensor in (*tensors_in(result), *written):
-            self._sources[_memory(tensor)] = max([self._source(tensor), *sources])
+        self._mark(name, given, tensors_in(result), written)
         if self._closed_call:
             return result
         if _READS_VALUES.fullmatch(name):
             raise UntraceableError(self._running[-1], f"reads a tensor's values, with `{name}`")
         return self._note("call_function", func, (args, kwargs), versions, result)
+
+    def _mark(
+        self, name: str, given: list[Tensor], made: list[Tensor], written: list[Tensor]
+    ) -> None:
+        sources = set(map(self._source, given)) or {self._from_outside}
+        if Source.SCANS in sources and name in ("numpy", "__array__", "tolist"):
+            self._from_outside = Source.SCANS
+        if Source.WEIGHTS in sources and _MIXES.search(name):
+            sources = {min(source, Source.ACTIVATIONS) for source in sources}
+        # A view, such as `weight.type_as(scans)` gives, holds nothing new.
+        for memory in {*map(_memory, made)} - {*map(_memory, given)} | {*map(_memory, written)}:
+            self._sources[memory] = max(self._sources.get(memory, Source.CONSTANTS), *sources)
 
     def _enter(self, name: str, _: nn.Module, args: Any, kwargs: Any) -> None:
         self._running.append(name)
@@ -219,7 +229,7 @@ class _Recorder(TorchFunctionMode):
         self._results.append((tensor, node))
 
     def _source(self, tensor: Tensor) -> Source:
-        return self._sources.get(_memory(tensor), Source.CONSTANTS)
+        return self._sources.get(_memory(tensor), self._from_outside)
 
 
 def _merge(node: fx.Node, other: fx.Node, studies: fx.Node) -> None:
