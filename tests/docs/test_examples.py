@@ -2,7 +2,7 @@
 
 A job passes all the checks that `run` makes before it starts, at its full size, and then trains a
 few studies in one process. `make drills` runs the drills whole, and the tutorial `make_scans.py`.
-`tests/tasks/` runs those in `examples/tasks/` whole.
+`tests/tasks/` runs those in `examples/tasks/` whole, and `tests/learning/` runs `densenet.toml`.
 """
 
 import runpy
@@ -23,7 +23,8 @@ from tests.repository import EXAMPLES
 from tests.tasks.test_task_examples import GOALS as TASK_EXAMPLES
 
 TASKS = {f"tasks/{name}.{kind}" for name in TASK_EXAMPLES for kind in ("py", "toml")}
-JOBS = sorted({str(path.relative_to(EXAMPLES)) for path in EXAMPLES.rglob("*.toml")} - TASKS)
+WHOLE = {*TASKS, "densenet.toml", "networks/opacities.py"}
+JOBS = sorted({str(path.relative_to(EXAMPLES)) for path in EXAMPLES.rglob("*.toml")} - WHOLE)
 
 
 @pytest.fixture(autouse=True)
@@ -56,6 +57,6 @@ def test_the_demos_job(tmp_path: Path, cores: int) -> None:
 def test_no_other_file_is_left_out() -> None:
     modules = {load_job(EXAMPLES / name).network.build.partition(":")[0] for name in JOBS}
     known = {*JOBS, *(f"networks/{each}.py" for each in modules), "demo.py", "make_scans.py"}
-    known |= {*TASKS, "tasks/make_studies.py"}
+    known |= {*WHOLE, "tasks/make_studies.py"}
     files = (path for path in EXAMPLES.rglob("*.*") if path.suffix not in (".pyc", ".npz"))
     assert {str(path.relative_to(EXAMPLES)) for path in files} <= known
