@@ -83,6 +83,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Kits](kits.md) | a folder for each node, and keys made on site | a script that made every key |
 | [Scans](scans.md) | decode first, in processes, and fingerprint the result | threads; a digest of each file |
 | [Tasks](tasks.md) | one object, given with the network's code | a table in the job |
+| [Cutting a whole model](cutting.md) | record a real run into a `torch.fx` graph | symbolic tracing; `torch.export` |
 | [Using the result](using-the-result.md) | a `torch.export` program | a state dict; TorchScript |
 | [Wrong answers and lost runs](wrong-answers.md) | whole patients; flagged scores; corrections once joined; watched builds | leaving findings out; a mark on disk; copying the folder |
 | [The console](console.md) | read the log; healthy means saving steps | polling the servers |

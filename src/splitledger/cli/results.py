@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import csv
+import json
 import os
 import re
 import sys
@@ -12,13 +13,15 @@ from typing import IO, TYPE_CHECKING, Annotated, Any
 
 import typer
 
+from splitledger.cli.arguments import AsJson
 from splitledger.config.folder import RunFolder
+from splitledger.config.job import load_job
 from splitledger.config.node import NodeConfig, role_of
 from splitledger.errors import BadInputError
 from splitledger.learning import numerics
 
 if TYPE_CHECKING:
-    from splitledger.results.model import TrainedModel
+    from splitledger.results.model import OwnModel, TrainedModel
 
 app = typer.Typer()
 Place = Annotated[
@@ -118,16 +121,13 @@ def export(
     if (own := folder.lone_node()) and role_of(own.name) == "operator" and not hospital:
         _hand_out_trunk(own, snapshot, out)
         return
-    if out and out.suffix not in (_PROGRAM, _WEIGHTS):
-        raise BadInputError(
-            f"A model's name must end in {_PROGRAM}, or in {_WEIGHTS} for its weights alone. "
-            f"Change `--out {out}`."
-        )
+    _check_suffix(out)
     config, from_disks = places.hospital_in(place, hospital), places.has_several_nodes(folder)
 
     async def write() -> None:
         async with open_model(folder, config, snapshot, from_disks) as model:
-            path, content = _exported(model, model.trunk_part(trunk), out)
+            stem = f"{model.config.name}-snapshot-{model.chosen.number}"
+            path, content = _exported(model, model.trunk_part(trunk), out, stem)
             with _writing(path, "wb") as file:
                 file.write(content)
             loading = f"torch.export.load({str(path)!r}).module()"
@@ -141,11 +141,60 @@ def export(
     asyncio.run(write())
 
 
-def _exported(model: "TrainedModel", trunk_part: bytes, out: Path | None) -> tuple[Path, bytes]:
+@app.command(rich_help_panel=_PANEL)
+def fit(
+    source: Annotated[
+        Path, typer.Argument(help="The run's job file, or its folder.", metavar="JOB.toml|DIR")
+    ],
+    scans: Annotated[
+        str, typer.Argument(help="Your folder, or a Dataset's module:function.", metavar="SCANS")
+    ],
+    trunk: Annotated[Path | None, typer.Option(help="The trunk's part, from an operator.")] = None,
+    labels: Annotated[Path | None, typer.Option(help="By default, labels.csv in SCANS.")] = None,
+    epochs: Annotated[int, typer.Option(min=1, help="Over your training studies.")] = 5,
+    out: Annotated[Path | None, typer.Option(help="By default, fitted.pt2.")] = None,
+    as_json: AsJson = False,
+) -> None:
+    """Fit a bottom and a head to a finished trunk, at a hospital that took no part."""
+    _check_suffix(out)
+    numerics.pin()
+    from rich.console import Console
+
+    from splitledger.learning.scores import describe, summarise
+    from splitledger.results import fit as fitting
+
+    job = RunFolder(source).job() if source.is_dir() else load_job(source)
+    part = fitting.trunk_in(trunk, job) if trunk else fitting.last_trunk(source)
+    with Console(stderr=True).status("reading the scans") as status:
+        own = fitting.scans_at(job, scans, labels)
+        model, scores = fitting.fit(job, own, part, epochs, status.update)
+    summary = summarise({"this hospital": scores})
+    if as_json:
+        print(json.dumps({scores.metric.lower(): summary}))
+    else:
+        print(*describe(scores.metric, summary), sep="\n")
+        for finding, value in summary["findings"].items():
+            print(f"  {finding}: {value:.3f}")
+    path, content = _exported(model, part, out, "fitted")
+    with _writing(path, "wb") as file:
+        file.write(content)
+    _say(f"Wrote the model to {path}. To load it, see docs/predicting.md.")
+
+
+def _check_suffix(out: Path | None) -> None:
+    if out and out.suffix not in (_PROGRAM, _WEIGHTS):
+        raise BadInputError(
+            f"A model's name must end in {_PROGRAM}, or in {_WEIGHTS} for its weights alone. "
+            f"Change `--out {out}`."
+        )
+
+
+def _exported(
+    model: "OwnModel", trunk_part: bytes, out: Path | None, stem: str
+) -> tuple[Path, bytes]:
     """In the form that `out` names, or else in the best that the network allows."""
     from splitledger.results.export import WAY_OUT, UnexportableError, as_program, as_weights
 
-    stem = f"{model.config.name}-snapshot-{model.chosen.number}"
     if not out or out.suffix == _PROGRAM:
         try:
             return out or Path(stem + _PROGRAM), as_program(model, trunk_part)

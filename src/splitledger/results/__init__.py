@@ -2,4 +2,5 @@
 
 Both start from a `TrainedModel` (`model.py`), which reaches the trunk in one of the two ways of
 `trunks.py`. `places.py` tells from the folder that a user names whose model it is, and which way.
+`fit.py` makes a bottom and a head for a hospital that has only the trunk.
 """

@@ -28,7 +28,7 @@ from splitledger.learning.network.joined import fill, joined, restored, tensors_
 from splitledger.learning.network.user_code import load_function
 from splitledger.learning.tensors import decode
 from splitledger.learning.trunk import Trunk
-from splitledger.results.model import TrainedModel
+from splitledger.results.model import OwnModel
 
 WAY_OUT = "`export --out NAME.safetensors` writes its weights instead: see docs/predicting.md."
 
@@ -49,11 +49,11 @@ def export_warning(job: Job) -> str | None:
     return None
 
 
-def as_program(model: TrainedModel, trunk_part: bytes) -> bytes:
+def as_program(model: OwnModel, trunk_part: bytes) -> bytes:
     return _program(joined(_trained(model, trunk_part)), model.network, _about(model))
 
 
-def as_weights(model: TrainedModel, trunk_part: bytes) -> bytes:
+def as_weights(model: OwnModel, trunk_part: bytes) -> bytes:
     """Of a model that was given whole, they are its `state_dict`."""
     choice, trained = model.job.network, _trained(model, trunk_part)
     whole = joined(trained)
@@ -69,8 +69,10 @@ def as_weights(model: TrainedModel, trunk_part: bytes) -> bytes:
     return safetensors.torch.save(tensors, {"about.json": about})
 
 
-def _untrained(network: BuiltNetwork, secret: bytes) -> SplitNetwork:
+def _untrained(network: BuiltNetwork, secret: bytes | None) -> SplitNetwork:
     common = build_network(network.choice, network.setting)
+    if secret is None:
+        return common
     own = build_network(network.choice, Setting(network.setting.findings, (network.seed, secret)))
     if common.model is None:
         return dataclasses.replace(common, bottom=own.bottom)
@@ -78,8 +80,8 @@ def _untrained(network: BuiltNetwork, secret: bytes) -> SplitNetwork:
     return common
 
 
-def _trained(model: TrainedModel, trunk_part: bytes) -> SplitNetwork:
-    network = _untrained(model.network, model.secret)
+def _trained(model: OwnModel, trunk_part: bytes) -> SplitNetwork:
+    network = _untrained(model.network, None if model.job.privacy.common_start else model.secret)
     # The trunk as it is served, with its lead: that is what the hospital was scored through.
     weights = decode(model.own_part) | decode(Trunk(model.job).served(trunk_part))
     names = (name for part in model.network.parts for name in part.initial)
@@ -133,11 +135,9 @@ def _quietly() -> Iterator[None]:
         logging.disable(before)
 
 
-def _about(model: TrainedModel) -> dict[str, object]:
+def _about(model: OwnModel) -> dict[str, object]:
     return {
-        "run": model.config.run,
-        "hospital": model.config.name,
-        "snapshot": model.chosen.number,
+        **model.origin,
         "findings": model.findings,
         "input_shape": model.network.input_shape,
         "input": "float32, scans × input_shape; black is -2 and white 2; resized bilinearly with "

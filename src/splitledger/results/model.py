@@ -4,7 +4,7 @@ Each part is used only if it has the digest that the log has for it.
 """
 
 import contextlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -27,15 +27,22 @@ from splitledger.storage.files import part_path
 
 
 @dataclass(frozen=True)
-class TrainedModel:
-    config: NodeConfig
+class OwnModel:
+    """What a hospital joins to a trunk."""
+
     job: Job
     secret: bytes
     findings: tuple[str, ...]
     network: BuiltNetwork
+    own_part: bytes
+    origin: Mapping[str, object]  # which an exported model says of itself
+
+
+@dataclass(frozen=True)
+class TrainedModel(OwnModel):
+    config: NodeConfig
     bottom: Part  # built from the secret, as its fixed buffers are the hospital's own too
     chosen: Chosen
-    own_part: bytes
     trunk: FromTheDisks | OverTheWire
 
     def trunk_part(self, path: Path | None) -> bytes:
@@ -77,7 +84,10 @@ async def open_model(
             terms.require(own_terms(job))
         chosen = choose(snapshots, number)
         part = _own_part(config, secret, chosen)
-        yield TrainedModel(config, job, secret, findings, network, bottom, chosen, part, trunk)
+        origin = {"run": config.run, "hospital": config.name, "snapshot": chosen.number}
+        yield TrainedModel(
+            job, secret, findings, network, part, origin, config, bottom, chosen, trunk
+        )
 
 
 def _own_part(config: NodeConfig, secret: bytes, chosen: Chosen) -> bytes:

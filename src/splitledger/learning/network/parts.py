@@ -70,7 +70,12 @@ class Part:
         return PartPass(outputs, trained, statistics, taken)
 
     def infer(self, weights: Tensors, inputs: Tensor, skips: Skips = ()) -> Tensor:
-        with torch.no_grad(), self._chance(()):
+        with torch.no_grad():
+            return self.frozen(weights, inputs, skips)
+
+    def frozen(self, weights: Tensors, inputs: Tensor, skips: Skips = ()) -> Tensor:
+        """As `infer`, but a gradient can flow back to the inputs."""
+        with self._chance(()):
             return self._call(weights, inputs, skips, training=False)[0]
 
     def skips(self, weights: Tensors, inputs: Tensor) -> Skips:

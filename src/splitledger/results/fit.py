@@ -1,0 +1,109 @@
+"""Fits a bottom and a head to a finished trunk, at a hospital that took no part in its training.
+
+It all happens in this process, and nothing is sent. The trunk is *frozen*: its weights stay as they
+are, and it runs in `eval` mode, so the new bottom learns to suit the alliance's running statistics.
+The head starts where every head of the alliance did, which is what the trunk has learned to serve.
+"""
+
+import re
+from collections.abc import Callable
+from pathlib import Path
+
+from msgspec.structs import replace
+from safetensors import SafetensorError
+
+from splitledger.audit import disks
+from splitledger.audit.baseline import mock_secret
+from splitledger.audit.log import read_facts
+from splitledger.audit.models import evaluate
+from splitledger.audit.snapshots import load_part
+from splitledger.config.folder import RunFolder
+from splitledger.config.job import Data, Job, Privacy
+from splitledger.config.scans import Scans
+from splitledger.data.opening import findings_of, open_studies
+from splitledger.errors import BadInputError, FatalError
+from splitledger.learning import optimisers
+from splitledger.learning.hospital import BottomAndHead
+from splitledger.learning.network.building import network_of
+from splitledger.learning.tensors import decode, from_wire, pull_back, to_wire
+from splitledger.learning.trunk import Trunk
+from splitledger.protocol.entries import TRUNK
+from splitledger.protocol.models import NonFiniteError, Scores
+from splitledger.protocol.steps import digest
+from splitledger.results.model import OwnModel
+from splitledger.results.trunks import choose
+
+_SITE = "hospital-0"  # of the job with one site that stands for the fit
+_ANY_STUDIES = 10**9  # as planned until they have been counted
+
+
+def scans_at(job: Job, place: str, labels: Path | None) -> Scans:
+    """Read as the job's `[scans]` says, if it has one, but from here and into no cache."""
+    like = job.scans or Scans(folder=place)
+    if re.fullmatch(r"\w+(\.\w+)*:\w+", place):
+        return replace(like, folder=None, dataset=place, path=str(Path.cwd()), cache=None)
+    given = replace(like, folder=place, labels=labels and str(labels), dataset=None, cache=None)
+    return given.within(Path.cwd())
+
+
+def last_trunk(source: Path) -> bytes:
+    """The trunk's part of the last complete snapshot of a run on one machine."""
+    if not (folder := RunFolder(source)).is_on_one_machine:
+        raise BadInputError(
+            f"{source} is not the folder of a `run`, so it holds no trunk. Have an operator run "
+            "`splitledger export DIR`, and give the file that they send you as `--trunk`."
+        )
+    log = read_facts(folder)
+    return load_part(folder, log, choose(log.state.snapshots, None).number, TRUNK)
+
+
+def trunk_in(path: Path, job: Job) -> bytes:
+    """From the file that an operator's `export` wrote."""
+    part, wanted = disks.read_file(path) or b"", network_of(job).trunk.initial
+    try:
+        given = optimisers.weights_of(decode(part))
+    except SafetensorError:
+        given = {}
+    if {n: w.shape for n, w in given.items()} != {n: w.shape for n, w in wanted.items()}:
+        raise BadInputError(
+            f"{path} is not a trunk of this job's network. Give `--trunk` the file that an "
+            "operator wrote with `splitledger export`, and name the job file of that run."
+        )
+    return part
+
+
+def fit(
+    job: Job, scans: Scans, trunk_part: bytes, epochs: int, tell: Callable[[str], None]
+) -> tuple[OwnModel, Scores]:
+    """Returns the model and its held-out scores. `tell` is told how far it has come."""
+    alone = Job(
+        studies=(*job.studies, _ANY_STUDIES),
+        seed=job.seed,
+        epochs=epochs,
+        batch_size=job.batch_size,
+        network=replace(job.network, cut="float32"),
+        data=Data(findings=findings_of(job, _SITE)),
+        scans=scans,
+        privacy=Privacy(common_start=job.privacy.common_start),
+        training=replace(job.training, round_steps=1, staleness_steps=None),
+    )
+    studies = open_studies(alone, alone.hospitals[-1])  # under a name that was not in the run
+    assert studies.training_count
+    alone, secret = replace(alone, studies=(studies.training_count,)), mock_secret(job, "fit")
+    site, trunk = BottomAndHead(alone, _SITE, secret, studies), Trunk(alone)
+    network, served = network_of(alone), trunk.served(trunk_part)
+    state, frozen = site.initial_state(), decode(served)
+    for step in range(steps := alone.total_steps):
+        try:
+            outer = site.begin(state, step)
+            received = network.wire.unpack(outer.activations).requires_grad_()
+            features = network.trunk.frozen(frozen, received)
+            pulled = from_wire(outer.turn(to_wire(features)), network.feature_shape)
+            gradient = pull_back([(features, pulled)], {"": received})[""]
+            state = site.apply(state, outer.finish(network.wire.pack(gradient)), progress=1)
+        except NonFiniteError as error:
+            raise FatalError(f"In step {step}, {error}. Check the scans' scale.") from None
+        tell(f"step {step + 1:,} of {steps:,}")
+    origin = {"fitted_to_trunk": digest(trunk_part).hex()}
+    model = OwnModel(alone, secret, studies.findings, network, state, origin)
+    return model, evaluate(site, state, trunk, served)
