@@ -3,7 +3,7 @@
 import torch
 from torch.utils.data import TensorDataset
 
-SIDE, TRAINING, HELD_OUT = 32, 256, 64
+SIDE, TRAINING, HELD_OUT = 32, 384, 64
 
 
 def studies(hospital: str) -> tuple[TensorDataset, TensorDataset]:

@@ -6,5 +6,6 @@ from splitledger.config.job import Job
 
 
 def shrunk(job: Job, studies: int = 160) -> Job:
-    data = job.data if job.data.npz else replace(job.data, held_out=min(studies, 32))
+    is_synthetic = not (job.data.npz or job.data.findings)
+    data = replace(job.data, held_out=min(studies, 32)) if is_synthetic else job.data
     return replace(job, studies=(studies,), epochs=1, data=data, event=(), pace=())

@@ -23,7 +23,7 @@ DATA = '[data]\nfindings = ["opacity"]\n[scans]\ndataset = "opacities:studies"\n
 def home(tmp_path_factory: pytest.TempPathFactory) -> Path:
     home = tmp_path_factory.mktemp("fitting")
     shutil.copy(EXAMPLES / "networks/opacities.py", home)
-    lines = ["studies = [256]\nepochs = 4\ntrunk_servers = 1", table_for("unet", CUT_AFTER), DATA]
+    lines = ["studies = [384]\nepochs = 3\ntrunk_servers = 1", table_for("unet", CUT_AFTER), DATA]
     splitledger("run", write_job(home, *lines), "--dir", home / "run")
     return home
 
@@ -31,7 +31,7 @@ def home(tmp_path_factory: pytest.TempPathFactory) -> Path:
 def test_it_learns_from_its_own_studies_and_leaves_the_trunk_as_it_was(home, monkeypatch) -> None:
     monkeypatch.chdir(home)
     Path("trunk.safetensors").write_bytes(last_trunk(home / "run"))
-    given = ["job.toml", "opacities:studies", "--trunk", "trunk.safetensors", "--epochs", 8]
+    given = ["job.toml", "opacities:studies", "--trunk", "trunk.safetensors", "--epochs", 6]
     printed = splitledger("fit", *given, "--out", "ours.safetensors", "--json").stdout
     assert json.loads(printed)["auroc"]["mean"] > 0.9
 
