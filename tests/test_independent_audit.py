@@ -71,7 +71,7 @@ def shrink_the_budget(evidence: Evidence) -> None:
 def commit_after_the_lease(evidence: Evidence) -> None:
     for life in evidence.lives_of("trunk"):
         for line in life.of("read"):
-            line["at_s"] += evidence.job.lease_s
+            line["at_s"] += evidence.job.lease_s or 3600
 
 
 def drop_gradients_at_once(evidence: Evidence) -> None:

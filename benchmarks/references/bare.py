@@ -91,7 +91,7 @@ class Server:
         self._version, self._served = 0, self._rounds.served
         self._pass_bytes = pass_bytes = self._model.held_bytes(USUAL_BATCH_SIZE)
         limit_bytes = bytes_for_passes(job.trunk_memory_mib << 20, pass_bytes, len(self._served))
-        self._admission = Admission(Budget(limit_bytes, 1.0, job.in_flight), job.lease_s)
+        self._admission = Admission(Budget(limit_bytes, 1.0, job.in_flight), job.usual_lease_s)
         self._credits = asyncio.Semaphore(math.ceil(FULL * _pick(handed, int)))
         self._sums: collections.deque[tuple[int, bytes]] = collections.deque(maxlen=256)
         self._changed = Signal()

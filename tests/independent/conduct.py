@@ -25,7 +25,7 @@ RSS_SLACK_MIB = 256  # versions, sums and kernels, none of which grow with the l
 _STEP = r"\[\[H N N\] N\]"
 _STEPS = rf"\[({_STEP} ?){{0,64}}\]"
 _SAYINGS = re.compile(
-    rf"\[(Ask {_STEP} N (True|False) S|Recompute N N (True|False)|Activations N"
+    rf"\[(Ask {_STEP} N (True|False) N S|Recompute N N (True|False)|Activations N"
     rf"|FeatureGradient|Vote {_STEP} N N D D S"
     r"|Follow N N D|AskRevoked|AskSnapshots|Failure R"
     rf"|Propose \[(Refuse {_STEP} R|Part N H N D|Join H N D {_STEPS} (None|\[K C P\]) N) S\])\]"
@@ -186,13 +186,18 @@ def leases(evidence: Evidence, reading: Reading, _):
             continue
         [(life, grant)] = grants
         took_s = read_s.get((id(life), step.step_id), math.inf) - grant["at_s"]
-        if took_s > evidence.job.lease_s:
+        if took_s > min(_lease_s(evidence, talk) for _, talk in asked[step.step_id]):
             yield f"{step.step_id} is saved, but was seen committed {took_s:.2f} s after Grant"
     for step in (step for step in reading.decided if not step.save):
         for life, talk in asked[step.step_id]:
             grant, seen_s = talk.frame("Grant"), read_s.get((id(life), step.step_id), -math.inf)
-            if grant and seen_s - grant["at_s"] > evidence.job.lease_s:
+            if grant and seen_s - grant["at_s"] > _lease_s(evidence, talk):
                 yield Note("a Save was seen committed after its lease, and its step was refused")
+
+
+def _lease_s(evidence: Evidence, talk) -> float:
+    """The job's, or else what the `Ask` named before the grant."""
+    return evidence.job.lease_s or talk.opening[4]
 
 
 def votes(evidence: Evidence, reading: Reading, _):

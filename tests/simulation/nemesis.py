@@ -379,7 +379,7 @@ class Nemesis:
         """The ledger stalls with a `Save` on its way, until about when its lease ends."""
 
         def stall(server: Machine) -> None:
-            chance, lease_s = self._chance, self._alliance.shape.job.lease_s
+            chance, lease_s = self._chance, self._alliance.shape.job.usual_lease_s
             just_after_s = lease_s / server.process.clock_rate + chance.uniform(-0.2, 0.1)
             lasts_s = chance.choice([just_after_s, lease_s * chance.uniform(0.8, 1.3)])
             self._for_a_while(self._alliance.log, "outages", 1, lasts_s)

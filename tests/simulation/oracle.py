@@ -130,7 +130,7 @@ class Oracle:
         if isinstance(request, Ask):
             step = request.step
             self._require(step.id not in self._grants, f"leases: {step} is granted twice")
-            self._grants[step.id] = server, server.time() + self._job.lease_s
+            self._grants[step.id] = server, server.time() + (self._job.lease_s or request.lease_s)
             studies = self._job.batch_studies(end.peer, step.batch)
         else:
             studies = request.studies

@@ -201,5 +201,5 @@ def test_a_hospital_that_falls_silent_in_a_recomputed_pass_is_absent_from_then_o
     with training_without_hospital_1() as alliance:
         world, hospital = alliance.world, alliance.spawn("hospital-1")
         hospital.create_task(begin(FakeNetwork(alliance.wires, hospital, JOB.servers)))
-        world.run(lambda: world.now_s > 2 + JOB.retire_after_s + JOB.lease_s / 2)
+        world.run(lambda: world.now_s > 2 + JOB.retire_after_s + JOB.usual_lease_s / 2)
         assert list(alliance.oracle.replay.retired) == ["hospital-1"]

@@ -85,7 +85,7 @@ class StarvedCores:
 
 def test_overloaded_servers_begin_no_more_steps_than_end_within_their_leases() -> None:
     """A server's eight credits would be 16 s of work, and a lease is 10 s."""
-    job, pass_s, for_s = Job(studies=(80_000,) * 10, trunk_servers=4), 2.0, 60.0
+    job, pass_s, for_s = Job(studies=(80_000,) * 10, trunk_servers=4, lease_s=10), 2.0, 60.0
     alliance = Alliance(world := World(0), Shape(job, 8, 0.005, 0.002, 0.002, 0, 0, None, {}))
     for machine in alliance.servers:
         machine.passes = lambda _: StarvedCores(threads=4, pass_s=pass_s)

@@ -111,7 +111,7 @@ def test_a_hospital_whose_processors_hang_does_not_keep_the_memory_for_a_lease()
         world.run(lambda: world.now_s > FROM_S)
         points.observers.append(hang)
         stack.callback(points.observers.remove, hang)
-        world.run(lambda: world.now_s > FROM_S + 1.5 * job.lease_s)
+        world.run(lambda: world.now_s > FROM_S + 1.5 * job.usual_lease_s)
         saved_s = [*alliance.oracle.histories[healthy.name].saved_s, world.now_s]
     assert hung.slowness > 1
     assert max(b - a for a, b in itertools.pairwise(saved_s)) <= STALL_COST_S["hospital"]
@@ -151,4 +151,4 @@ def test_a_hospital_that_lost_power_in_a_pass_does_not_wait_out_its_old_lease() 
         machine.come_up()
         saved, lost_s = len(alliance.oracle.replay.steps), world.now_s
         world.run(lambda: len(alliance.oracle.replay.steps) > saved)
-        assert world.now_s - lost_s < job.lease_s / 4
+        assert world.now_s - lost_s < job.usual_lease_s / 4

@@ -145,10 +145,11 @@ def _check_links(job: Job, job_file: Path) -> None:
             step_mbit = 2 * job.batch_studies(hospital, 0) * cut.activation_bytes * 8e-6
             links_s[hospital] = step_mbit / link_mbit_s + 2 * paces[-1].rtt_ms / 1000
     hospital, link_s = max(links_s.items(), key=lambda each: each[1], default=("", 0.0))
-    if link_s >= job.lease_s:
+    if job.lease_s and link_s >= job.lease_s:
         raise BadInputError(
             f"{job_file}: `lease_s` is {job.lease_s:g}, but a step takes {link_s:.1f} s on "
-            f"{hospital}'s link alone. Raise it to {lease_for(link_s + time_trunk(job).trunk_s)}."
+            f"{hospital}'s link alone. Raise it to {lease_for(link_s + time_trunk(job).trunk_s)}, "
+            "or remove it, so that each hospital measures its own."
         )
 
 

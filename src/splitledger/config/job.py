@@ -17,7 +17,7 @@ from splitledger.config import training
 from splitledger.config.files import Section, read_toml
 from splitledger.config.network import NetworkChoice
 from splitledger.config.scans import Scans
-from splitledger.config.timing import Timing
+from splitledger.config.timing import USUAL_LEASE_S, Timing
 from splitledger.config.training import Training
 from splitledger.errors import BadInputError
 
@@ -82,7 +82,7 @@ class Job(Section, frozen=True, kw_only=True):
     epochs: Count = 1
     batch_size: BatchSize = USUAL_BATCH_SIZE  # studies a step
     in_flight: Annotated[int, Meta(ge=1, le=64)] = 4
-    lease_s: Positive = 10.0
+    lease_s: Positive | None = None  # if it is not set, each hospital measures its own
     trunk_servers: Annotated[int, Meta(ge=1, le=1000)] = 3
     trunk_memory_mib: Count = 512
     retire_after_s: Positive = 86_400.0  # a hospital absent for this long is retired
@@ -138,6 +138,11 @@ class Job(Section, frozen=True, kw_only=True):
     def total_steps(self) -> int:
         """As the run began. Learning rates follow from it, so a later hospital leaves it alone."""
         return self.epochs * sum([math.ceil(count / self.batch_size) for count in self.studies])
+
+    @property
+    def usual_lease_s(self) -> float:
+        """For whatever waits about as long as a step may take, but for no step in particular."""
+        return self.lease_s or USUAL_LEASE_S
 
     @property
     def round_steps(self) -> int:

@@ -26,6 +26,9 @@ REVOCATIONS_DELAY_S = 0.1  # so that asking over and over cannot keep a server b
 EXPIRY_WARNING_EVERY_S = 3600.0
 
 # Steps.
+USUAL_LEASE_S = 10  # a measured lease is no shorter, and every site may keep memory this long
+FIRST_LEASE_S = 300  # until a hospital has timed a step
+LONGEST_LEASE_S = 3600  # unless the job sets a longer one
 LONGEST_SPACING_S = 2.0  # no site is held back for longer between two steps, however small it is
 GUESSED_STEP_S = 0.33  # how long a step holds its credit, until a coordinator has timed one
 LONGEST_ASK_S = 30.0  # a step that has had no credit by then asks again

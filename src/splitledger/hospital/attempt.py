@@ -18,6 +18,7 @@ from splitledger.hospital.home import HomeServer
 from splitledger.hospital.servers import Servers
 from splitledger.hospital.store import Store
 from splitledger.protocol.entries import Refuse
+from splitledger.protocol.lease import as_asked
 from splitledger.protocol.messages import Ask, Redirect, Vote
 from splitledger.protocol.models import HospitalModel, HospitalPass
 from splitledger.protocol.points import reach
@@ -39,6 +40,7 @@ class Attempt:
     step: Step
     weights: bytes  # the hospital's, when it was submitted
     private_version: int  # how many saved steps those hold
+    lease_s: float
     loss: float = 0.0
     ask_s: float = 0.0  # how long it waited for its grant
     granted_s: float = 0.0
@@ -76,7 +78,7 @@ class Attempts:
             await self._through_trunk(attempt, *begun)
             del begun
             # Its server says that the step is decided, but only the feed is believed.
-            await self._changed.until(lambda: attempt.is_decided, self._job.lease_s)
+            await self._changed.until(lambda: attempt.is_decided, self._job.usual_lease_s)
             reason: Reason = "server-lost"
         except LinkError as error:
             reason = error.reason if isinstance(error, DeclinedError) else "server-lost"
@@ -114,16 +116,17 @@ class Attempts:
     ) -> Redirect | None:
         step, exchange = attempt.step, None
         studies = self._job.batch_studies(step.id.hospital, step.batch)
-        ask = self._store.signer.signed(Ask(step, self._store.state.position, may_move))
+        ask = Ask(step, self._store.state.position, may_move, as_asked(attempt.lease_s))
+        ask = self._store.signer.signed(ask)
         try:
-            async with self._boundary.exchange(server, studies, is_step=True) as exchange:
+            async with self._boundary.exchange(server, studies, attempt.lease_s) as exchange:
                 asked_s = now_s()
                 if redirect := await exchange.ask(ask):
                     return redirect
                 attempt.granted_s, attempt.ask_s = now_s(), now_s() - asked_s
                 wait.close()
                 try:
-                    async with asyncio.timeout(self._job.lease_s + timing().silence_s):
+                    async with asyncio.timeout(attempt.lease_s + timing().silence_s):
                         await self._compute_and_vote(attempt, own, activations, exchange)
                 except TimeoutError:
                     raise DeclinedError("lease-expired") from None
@@ -171,7 +174,7 @@ class Attempts:
         Not if grants are slow to come, for then the link is not what holds this site back. Nor on a
         thin link, where the next upload would slow the end of this one for seconds of its lease.
         """
-        quick_s, loop = self._job.lease_s / 10, asyncio.get_running_loop()
+        quick_s, loop = self._job.usual_lease_s / 10, asyncio.get_running_loop()
         async with self._uplink:
             began_s, usual_s = now_s(), self._upload_s
             if 2 * attempt.ask_s < usual_s < quick_s:

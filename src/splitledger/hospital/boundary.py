@@ -205,7 +205,7 @@ class Boundary:
         network: Network,
         egress: Egress,
         cut: Cut,
-        lease_s: float,
+        usual_lease_s: float,
         policy: Policy,
     ) -> None:
         self._hospital = hospital
@@ -213,18 +213,19 @@ class Boundary:
         self._egress = egress
         self._cut = cut
         self._policy = policy
-        self._longest_s = 2 * lease_s + LONGEST_CONVERSATION_S
-        self._longest_unleased_s = self._longest_s
+        self._longest_s = usual_lease_s + LONGEST_CONVERSATION_S
+        self._longest_unleased_s = self._longest_s + usual_lease_s
 
     @contextlib.asynccontextmanager
     async def exchange(
-        self, server: str, studies: int, is_step: bool = False
+        self, server: str, studies: int, lease_s: float | None = None
     ) -> AsyncIterator[Exchange]:
+        """Only a step has `lease_s`."""
         payload_bytes: dict[type, int] = {
             Activations: studies * self._cut.activation_bytes,
             FeatureGradient: studies * self._cut.feature_bytes,
         }
-        async with self._dial(server, payload_bytes, is_unleased=not is_step) as (outlet, channel):
+        async with self._dial(server, payload_bytes, lease_s) as (outlet, channel):
             try:
                 yield Exchange(outlet, channel, self._cut, studies)
             except DeclinedError as declined:
@@ -265,14 +266,15 @@ class Boundary:
 
     @contextlib.asynccontextmanager
     async def _dial(
-        self, server: str, payload_bytes: dict[type, int], is_unleased: bool = False
+        self, server: str, payload_bytes: dict[type, int], lease_s: float | None = None
     ) -> AsyncIterator[tuple[Outlet, Channel]]:
         """Every conversation ends, even with a server that sends only keepalives for ever.
 
         Nothing says how long a pass without a lease should take, so the next gets twice as long.
         """
         is_pass = bool(payload_bytes)
-        longest_s = self._longest_unleased_s if is_unleased else self._longest_s
+        is_unleased = is_pass and not lease_s
+        longest_s = self._longest_unleased_s if is_unleased else self._longest_s + (lease_s or 0)
         try:
             async with asyncio.timeout(longest_s), self._network.dial(server) as channel:
                 yield Outlet(self._hospital, channel, self._egress, payload_bytes), channel

@@ -47,6 +47,7 @@ from splitledger.protocol.entries import (
     Saved,
     Voucher,
 )
+from splitledger.protocol.lease import LeaseGauge
 from splitledger.protocol.messages import Follow, Item
 from splitledger.protocol.models import HospitalModel
 from splitledger.protocol.points import reach
@@ -102,7 +103,7 @@ class Hospital:
         network.learn(state.addresses)
         self._servers = servers = Servers(network, ports.chance)
         self.boundary = boundary = Boundary(
-            name, network, ports.egress, model.cut, job.lease_s, policy
+            name, network, ports.egress, model.cut, job.usual_lease_s, policy
         )
         self._home = home = HomeServer(boundary, servers, changed, waits)
         self._attempts = Attempts(
@@ -110,6 +111,7 @@ class Hospital:
         )
         self._rebuilder = Rebuilder(job, model, workers, state, boundary, home, waits)
         self._refusals = Refusals(changed, waits, lambda: self._attempts.head_s)
+        self._gauge = LeaseGauge(job.lease_s)
         self._overruns = Overruns(job, model, workers, state, boundary, home, waits)
         self._parts = OwnParts(name, ports.parts, store, home, changed, waits)
         self._scorer = Scorer(
@@ -127,7 +129,7 @@ class Hospital:
         try:
             await self._train()
         except* FencedError:  # of which a server may tell before the feed has
-            await self._report_ahead(patience_s=self._job.lease_s)
+            await self._report_ahead(patience_s=self._job.usual_lease_s)
             raise
 
     async def _train(self) -> None:
@@ -209,7 +211,7 @@ class Hospital:
                 await self._overruns.run_trial(self._name, self._next_batch(), self._trunk_version)
                 await self._changed.until(self._may_submit)
             step = Step(StepId(self._name, state.incarnation, sequence), self._next_batch())
-            attempt = Attempt(step, state.states[-1], state.applied)
+            attempt = Attempt(step, state.states[-1], state.applied, self._gauge.lease_s)
             self._history.submitted(step)
             reach("hospital.submitted")
             task = self._tasks.create_task(self._make(attempt, uplink_free))
@@ -327,14 +329,16 @@ class Hospital:
         if attempt := self._close(save.step, cancel=False):
             self._ports.diary.note_loss(saved.index, attempt.loss)
             self._refusals.note_saved()
-            self._overruns.note_saved(took_s=now_s() - attempt.granted_s)
+            self._gauge.note_saved(took_s := now_s() - attempt.granted_s)
+            self._overruns.note_saved(took_s, attempt.lease_s)
             self._scorer.note_step(save.version)
 
     def _drop(self, refused: Refused) -> None:
-        if self._close(refused.step, cancel=True):
+        if attempt := self._close(refused.step, cancel=True):
             self._refusals.note_refused(refused)
             if refused.reason == "lease-expired":
-                self._overruns.note_overrun(was_last_open=not self._open)
+                self._gauge.note_overrun(attempt.lease_s)
+                self._overruns.note_overrun(attempt.lease_s, was_last_open=not self._open)
 
     def _close(self, step: Step, cancel: bool) -> Attempt | None:
         """Moves the cursor past a decided step. Returns its attempt, if this process made it."""

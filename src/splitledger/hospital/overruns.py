@@ -1,9 +1,9 @@
 """What a hospital does when its steps outlast their leases, so that it never tries for ever.
 
 First it runs one step at a time, as steps that share a link or a core slow each other. It runs more
-again as steps end with time to spare. If even a lone step overruns, the hospital times a *trial
-pass*, which changes nothing and so has no lease, and says what lease that calls for. It stops if
-trial after trial shows that the lease is too short.
+again as steps end with time to spare. If even a lone step overruns a lease that cannot grow, the
+hospital times a *trial pass*, which changes nothing and so has no lease, and says what lease that
+calls for. It stops if trial after trial shows that the lease is too short.
 """
 
 import collections
@@ -12,7 +12,7 @@ from dataclasses import dataclass
 
 from splitledger.concurrency import Waits, now_s
 from splitledger.config.job import Job
-from splitledger.config.timing import TOO_SLOW_AT_FIRST_S, TOO_SLOW_LATER_S
+from splitledger.config.timing import LONGEST_LEASE_S, TOO_SLOW_AT_FIRST_S, TOO_SLOW_LATER_S
 from splitledger.errors import FatalError
 from splitledger.hospital.boundary import Boundary, begin_pass
 from splitledger.hospital.home import HomeServer, PrunedError
@@ -37,6 +37,7 @@ class Overruns(contextlib.AbstractContextManager["Overruns"]):
 
     def __post_init__(self) -> None:
         self.in_flight = self._job.in_flight  # how many steps may be open for now
+        self._longest_s = self._job.lease_s or LONGEST_LEASE_S  # that a lease can become
         self._in_a_row = 0  # those that were open together count as one
         self._slow_passes_s = collections.deque[float](maxlen=_TRIALS)
         self._slow_since_s = 0.0
@@ -46,17 +47,17 @@ class Overruns(contextlib.AbstractContextManager["Overruns"]):
     def __exit__(self, *_: object) -> None:
         self._advise("")
 
-    def note_saved(self, took_s: float) -> None:
+    def note_saved(self, took_s: float, lease_s: float) -> None:
         """Another step beside it could have doubled its time, which must still leave a margin."""
-        if 3 * took_s < self._job.lease_s:
+        if 3 * took_s < lease_s:
             self.in_flight = min(self.in_flight + 1, self._job.in_flight)
         self._in_a_row = 0
         self._slow_passes_s.clear()
         self._advise("")
 
-    def note_overrun(self, was_last_open: bool) -> None:
+    def note_overrun(self, lease_s: float, was_last_open: bool) -> None:
         self.in_flight = 1
-        self._in_a_row += was_last_open
+        self._in_a_row += was_last_open and lease_s >= self._longest_s
 
     @property
     def calls_for_a_trial(self) -> bool:
@@ -68,12 +69,12 @@ class Overruns(contextlib.AbstractContextManager["Overruns"]):
             self._judge(await self._time_pass(hospital, batch, version))
 
     def _judge(self, pass_s: float) -> None:
-        lease_s, slow_s = self._job.lease_s, self._slow_passes_s
+        lease_s, slow_s = self._longest_s, self._slow_passes_s
         if not is_tight(lease_s, pass_s):
             slow_s.clear()
             self._advise(
-                "a pass fits the lease, so look for a slow disk or link at the servers or the "
-                "ledger, and for a shorter `lease_s` in the servers' job files"
+                "a pass fits the lease, so the servers' or the ledger's disks or links are slow. "
+                "Remove `lease_s` from every job file, and leases will allow for that"
             )
             return
         if not slow_s:
@@ -88,8 +89,9 @@ class Overruns(contextlib.AbstractContextManager["Overruns"]):
         if len(slow_s) == _TRIALS and now_s() - self._slow_since_s >= patience_s:
             raise FatalError(
                 f"Every step overruns its lease. A pass through the trunk takes {pass_s:.1f} s "
-                f"from this hospital, and `lease_s` is {lease_s:g}. To go on, {fix}, and start "
-                "the trunk servers and this hospital again."
+                f"from this hospital, and its lease is {lease_s:g} s. To go on, {fix}"
+                f"{' or remove it' if self._job.lease_s else ''}, and start the trunk servers and "
+                "this hospital again."
             )
 
     def _advise(self, advice: str) -> None:

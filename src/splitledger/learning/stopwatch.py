@@ -16,6 +16,7 @@ from splitledger.protocol.models import Buffer, HospitalModel
 class Computing(NamedTuple):
     trunk_s: float
     hospital_s: float = 0.0  # the head, and the bottom's way back: its way forward is not leased
+    sent_bytes: int = 0  # the activations of the hospital's batch
 
 
 def time_trunk(job: Job) -> Computing:
@@ -35,9 +36,9 @@ def time_step(job: Job, model: HospitalModel) -> Computing:
         own, began_s = model.begin(state, 0), time.monotonic()
         trunk_s, activation_gradient = _through(trunk, own.activations, own.turn)
         own.finish(activation_gradient)
-        return Computing(trunk_s, time.monotonic() - began_s - trunk_s)
+        return Computing(trunk_s, time.monotonic() - began_s - trunk_s, len(own.activations))
 
-    return min(once(), once(), key=sum)
+    return min(once(), once(), key=lambda each: each.trunk_s + each.hospital_s)
 
 
 def _through(

@@ -7,6 +7,7 @@ and `BadInputError` or `FatalError` if it could not. One that rests on a failed 
 import asyncio
 import datetime
 import functools
+import math
 import os
 import shutil
 import socket
@@ -34,6 +35,8 @@ from splitledger.storage.files import exclusive, make_folder, write_durably
 from splitledger.transport.trust import Trust
 
 _SLOW_SYNC_S = 0.05
+_WAITING_S = 0.2  # of a step: for its credit, the round trips, the disks and the ledger
+_MOST_IN_FLIGHT = 8  # that has been shown to cost no accuracy
 _LEAST_FREE_BYTES = 2 << 30
 
 Verdict = Literal["ok", "warning", "failed", "skipped"]
@@ -80,7 +83,8 @@ class _Machine:
         self._job: Job = config.own_job()
         self._findings: int | None = None
         self._studies: Studies | None = None
-        self._pass_s = 0.0  # of a step's lease, as far as the checks have timed it
+        self._link_s = self._computing_s = 0.0  # of a step, as far as the checks have timed it
+        self._sent_share = 1.0  # of the most that a step could send
 
     def checks(self) -> dict[str, _Check]:
         """In order. The policy comes before all that imports the network's code."""
@@ -100,6 +104,7 @@ class _Machine:
             "link": _Check(self._link, hospital, ("connections", "network")),
             "compute": _Check(self._compute, computing, ("data", "network")),
             "lease": _Check(self._lease, computing, ("link", "compute")),
+            "in_flight": _Check(self._in_flight, hospital, ("link", "compute")),
         }
 
     @functools.cached_property
@@ -240,7 +245,7 @@ class _Machine:
         if bytes_per_s is None:
             raise BadInputError("It broke off while it was timed. Check the VPN, and its MTU.")
         step_s = job.batch_studies(name, 0) * network_of(job).cut.activation_bytes / bytes_per_s
-        self._pass_s += step_s
+        self._link_s = step_s
         least = datetime.timedelta(seconds=round(job.steps_of(name) * step_s / 2))
         return (
             f"{16e-6 * bytes_per_s:,.0f} Mbit/s: a step is on it for {step_s:.2f} s, "
@@ -249,6 +254,7 @@ class _Machine:
 
     def _compute(self) -> str:
         from splitledger.learning.hospital import BottomAndHead
+        from splitledger.learning.network.building import network_of
         from splitledger.learning.stopwatch import time_step, time_trunk
 
         job, name = self._job, self._config.name
@@ -257,21 +263,39 @@ class _Machine:
                 took = time_trunk(job)
             else:  # any secret gives a bottom that takes as long
                 took = time_step(job, BottomAndHead(job, name, bytes(32), self._studies))
+                most_bytes = job.batch_studies(name, 0) * network_of(job).cut.activation_bytes
+                self._sent_share = took.sent_bytes / most_bytes
         except (ModelError, NonFiniteError) as error:
             raise BadInputError(f"A first step fails ({error}). Fix the network.") from None
-        self._pass_s += sum(took)
+        self._computing_s = took.trunk_s + took.hospital_s
         words = f"on one core of this machine, a step takes {took.trunk_s:.2f} s in the trunk"
         own = f", and {took.hospital_s:.2f} s in the head and the bottom's backward pass"
         return words + own if took.hospital_s else words
 
     def _lease(self) -> str:
-        lease_s, pass_s = self._job.lease_s, self._pass_s
+        lease_s, pass_s = self._job.lease_s, self._link_s + self._computing_s
         what = "a pass" if self._studies is not None else "a pass, without a hospital's link,"
-        words = f"{what} takes about {pass_s:.2f} s, and `lease_s` is {lease_s:g}"
+        words = f"{what} takes about {pass_s:.2f} s"
+        if lease_s is None:
+            return f"{words}. `lease_s` is not set, so each step's lease follows from those before"
+        words += f", and `lease_s` is {lease_s:g}"
         if not is_tight(lease_s, pass_s):
             return words
         raise (DoubtError if pass_s < lease_s else BadInputError)(
-            f"{words}. Have the operator raise it to {lease_for(pass_s)} or more in every kit."
+            f"{words}. Have the operator raise it to {lease_for(pass_s)} or more in every kit, "
+            "or remove it."
+        )
+
+    def _in_flight(self) -> str:
+        """A step's upload is the only part of it that keeps the uplink busy."""
+        link_s, in_flight = self._sent_share * self._link_s, self._job.in_flight
+        needed = math.ceil((link_s + self._computing_s + _WAITING_S) / (link_s / 2))
+        advised = min(needed, _MOST_IN_FLIGHT)
+        if advised <= in_flight:
+            return f"`in_flight` is {in_flight}, and {advised} would do for this link"
+        return (
+            f"`in_flight` is {in_flight}. If this is the largest site and the servers have cores "
+            f"to spare, {advised} would use more of its link"
         )
 
 

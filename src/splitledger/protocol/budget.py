@@ -10,6 +10,9 @@ restarted.
 
 Only a step has a lease. A pass that changes nothing takes as long as it needs, unless it has lasted
 a lease and another site is short of its bytes.
+
+A site may ask for a long lease, but that does not bind the others. When a step is short of bytes,
+the steps that have run for longer than its own lease make way, except for half a budget of them.
 """
 
 import collections
@@ -17,7 +20,7 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from splitledger.config.timing import timing
+from splitledger.config.timing import FIRST_LEASE_S, timing
 
 ROUND_COPIES = 56  # of the trunk's weights: the most that summing and closing rounds hold at once
 
@@ -34,9 +37,13 @@ class Claim:
     hospital: str
     size_bytes: int
     silent_s: Callable[[], float]
-    is_step: bool = True
+    lease_s: float | None = None  # a step's
     granted_s: float = 0.0
     awaited_since_s: float | None = None  # while it is the hospital's turn to speak
+
+    @property
+    def is_step(self) -> bool:
+        return self.lease_s is not None
 
     @property
     def is_silent(self) -> bool:
@@ -104,6 +111,18 @@ class Budget:
                 self._cut_short_s[site] = max(self._cut_short_s[site], held_s)
                 overstayed.append(claim)
         return overstayed
+
+    def outlasting(self, now_s: float, usual_lease_s: float) -> list[Claim]:
+        """The steps with long leases that must make way. Call it after `grant` too."""
+        outlasting: list[Claim] = []
+        for needy in filter(self._is_within_share, self.waiting):
+            since_s = now_s - max(usual_lease_s, needy.lease_s or FIRST_LEASE_S)
+            room_bytes = min(self.limit_bytes // 2, self.limit_bytes - needy.size_bytes)
+            for claim in self.held:
+                if claim.is_step and claim.hospital != needy.hospital and claim.granted_s < since_s:
+                    room_bytes -= claim.size_bytes
+                    outlasting += [claim] * (room_bytes < 0)
+        return outlasting
 
     def _next(self) -> Claim | None:
         entitled = filter(self._is_within_share, self.waiting)

@@ -1,30 +1,65 @@
-"""What the server that times a step's lease proposes for it, once its `Save` is on its way.
+"""How long a step's lease is, and what its server proposes once its `Save` is on its way.
+
+A lease is fixed at the grant. It is the job's `lease_s`, or else what the hospital has asked for,
+which follows from how long its last steps took. A hospital gains nothing by asking for too much: a
+long lease keeps neither a credit (`scheduler.py`) nor memory (`budget.py`) from another site.
 
 A lease runs on that one server's monotonic clock. No clock can call back a `Save` that has left, so
 the server waits to read it in the log, and only then looks at the clock. What it sees there is the
 `Seal`: evidence from after the commit, which stays true however late it lands.
 """
 
+import collections
 import math
 from dataclasses import dataclass
 
+from splitledger.config.timing import FIRST_LEASE_S, LONGEST_LEASE_S, USUAL_LEASE_S
 from splitledger.protocol.entries import Refuse, Save, Seal
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import Step
+
+_STEPS_REMEMBERED = 8
 
 
 def lease_for(pass_s: float) -> int:
     """A lease with room for steps beside this one, for the disks and for the ledger.
 
-    `pass_s` is what one pass takes alone, on the link and in computing. Every lease that a message
-    advises comes from here.
+    `pass_s` is what one pass takes alone, on the link and in computing. Every lease that is
+    measured or advised comes from here.
     """
-    return math.ceil(3 * pass_s + 1)
+    return math.ceil(4 * pass_s + 1)
 
 
 def is_tight(lease_s: float, pass_s: float) -> bool:
     """Whether such a pass may overrun this lease with nothing else amiss."""
     return lease_s < 2 * pass_s + 0.25
+
+
+class LeaseGauge:
+    """A hospital's measure of the lease that its next step needs.
+
+    It times whole steps, from the grant to the outcome. So it need not know what is slow: the link,
+    the computing at either end, the servers' disks and links, or the ledger.
+    """
+
+    def __init__(self, of_the_job_s: float | None) -> None:
+        self._of_the_job_s = of_the_job_s
+        self._needed_s = collections.deque[float](maxlen=_STEPS_REMEMBERED)
+
+    @property
+    def lease_s(self) -> float:
+        measured_s = max(USUAL_LEASE_S, *self._needed_s or [FIRST_LEASE_S])
+        return self._of_the_job_s or min(measured_s, LONGEST_LEASE_S)
+
+    def note_saved(self, took_s: float) -> None:
+        self._needed_s.append(lease_for(took_s))
+
+    def note_overrun(self, lease_s: float) -> None:
+        self._needed_s.append(2 * lease_s)
+
+
+def as_asked(lease_s: float) -> int:
+    return min(math.ceil(lease_s), LONGEST_LEASE_S)
 
 
 @dataclass(frozen=True)

@@ -23,6 +23,7 @@ import msgspec
 
 from splitledger.config.job import BatchSize
 from splitledger.config.node import Address
+from splitledger.config.timing import LONGEST_LEASE_S, USUAL_LEASE_S
 from splitledger.protocol.entries import (
     Begin,
     Fact,
@@ -72,6 +73,8 @@ class Ask(Tagged, frozen=True):
     step: Step
     position: Number  # the server must have read the log this far, as the hospital has
     may_move: bool = True  # not if it has been redirected already
+    # What the server is to grant, unless its job sets `lease_s`.
+    lease_s: Annotated[int, msgspec.Meta(ge=1, le=LONGEST_LEASE_S)] = USUAL_LEASE_S
     signature: Signature = UNSIGNED
 
 

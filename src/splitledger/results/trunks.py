@@ -62,7 +62,7 @@ class OverTheWire:
         credentials.require_valid(config.name)
         self._egress = EgressFile(config.checks_egress_path, credentials.secret(), Waits())
         self._links = links = TlsNetwork(credentials, config.servers, proxy=config.proxy)
-        self._boundary = Boundary(config.name, links, self._egress, cut, job.lease_s, policy)
+        self._boundary = Boundary(config.name, links, self._egress, cut, job.usual_lease_s, policy)
         self._servers = random.sample(links.servers, len(links.servers))
 
     async def read_log(self) -> tuple[Begin | None, list[Snapshot]]:

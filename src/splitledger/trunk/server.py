@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from splitledger.concurrency import Waits, race
 from splitledger.config.job import Job
 from splitledger.config.node import role_of
-from splitledger.config.timing import RETRY_SOON_S
+from splitledger.config.timing import LONGEST_LEASE_S, RETRY_SOON_S
 from splitledger.protocol import messages
 from splitledger.protocol.budget import Budget, bytes_for_passes
 from splitledger.protocol.duties import credits_of
@@ -115,8 +115,8 @@ class TrunkServer:
         limit_bytes = bytes_for_passes(job.trunk_memory_mib << 20, pass_bytes, weights_bytes)
         budget = Budget(limit_bytes, 0.5 if len(job.hospitals) > 1 else 1.0, job.in_flight)
         self._credits = min(credits, limit_bytes // pass_bytes + 1)  # one may be awaiting its vote
-        self._lease_s = job.lease_s
-        self._admission = admission = Admission(budget, job.lease_s)
+        self._lease_s = job.lease_s or LONGEST_LEASE_S
+        self._admission = admission = Admission(budget, job.usual_lease_s)
         self._shares = shares = Shares(job.in_flight)
         proposals = Proposals(archive, reader, attachment.hand_in, self._tasks)
         self._passes = Passes(
@@ -130,6 +130,7 @@ class TrunkServer:
             proposals,
             shares,
             ports.passes,
+            job.lease_s,
         )
         self._feeds = Feeds(
             archive, reader, peers, lambda: attachment.is_in_touch, shares.entries.take

@@ -54,7 +54,7 @@ class Feed(contextlib.ExitStack):
         self.network = network = TlsNetwork(credentials, config.servers, proxy=config.proxy)
         self.callback(egress.close)
         self.callback(network.close)
-        self.boundary = Boundary(config.name, network, egress, model.cut, job.lease_s, policy)
+        self.boundary = Boundary(config.name, network, egress, model.cut, job.usual_lease_s, policy)
 
     def read_log(self, findings: Findings, is_done: bool) -> Log:
         """As far as the feed shows it. `is_done` is whether the hospital has finished its work."""

@@ -80,6 +80,7 @@ class Activity(msgspec.Struct):
 
     last_saved: str | None = None  # a step's ID, without the run
     saved_at: float | None = None
+    gaps_s: tuple[float, ...] = ()  # between the last three times at which it saved
     quiet_since: float | None = None  # the latest time at which it may have saved a step
     seen_at: float | None = None  # the latest time at which it may have been connected
     refused: int = 0
@@ -129,6 +130,8 @@ class Chronicle(msgspec.Struct):
         save, step = saved.save, saved.save.step
         activity = self.activity(step.id.hospital)
         activity.last_saved, activity.reason = step.id.local_text, None
+        if time and activity.saved_at and time > activity.saved_at:
+            activity.gaps_s = (*activity.gaps_s[-1:], time - activity.saved_at)
         activity.saved_at = activity.quiet_since = time
         where = step.id.hospital, step.id.incarnation, step.id.sequence, step.batch
         return Decided(

@@ -117,7 +117,7 @@ def survey(job: Job, run: str, chronicle: Chronicle, look: Look) -> Overview:
 
 
 def _overview(job: Job, run: str, chronicle: Chronicle, look: Look) -> Overview:
-    state, around, patience_s = chronicle.state, look.surroundings, job.lease_s + GRACE_S
+    state, around, patience_s = chronicle.state, look.surroundings, job.usual_lease_s + GRACE_S
     snapshots = [
         Snapshot(number, each.steps, each.final, each.awaited)
         for number, each in enumerate(state.snapshots)
@@ -198,6 +198,8 @@ def _health(name: str, chronicle: Chronicle, look: Look, patience_s: float) -> H
         return "absent"
     # Coming back does not end a trouble: only a saved step does.
     trouble = chronicle.troubles.get(name)
+    if len(activity.gaps_s) > 1:  # a site on a thin link has longer leases than the usual
+        patience_s = max(patience_s, 3 * min(activity.gaps_s))
     if quiet_s > patience_s or (trouble and trouble.start == activity.quiet_since):
         return "refused" if activity.reason else "stalled"
     return "saving" if activity.saved_at == activity.quiet_since else "unknown"

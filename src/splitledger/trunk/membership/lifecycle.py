@@ -9,7 +9,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from splitledger.concurrency import Waits, now_s, race
-from splitledger.config.timing import RETRY_S, timing
+from splitledger.config.timing import LONGEST_LEASE_S, RETRY_S, USUAL_LEASE_S, timing
 from splitledger.protocol.entries import Enlist, Leave, Save
 from splitledger.protocol.ports import Blobs
 from splitledger.trunk.log.archive import Archive
@@ -27,7 +27,7 @@ class Lifecycle:
     _has_steps: Callable[[], bool]
     _blobs: Blobs
     _waits: Waits
-    _lease_s: float
+    _lease_s: float | None  # the job's
 
     def __post_init__(self) -> None:
         self._name = self._peers.name
@@ -68,7 +68,8 @@ class Lifecycle:
         async def hand_over(save: Save) -> None:
             await self._replicas.hand_over(save.blob, lambda: save in state.unsummed())
 
-        await asyncio.sleep(self._lease_s)  # in which its `Save` lands, if that is ever to count
+        # In this time its `Save` lands, if that is ever to count.
+        await asyncio.sleep(self._lease_s or LONGEST_LEASE_S)
         while not await self._reader.read_to_the_end():
             await asyncio.sleep(RETRY_S)
         for save in state.unsummed():
@@ -83,12 +84,11 @@ class Lifecycle:
     async def _until_quiet(self) -> None:
         """Long enough for every hospital in touch to have heard that this server takes no more.
 
-        A step that outlasts its lease cannot be saved in any case, so no hospital can hold this up.
+        A step that outlasts the usual lease is refused, so no hospital can hold this up.
         """
         began_s = busy_s = now_s()
-        while (
-            now_s() - busy_s < timing().silence_s
-            and now_s() - began_s < timing().silence_s + self._lease_s
+        while now_s() - busy_s < timing().silence_s and now_s() - began_s < timing().silence_s + (
+            self._lease_s or USUAL_LEASE_S
         ):
             await asyncio.sleep(RETRY_S)
             if self._has_steps():

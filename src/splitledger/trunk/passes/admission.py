@@ -7,6 +7,7 @@ present if its memory is reclaimed. A pass that is no step has no deadline once 
 import asyncio
 import contextlib
 import logging
+import math
 import traceback
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
@@ -45,7 +46,7 @@ class Granted:
 @dataclass
 class Admission:
     budget: Budget
-    _lease_s: float
+    _usual_lease_s: float
 
     def __post_init__(self) -> None:
         self._changed = Signal()
@@ -55,7 +56,8 @@ class Admission:
         while True:
             await self._changed.until(lambda: self.budget.waiting)
             await asyncio.sleep(timing().reclaim_s / 8)
-            overstayed = self.budget.overstayed(now_s(), self._lease_s)
+            overstayed = self.budget.overstayed(now_s(), self._usual_lease_s)
+            overstayed += self.budget.outlasting(now_s(), self._usual_lease_s)
             for claim in self.budget.to_reclaim(now_s()) + overstayed:
                 if (deadline := self._deadlines.pop(claim, None)) and not deadline.expired():
                     log.warning("drops a pass of %s, which keeps others waiting", claim.hospital)
@@ -63,20 +65,23 @@ class Admission:
 
     @contextlib.asynccontextmanager
     async def admit(
-        self, channel: Channel, size_bytes: int, is_step: bool = True
+        self, channel: Channel, size_bytes: int, lease_s: float | None = None
     ) -> AsyncIterator[Granted]:
-        budget, claim = self.budget, Claim(channel.peer, size_bytes, channel.silent_s, is_step)
+        """Only a step has `lease_s`."""
+        budget, claim = self.budget, Claim(channel.peer, size_bytes, channel.silent_s, lease_s)
         if not budget.may_ask(channel.peer, now_s()):
             raise DeclinedError("no-room")
         budget.waiting.append(claim)
+        # Beyond a lease, or it could give up just before its turn, and the holder go again.
+        patience_s = max(self._usual_lease_s + timing().reclaim_s, MEMORY_WAIT_S)
         try:
-            async with asyncio.timeout(max(self._lease_s, MEMORY_WAIT_S)) as deadline:
+            async with asyncio.timeout(patience_s) as deadline:
                 self._deadlines[claim] = deadline
                 self._grant()
                 await self._changed.until(lambda: claim in budget.held)
-                expires_s = now_s() + self._lease_s
+                expires_s = now_s() + (lease_s or math.inf)
                 if claim in self._deadlines and not deadline.expired():
-                    deadline.reschedule(expires_s if is_step else None)
+                    deadline.reschedule(expires_s if lease_s else None)
                 yield Granted(channel, expires_s, claim)
         except BaseException as error:
             _free_buffers(error)

@@ -76,6 +76,7 @@ class Passes:
     _proposals: Proposals
     _shares: Shares
     _workers: Workers
+    _lease_s: float | None  # the job's
     computing_s: float = 0.0  # what going forward or backward has lately taken, queueing included
 
     async def train(self, channel: Channel, ask: Ask) -> None:
@@ -119,7 +120,8 @@ class Passes:
         step, hospital, state = ask.step, channel.peer, self._log.state
         studies = studies_in(step.batch, state.accounts[hospital].studies, state.batch_size)
         async with contextlib.AsyncExitStack() as memory:
-            admitting = self._admission.admit(channel, self._model.held_bytes(studies))
+            held_bytes, lease_s = self._model.held_bytes(studies), self._lease_s or ask.lease_s
+            admitting = self._admission.admit(channel, held_bytes, lease_s)
             granted = await memory.enter_async_context(admitting)
             self._require_in_touch()
             self._proposals.open(ask)
@@ -190,7 +192,7 @@ class Passes:
         async with self._shares.remaking[channel.peer]:
             served = await self._versions.served_at(request.version)
         held_bytes = self._model.held_bytes(request.studies)
-        async with self._admission.admit(channel, held_bytes, is_step=False) as granted:
+        async with self._admission.admit(channel, held_bytes) as granted:
             run = self._pass_again if request.backward else self._infer
             await run(granted, served, request.studies)
 
