@@ -37,6 +37,10 @@ instead would have made both a requirement at every hospital.
 - Noise is keyed by a scan's pixels, so it is drawn before any random transform. In the other order each epoch would
   give a new answer, and the answers' mean would be the label.
 
+With 195 studies and ε = 3, one run of the example of classes scored 0.92, against 0.98 unprotected. The regression's error
+was 14.2 points against 2, where guessing gives 16. So a regression's protection is sound, but useless at that size, and its cost
+on a large job has not been measured.
+
 ## Volumes
 
 A mask must lie on its scan although DICOM and NIfTI store their axes in different orders and directions. So every

@@ -4,6 +4,7 @@ import csv
 import io
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import nibabel
@@ -46,7 +47,6 @@ class Example:
         job_file.write_text(f"{job_file.read_text()}\n{event(0.3, 'wipe', SITE)}")
         splitledger("run", job_file, "--dir", root := home / "run")
         run, (metric, goal) = Run(RunFolder(root)), GOALS[name]
-        run.assert_promises_kept()
         worst, self.score = run.report[metric]["worst"], run.report[metric]["hospitals"][SITE]
         assert worst < goal if metric == "mae" else worst > goal
 
@@ -54,13 +54,17 @@ class Example:
         names = [each.name for each in studies.held_out_identities()]
         table = {row["file"]: row for row in rows_of((self._folder / "labels.csv").read_text())}
         self.truth, paths = [table[name] for name in names], [self._folder / name for name in names]
-        printed = splitledger("predict", root, *paths, "--hospital", SITE, *predicting).stdout
+        whose, model = ("--hospital", SITE), home / "model.pt2"
+        with ThreadPoolExecutor() as threads:  # each command mostly waits for PyTorch to load
+            checking = threads.submit(run.assert_promises_kept)
+            exporting = threads.submit(splitledger, "export", root, *whose, "--out", model)
+            printed = splitledger("predict", root, *paths, *whose, *predicting).stdout
+        checking.result(), exporting.result()
         self.predicted = rows_of(printed)
         assert [row["file"] for row in self.predicted] == list(map(str, paths))
 
-        splitledger("export", root, "--hospital", SITE, "--out", home / "model.pt2")
         scans = torch.tensor(studies.held_out(np.arange(len(names))).scans)
-        self.exported = torch.export.load(home / "model.pt2").module()(scans).numpy()
+        self.exported = torch.export.load(model).module()(scans).numpy()
 
     def numbers(self, column: str) -> np.ndarray:
         return np.array([float(row[column]) for row in self.predicted])
