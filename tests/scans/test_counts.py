@@ -51,7 +51,8 @@ def test_a_count_that_changes_during_a_run_stops_the_hospital_and_loses_nothing(
 
         table, problem = kit.scans(NAME) / "labels.csv", "69 studies to train on, but it joined"
         whole = table.read_text()
-        table.write_text("\n".join(row for row in whole.splitlines() if "00003" not in row))
+        fewer = "\n".join(row for row in whole.splitlines() if "00003" not in row)
+        table.write_text(fewer)
         said = splitledger("start", kit.root, status=2).stderr
         assert problem in said and "00003.dcm: is no longer among them" in said
         kits.credentials(NAME).studies.unlink()  # so that only the log knows
@@ -65,3 +66,7 @@ def test_a_count_that_changes_during_a_run_stops_the_hospital_and_loses_nothing(
         assert "hospital-0: saved 3 of 3 steps" in splitledger("status", kits.root).stdout
         steps = map(json.loads, splitledger("log", kits.root, "--json").stdout.splitlines())
         assert [step["studies"] for step in steps if step["outcome"] == "saved"] == [32, 32, 6]
+
+        table.write_text(fewer)
+        kits.credentials(NAME).studies.unlink()  # and now its checkpoint is past every `Join`
+        assert problem in splitledger("start", kit.root, status=1).stderr
