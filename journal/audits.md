@@ -373,3 +373,20 @@ before had changed in the fault tests (e743f87, 13c4de5 and cfc700d).
 | the simulator's `roll_back` | A disk without an image comes back empty, with as many shelves as it has. | As strict. The fault now strikes where the nemesis crashed. |
 | the simulator's lost disks | No second one until a retiring server has stopped, and its replicas are repaired. | **Looser,** and rightly, as [the fourth reading](#a-fourth-hostile-reading) found: two losses between repairs are beyond the model. No check or limit changed. |
 | the simulator's members | A learner, or a member alone in its cluster, gives its etcd up after one turn and not four. | As strict: it follows the same change to `process.py`, and no limit moved. But it is a copy of that rule, so seeds 207, 262136 and 263817 say nothing of the real one, and the mend came with no test of its own. |
+
+## A hostile review of the ledger of four members
+
+An independent reviewer read [the new ledger](finality.md) at 557c9fe in order to lose a saved step, and reproduced each finding on
+real processes. None came from an entry that a bootstrap of three sound members left out. Each has a test in `tests/ledger/`.
+
+| finding | cause | what changed |
+|---|---|---|
+| A replaced machine woke, and led a bootstrap that lost three saved steps. | It alone checked that it was still the member, and on an old connection. | The others check, on new connections. |
+| `recover` left out a saved step that only the members held. | It took a ledger that was down for one that was lost. | It acts only on a node's evidence of a loss. |
+| Both losses were silent at the hospital. | A hospital kept the log's hash only in its checkpoint, which may be 32 facts behind its history. | The hash is written with the history. |
+| A compaction that was held up across a bootstrap trimmed entries that no server had. | The request names a revision, and no cluster. | The cluster is checked on the request's own connection. |
+| A server that a recovery went without could write into the new log. | The generation was checked after the write. | Each entry names its generation, and others are void. |
+| One flipped bit made a member's copy seem trimmed. | The reader believed the first entry that it found. | It compares that with etcd's own note of the last compaction. |
+| A member that was short of memory ended. | NumPy started a thread for each core, and an `etcd --version` that died was taken for bad input. | Members pin their threads, and that error passes. |
+| One byte that rotted in the leader's database spread to each member that joined. | A member counted as repaired once it voted, whatever it had copied. | A learner's copy is checked before it is promoted, and a running member's every 10 s. |
+| No bootstrap finished with 250 MB of untrimmed entries. | The first write had a fixed deadline. | The deadline grows with the write. |

@@ -55,8 +55,13 @@ the count. Giving an etcd up is always safe, so a member now does it after a tim
 
 `Move` put a member's new address in the log, because an old machine that is only asleep must not vote beside its
 successor. That needed four rules, a model, and a trunk server's answer before every join. Now a member keeps its address,
-and checks that the address leads to itself before it takes a seat. One sleeping machine is harmless even without that
-check, since any two sets of three among five machines overlap. The check is for two or more.
+and a machine may take a seat only while that address leads to it.
+
+We first had each member check that for itself, and believed that one sleeping machine was harmless in any case. A hostile
+review showed both to be wrong, and lost three saved steps. The old machine's check went over a connection that it had opened
+before it slept. It then led a bootstrap with a member that lagged and one that had just lost its disk, so two of the three
+disks had forgotten. Now every question between members is put on a new connection, and the guests of a bootstrap check their
+host. A guest's nonce is newer than the loss of its disk, so its check is newer than the replacement.
 
 ## Telling a hospital
 

@@ -11,7 +11,8 @@ reasoned through, and only the chosen ones were built.
 |---|---|---|
 | Who decides? | The members, when they see a loss. **The operator.** | Deciding by itself is what made entries tentative before. |
 | How does a node hear of it? | New kits. A message from a server. **A notice that the authority signs, spread like the revoked certificates.** | That path already reaches nodes that were down, outlasts a lost state folder, and cannot be forged with a server's key. |
-| Must the servers stop first? | Only check that none is ready. **End the generation first.** | The old ledger may come back between the check and the cut, and commit steps that the new one lacks. With the two phases, the command is safe even when it is given by mistake. |
+| Must the servers stop first? | Only check that none is ready. **End the generation first.** | The old ledger may come back between the check and the cut, and commit steps that the new one lacks. |
+| When may it act? | Whenever a server is not ready. **Only when a node says that the ledger is lost.** | We built the first, and a hostile review lost a step with it. After a blackout, one trunk disk was lost and the members were slow to return. Only the members had the step, and the command left it out. |
 | How does a server stop? | A fence in the reader. **It starts again, in the same process.** | A server then has one generation for its whole life, and no code asks whether that has changed. |
 | How do the members get the log? | They fetch its end from a server. **They get none.** | The new cluster begins trimmed at the cut. A server that is behind copies from the others, as after any trimming. |
 | What of older disks? | Rank copies by generation. **Name each generation's files apart.** | The rules of a bootstrap never see another generation, and nothing is deleted. |

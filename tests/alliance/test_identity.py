@@ -144,7 +144,7 @@ def each_role_keeps_to_its_own(kits: Kits) -> None:
             m.PreVote(),
             m.Version(0),
         ],
-        "ledger-0": [m.Locate()],
+        "ledger-0": [m.CheckIn(0, "")],
         "operator": [m.Inspect(), m.Propose(Mark(0)), m.Propose(Retire("hospital-0")), lists],
     }
     for name in own_openings:

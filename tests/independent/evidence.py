@@ -26,7 +26,7 @@ _OPENINGS = {
         "Propose",
         "AskRevoked",
         "Inspect",
-        "Locate",
+        "CheckIn",
     ),
     *("AskSnapshots", "Examine", "LookAround"),
     *("Attach", "PreVote", "Store", "Fetch", "Version", "FetchVersion", "FetchLog", "AddUp"),

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from splitledger.errors import BadInputError
+from splitledger.errors import BadInputError, is_passing
 from splitledger.ledger import layout
 from splitledger.ledger.client import EtcdLedger
 from splitledger.ledger.gateway import Gateway, MemberError
@@ -86,6 +86,22 @@ async def test_a_cluster_of_another_generation_is_not_followed(tmp_path: Path) -
 
 
 @waited
+async def test_a_compaction_that_was_meant_for_an_earlier_cluster_trims_nothing(
+    tmp_path: Path,
+) -> None:
+    async with running_rig(tmp_path) as rig, rig.session(A) as session:
+        member = Gateway(session, rig.members[A].client)
+        await rig.until_repaired()
+        earlier = (await member.probe()).cluster_id
+        await black_out(rig)
+        entries = [b"%d" % number for number in range(10)]
+        await rig.commit(*entries)
+        with pytest.raises(MemberError):
+            await member.compact(8, earlier)
+        await rig.assert_log(*entries)
+
+
+@waited
 async def test_a_reader_that_never_writes_leaves_a_silent_member(tmp_path: Path) -> None:
     async with running_rig(tmp_path) as rig:
         for name in MEMBERS:
@@ -129,6 +145,15 @@ async def test_a_damaged_disk_never_reads_as_other_entries(tmp_path: Path) -> No
                         shorter += copy.position < whole.position
             path.unlink()  # so that the write-ahead log is read from its start
         assert shorter
+
+
+def test_an_etcd_that_has_no_memory_to_start_is_not_blamed(tmp_path: Path, monkeypatch) -> None:
+    (tmp_path / "etcd").write_text("#!/bin/sh\necho fatal error: out of memory >&2\nexit 2\n")
+    (tmp_path / "etcd").chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path))
+    with pytest.raises(BadInputError) as raised:
+        find_etcd()
+    assert is_passing(raised.value)
 
 
 @pytest.mark.parametrize(

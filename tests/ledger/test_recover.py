@@ -7,12 +7,13 @@ import subprocess
 
 import pytest
 
+from splitledger.audit.log import longest_copy
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.ledger import layout
 from splitledger.ledger.gateway import Gateway, MemberError, open_session
 from splitledger.ledger.layout import BOOTSTRAP_KEY, LOG_KEY
 from splitledger.protocol.entries import NO_OP
-from splitledger.protocol.generations import AWAITED_RECOVERY
+from splitledger.protocol.generations import AWAITED_LOG, AWAITED_RECOVERY
 from tests.alliance.kits import Kits
 from tests.clusters import SPLITLEDGER, Run, event, splitledger, wait_until, write_job
 from tests.ledger.test_started_by_hand import (
@@ -50,6 +51,16 @@ async def as_a_server(kits: Kits):
         yield Gateway(session, member.client)
 
 
+async def as_the_first_generation(kits: Kits, entry: bytes) -> bytes:
+    """Writes to the ledger as a server would that has not heard of the recovery."""
+    async with as_a_server(kits) as gateway:
+        while True:
+            with contextlib.suppress(MemberError):
+                await gateway.append(layout.add_checksum(entry))
+                return entry
+            await asyncio.sleep(0.1)
+
+
 def recover(kits: Kits, *options: str, status: int = 0) -> str:
     done = splitledger("recover", kits.root, *options, status=status)
     return done.stdout + done.stderr
@@ -75,9 +86,7 @@ def test_a_spoilt_ledger_is_replaced_with_nothing_lost(kits: Kits, kinds: list[s
     for kind in kinds:
         before = votes(kits)
         asyncio.run(write_astray(kind))
-        wait_until(
-            lambda: all("`splitledger recover`" in kits.waiting(s) for s in kits.job.servers)
-        )
+        wait_until(lambda: not any(each["ready"] for each in kits.status().values()))
         assert "The ledger is recovered" in recover(kits)
         until_all_vote_again(kits, before)
         kits.until_more_saved(HOSPITAL)
@@ -89,13 +98,13 @@ def test_a_compaction_of_entries_that_no_server_has_read_is_recovered_from(kits:
         async with as_a_server(kits) as gateway:
             written = [await gateway.append(layout.add_checksum(NO_OP)) for _ in range(3)]
             with contextlib.suppress(MemberError):
-                await gateway.compact(written[-1].revision)
+                await gateway.compact(written[-1].revision, written[-1].cluster_id)
 
     until_all_serve(kits)
     kill(kits, *kits.job.servers)
     asyncio.run(compact())
     kits.start(*kits.job.servers)
-    wait_until(lambda: all("if none has it" in kits.waiting(name) for name in kits.job.servers))
+    wait_until(lambda: all(AWAITED_LOG in kits.waiting(name) for name in kits.job.servers))
     recover(kits)
     kits.until_more_saved(HOSPITAL)
     assert_promises_kept(kits)
@@ -119,24 +128,67 @@ def test_no_older_disk_joins_the_new_generation(kits: Kits) -> None:
     kill(kits, *kits.job.members)
     for name in kits.job.members:
         shutil.copytree(kits.home / name, state(kits, name), dirs_exist_ok=True)
-    kits.start(*kits.job.members, "trunk-0", HOSPITAL)
+    kits.start(*kits.job.members)
+    earlier = asyncio.run(as_the_first_generation(kits, b"a late round"))
+    kits.start("trunk-0", HOSPITAL)
     kits.until_more_saved(HOSPITAL)
     until_all_serve(kits)
     assert "entries that `splitledger recover` left out" in kits.said_by("trunk-0")
     assert_promises_kept(kits)
+    log = longest_copy(RunFolder(kits.root), load_kit(kits.kit(HOSPITAL)).run)
+    assert earlier not in [row.entry for row in log]
+
+
+def test_a_ledger_that_is_only_down_is_left_alone(kits: Kits) -> None:
+    """Its members may hold steps that were reported by a server whose disk has since been lost."""
+    until_all_serve(kits)
+    kill(kits, *kits.job.members[:2])
+    wait_until(lambda: not any(each["ready"] for each in kits.status().values()))
+    refusal = recover(kits, status=1)
+    assert "nothing has changed" in refusal and "ledger-3 waits for ledger-0 or ledger-1" in refusal
+    kits.start(*kits.job.members[:2])
+    kits.until_more_saved(HOSPITAL)
+    assert all(each["generation"]["ends"] == [] for each in kits.status().values())
 
 
 def test_a_recovery_that_is_killed_loses_nothing_when_the_old_ledger_returns(kits: Kits) -> None:
+    members = kits.job.members
     until_all_serve(kits)
-    kill(kits, *kits.job.members)
+    wait_until(lambda: all(list(kits.credentials(m).folder.glob("reached-*-0")) for m in members))
+    kill(kits, *members)
+    for name in members:
+        state(kits, name).rename(kits.home / name)
+    kits.start(*members)
+    wait_until(lambda: all(AWAITED_RECOVERY in kits.waiting(name) for name in members))
     wait_until(lambda: not any(each["ready"] for each in kits.status().values()))
     with subprocess.Popen([*SPLITLEDGER, "recover", kits.root]) as command:
         wait_until(lambda: any(kits.credentials(s).generation.exists() for s in kits.job.servers))
         command.kill()
-    kits.start(*kits.job.members)
+    kill(kits, *members)
+    for name in members:
+        shutil.copytree(kits.home / name, state(kits, name), dirs_exist_ok=True)
+    kits.start(*members)
     recover(kits)
     kits.until_more_saved(HOSPITAL)
     assert_promises_kept(kits)
+
+
+def test_a_hospital_stops_at_a_log_that_lacks_a_step_in_its_history(kits: Kits) -> None:
+    """Even with no state folder. Only the disks of trunk-0 and trunk-1 had its last steps."""
+    members = kits.job.members
+    until_all_serve(kits)
+    kill(kits, "trunk-2")
+    kits.until_more_saved(HOSPITAL, 5)
+    wait_until(lambda: all(list(kits.credentials(m).folder.glob("reached-*-0")) for m in members))
+    kill(kits, HOSPITAL, "trunk-0", "trunk-1", *members)
+    for name in (HOSPITAL, *members):
+        shutil.rmtree(state(kits, name))
+    kits.start("trunk-2", *members)
+    wait_until(lambda: "the ledger" in kits.waiting("trunk-2"))
+    recover(kits, "--without", "trunk-0", "--without", "trunk-1")
+    kits.start("trunk-1", HOSPITAL)
+    assert kits.processes[HOSPITAL].wait(timeout=200) == 1
+    assert "another log than this hospital was told of" in kits.said_by(HOSPITAL)
 
 
 def test_a_run_that_loses_every_ledger_disk_stops_and_can_be_recovered(tmp_path) -> None:

@@ -64,12 +64,14 @@ def test_a_copy_that_two_others_contradict_is_the_lost_disk() -> None:
 
 def test_one_copy_against_another_waits_for_the_fourth() -> None:
     disks = disk("aXc"), disk("abc"), disk("a")
-    assert verdict(*disks).on.startswith("ledger-3, because two members' disks hold different")
+    assert verdict(*disks).on.endswith(
+        "--without ledger-3`, because two members' disks hold different logs"
+    )
     assert chosen(*disks, disk("abc")) == "abc"
 
 
 def test_one_disk_that_remembers_is_not_enough() -> None:
-    assert verdict(disk("a"), EMPTY, EMPTY).on.startswith("ledger-3, because the disks of several")
+    assert verdict(disk("a"), EMPTY, EMPTY).on.startswith("ledger-3, or the operator")
     assert verdict(disk("a"), EMPTY, EMPTY, EMPTY).on.startswith(AWAITED_RECOVERY)
     assert chosen(disk("a"), EMPTY, EMPTY, disk("ab")) == "ab"
     assert isinstance(verdict(disk("aXc"), disk("abc"), disk("abc")), BootstrapFrom)

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.ledger.client import EtcdLedger
+from splitledger.process import waiting_for
 from splitledger.protocol.entries import NO_OP
 from splitledger.protocol.ports import LedgerUnavailableError
 from tests.alliance.kits import Kits
@@ -93,6 +94,43 @@ def test_a_blackout_needs_no_operator_with_a_member_and_a_server_gone_for_good(k
     kits.until_more_saved(HOSPITAL)
     kill(kits, *left)  # and `verify` finds all that the hospital was told on the servers' disks
     assert_promises_kept(kits)
+
+
+def test_a_machine_that_slept_through_its_replacement_leads_no_bootstrap(tmp_path: Path) -> None:
+    """With one more disk lost, its old disk and a lagging one would leave commits out."""
+    with Kits(tmp_path, "studies = [64000]", "trunk_servers = 2") as kits:
+        replaced, emptied, absent, lagging = members = kits.job.members
+        kits.provision("--trial")
+        kits.give_a_dns_entry(replaced)
+        kits.start(*members)
+        asyncio.run(append(kits, 1))
+        wait_until(lambda: all("voting" in kits.said_by(name) for name in members))
+        kill(kits, *members)
+        kits.start(replaced)
+        wait_until(lambda: "needs 3 of its 4" in kits.waiting(replaced))
+        old, old_state = kits.processes[replaced], state(kits, replaced)
+        os.killpg(old.pid, signal.SIGSTOP)
+        votes = {name: kits.said_by(name).count(": voting") for name in members}
+        kits.move(replaced)
+        kits.start(*members)
+        wait_until(
+            lambda: all(kits.said_by(name).count(": voting") > n for name, n in votes.items())
+        )
+
+        kill(kits, lagging)
+        committed = asyncio.run(append(kits, 5))
+        kill(kits, replaced, emptied, absent)
+        shutil.rmtree(state(kits, emptied))
+        before = bootstraps(kits)
+        kits.start(emptied, lagging)
+        wait_until(lambda: all("needs 3 of its 4" in kits.waiting(m) for m in (emptied, lagging)))
+        os.killpg(old.pid, signal.SIGCONT)
+        wait_until(
+            lambda: "to lead to this machine" in waiting_for(old_state) or bootstraps(kits) > before
+        )
+        assert bootstraps(kits) == before
+        kits.start(absent)
+        assert asyncio.run(append(kits, 1)) > committed
 
 
 def test_the_loss_of_every_disk_is_noticed(kits: Kits) -> None:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import random
+import re
 import signal
 import socket
 import sys
@@ -222,6 +223,24 @@ async def test_a_disk_that_cannot_be_read_for_a_while_is_not_taken_for_lost(tmp_
         await until(lambda: all("ledger-0 or ledger-3," in rig.waiting(m) for m in (B, C)))
         obstacle.rmdir()
         await rig.assert_log(b"before")
+
+
+@waited
+async def test_a_database_that_rots_under_a_running_leader_is_given_up(tmp_path: Path) -> None:
+    """Or each member that joins would be handed a copy of it."""
+    async with running_rig(tmp_path) as rig:
+        await rig.commit(b"sound" * 100)
+        await rig.until_repaired()
+        leader = await rig.leader()
+        (database,) = rig.state(leader).glob("etcd-*/member/snap/db")
+        await until(lambda: b"sound" in database.read_bytes())
+        with database.open("r+b") as file:
+            for found in re.finditer(b"(sound){100}", file.read()):
+                file.seek(found.start())
+                file.write(b"rusty")
+        await until(lambda: "its database is damaged" in rig.output(leader))
+        await rig.until_repaired()
+        await rig.assert_log(b"sound" * 100)
 
 
 @waited

@@ -72,8 +72,9 @@ class FakeGateway(Gateway):
     async def bootstrap(self, values: dict[bytes, bytes]) -> None:
         await self._write("bootstrap", values)
 
-    async def compact(self, revision: int) -> None:
-        await self._write("compact", revision)
+    async def compact(self, revision: int, cluster_id: int) -> None:
+        """The real request goes to the etcd that it has checked, or to none."""
+        await self._write("compact", revision, cluster_id)
 
     async def read_constant(self, key: bytes, cluster_id: int) -> bytes:
         def read(etcd: Etcd, reply: Reply) -> None:
@@ -113,7 +114,9 @@ class FakeGateway(Gateway):
         finally:
             watch.close()
 
-    async def _write(self, kind: Kind, value: object = None) -> tuple[Header, list]:
+    async def _write(
+        self, kind: Kind, value: object = None, cluster_id: int | None = None
+    ) -> tuple[Header, list]:
         """An etcd without a leader keeps the request, and often after its caller has left."""
         is_kept = self._world.chance.random() < 0.3
         until_s = self._world.now_s + 7
@@ -124,7 +127,9 @@ class FakeGateway(Gateway):
                 reply(MemberError(request.error) if request.error else done)
 
             leader = etcd.leader
-            if not (leader and etcd.works):
+            if cluster_id not in (None, etcd.cluster.id):
+                reply(MemberError("it is in another cluster now"))
+            elif not (leader and etcd.works):
                 if etcd.runs and self._world.now_s < until_s and (is_kept or is_awaited):
                     self._world.after(BEAT_S, write, etcd, reply)
             elif kind == "promote" and not leader.has_caught_up(value[0]):

@@ -152,6 +152,7 @@ def supervisors_in(world: World) -> Iterator[None]:
             "Path": _Path,
             "files_in": _Path.glob,
             "make_folder": _Path.make_folder,
+            "check_database": lambda _: None,  # here a disk is damaged only while it is stopped
             "read_copy": _Path.read_copy,
             "read_line": lambda path: path.files.get(path.name),
             "write_durably": _Path.write,

@@ -119,7 +119,7 @@ async def test_a_server_with_steps_leaves_only_when_their_leases_are_over(server
 @alone
 async def test_a_server_is_not_settled_until_the_log_is_on_its_own_disk(server: Lone) -> None:
     holdings = Budget(1, 1.0, 1), lambda: 0.0, lambda: True
-    inspection = Inspection(server.archive, server.reader, *holdings, Waits())
+    inspection = Inspection("trunk-0", server.archive, server.reader, *holdings, Waits())
     server.reads(*OPENING)
     with mock.patch.object(State, "finished", True):
         assert not (await inspection.status(Inspect())).settled

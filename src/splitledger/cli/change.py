@@ -109,8 +109,8 @@ def recover(
     without: Annotated[
         list[str] | None,
         typer.Option(
-            metavar="SERVER",
-            help="Do not wait for this trunk server. Steps that only it knows of are lost.",
+            metavar="NODE",
+            help="Go without this server or member. Steps that only it knows of are lost.",
         ),
     ] = None,
 ) -> None:

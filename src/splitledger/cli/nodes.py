@@ -78,6 +78,7 @@ def trunk(kit: Kit, form: Format = "text") -> None:
 def ledger(kit: Kit, form: Format = "text") -> None:
     """Run a ledger member: etcd, under a supervisor."""
     with _started("ledger", kit, form) as config:
+        numerics.pin()  # or NumPy would start a thread for each core
         from splitledger.ledger.member.process import run_member
 
         asyncio.run(run_member(config))

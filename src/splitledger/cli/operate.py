@@ -31,11 +31,7 @@ def status(root: LiveRun, as_json: AsJson = False) -> None:
             if as_json:  # as plain objects, without the tag that a message has
                 plain = {name: of and msgspec.structs.asdict(of) for name, of in statuses.items()}
                 return [msgspec.json.encode(plain).decode()]
-            lines = list(describe(folder, statuses, await operator.raft_roles(statuses)))
-            # `describe` reads what a node waits for from its state folder, if that is here.
-            away = [name for name in statuses if statuses[name] and not folder.state(name).exists()]
-            said = zip(away, await asyncio.gather(*map(operator.waiting, away)), strict=True)
-            return lines + [f"{name}: waiting for {words}" for name, words in said if words]
+            return list(describe(folder, statuses, await operator.raft_roles(statuses)))
 
     print(*asyncio.run(look(RunFolder(root))), sep="\n")
 

@@ -80,11 +80,13 @@ LOG_TRANSFER_S = 20.0
 BOOTSTRAP_APART_S = 2.0  # a member leaves the bootstrap this long to each whose name comes earlier
 ETCDS_APART_S = 0.15  # those of a new cluster start one after another
 REVOKING_APART_S = 8.0  # members start afresh one after another, so that three are always voting
-LOCATE_EVERY_S = 5.0  # a member asks for the addresses of added servers
+CHECK_IN_EVERY_S = 2.0  # a member tells a server what it waits for
 NOTE_REACHED_EVERY_S = 5.0
+CHECK_DATABASE_EVERY_S = 10.0
 
 # An operator.
 ORDER_PATIENCE_S = 60.0
+LOSS_NOTICED_S = 40.0  # `recover` waits this long for a node to say that the ledger is lost
 
 Seconds = Annotated[float, Meta(gt=0, le=3600)]
 

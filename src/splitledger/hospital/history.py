@@ -4,6 +4,9 @@ An outcome is told only of a step that is *open*, and closes it. The diary keeps
 the lines together, all or nothing, and apart from the state folder. So the feed may be heard again
 from any point, after any loss of that folder, and nothing is told twice. Nothing is left out, as
 the hospital waits for `sync` before a step leaves, and before a checkpoint passes over a fact.
+
+It also keeps the log's chain hash at the last fact that it heard. So a hospital stops at a log that
+contradicts its history, whatever has become of its state folder.
 """
 
 import logging
@@ -14,12 +17,13 @@ import msgspec
 
 from splitledger.concurrency import Signal
 from splitledger.protocol.entries import Fact, Joined, Refused, Retired, Save, Saved, encode
+from splitledger.protocol.messages import Follow, Item
 from splitledger.protocol.ports import Diary, HistoryLine
 from splitledger.protocol.steps import Reason, Step, StepId
 
 log = logging.getLogger(__name__)
 
-_decode = msgspec.msgpack.Decoder(tuple[str, list[Step]]).decode
+_decode = msgspec.msgpack.Decoder(tuple[str, list[Step], tuple[int, bytes]]).decode
 
 
 class History:
@@ -27,6 +31,7 @@ class History:
         self._run = run
         self._diary = diary
         self.open: list[Step] = []  # submitted, and with no outcome yet
+        self._seen = 0, b""  # a position in the log, and its chain hash
         self._unwritten: list[HistoryLine] = []
         self._written = self._wanted = 0  # lines, since it started
         self._changed = Signal()
@@ -34,11 +39,19 @@ class History:
     async def resume(self, cursor: StepId) -> None:
         """`cursor` is that of the checkpoint, from which the feed is about to be heard."""
         stored = await self._diary.resume()
-        run, steps = _decode(stored) if stored else (self._run, [])
+        run, steps, seen = _decode(stored) if stored else (self._run, [], self._seen)
+        self._seen = seen if run == self._run else self._seen
         own = [step for step in steps if (run, step.id.hospital) == (self._run, cursor.hospital)]
         self.open = [step for step in own if step.id >= cursor]
         if len(self.open) < len(own):  # they may have been saved, so they must not be fenced
             log.warning("its history is older than its state: it lacks %s", own[0].id.local_text)
+
+    def note_place(self, item: Item) -> None:
+        self._seen = max(self._seen, (item.position, item.chain_hash))
+
+    def vouched(self, follow: Follow) -> Follow:
+        """The same request, which only a server with the log of this history will answer."""
+        return Follow(follow.heard, *self._seen) if self._seen[0] > follow.position else follow
 
     def left_open(self, incarnation: int) -> tuple[Step, ...]:
         return tuple(step for step in self.open if step.id.incarnation == incarnation)
@@ -71,7 +84,7 @@ class History:
         while True:
             await self._changed.until(lambda: self._wanted > self._written)
             lines = list(self._unwritten)
-            await self._diary.tell(lines, encode((self._run, self.open)))
+            await self._diary.tell(lines, encode((self._run, self.open, self._seen)))
             del self._unwritten[: len(lines)]
             self._written += len(lines)
             self._changed.notify()

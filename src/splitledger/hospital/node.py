@@ -254,7 +254,7 @@ class Hospital:
         while True:
             asked_s = now_s()
             await self._history.sync()
-            news = await self._home.news(state.follow)
+            news = await self._home.news(self._history.vouched(state.follow))
             state.addresses, self._trunk_version = news.addresses, news.version
             self._ports.network.learn(news.addresses)
             self._servers.heard(news.ready, news.together)
@@ -297,6 +297,7 @@ class Hospital:
         await self._store.checkpoint(snapshot)
 
     async def _act_on(self, item: Item) -> None:
+        self._history.note_place(item)
         self._history.hear(item.fact)
         match item.fact:
             case Saved() as saved:
@@ -385,11 +386,12 @@ class Hospital:
         """Reads on in the feed for the outcomes of open steps alone. It applies nothing."""
         follow, more, until_s = self.state.follow, True, now_s() + patience_s
         while self._history.open and (more or now_s() < until_s):
-            news = await self._home.news(follow)
+            news = await self._home.news(self._history.vouched(follow))
             for item in news.items:
                 if self._is_forged(item):
                     await self._distrust_home()
                     break
+                self._history.note_place(item)
                 self._history.hear(item.fact)
                 follow = Follow(follow.heard + 1, item.position, item.chain_hash)
             more = news.more

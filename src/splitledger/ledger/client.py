@@ -6,6 +6,8 @@ as well, and so on round, until one answers. That may append a proposal twice, w
 A watch is believed only after a write has succeeded in the same cluster, so a member of a cluster
 that has been replaced is never followed. Every write tells us a position that exists. A watch that
 does not deliver it is stuck, whatever the cause, and is given up for another member's.
+
+What one member holds may be damaged. If two hold what no server would write, the ledger is spoilt.
 """
 
 import asyncio
@@ -19,12 +21,21 @@ import aiohttp
 
 from splitledger.config.timing import GIVE_UP_S, HEDGE_S, RETRY_S, WATCH_QUIET_S, WATCH_STUCK_S
 from splitledger.ledger import layout
-from splitledger.ledger.gateway import Changes, Gateway, Header, MemberError, Watch, open_session
+from splitledger.ledger.gateway import (
+    Changes,
+    Gateway,
+    Header,
+    MemberError,
+    SpoiltError,
+    Watch,
+    open_session,
+)
 from splitledger.ledger.layout import Bootstrap
 from splitledger.protocol.messages import RaftRole
 from splitledger.protocol.ports import (
     DamagedError,
     LedgerBehindError,
+    LedgerSpoiltError,
     LedgerUnavailableError,
     TrimmedError,
 )
@@ -49,12 +60,15 @@ class EtcdLedger:
         self._addresses = list(addresses)  # in the order in which we try them
         self._tls = tls
         self._generation = generation
+        # A server that a recovery went without may still write. Entries without this are void.
+        self._mark = b"generation %d:" % generation if generation else b""
+        self._spoilt: dict[str, str] = {}  # how members have seemed so, since the last entry
         self._bootstraps: dict[int, Bootstrap] = {}  # by cluster ID
         self._highest = 0  # the furthest position that a write has shown to exist
 
     async def append(self, proposal: bytes) -> int:
         """Returns the proposal's position. `LedgerUnavailableError` means unknown: ask again."""
-        value = layout.add_checksum(proposal)
+        value = layout.add_checksum(self._mark + proposal)
         return (await self._write(lambda member: member.append(value))).position
 
     async def follow(self, after: int) -> AsyncIterator[list[bytes]]:
@@ -66,11 +80,14 @@ class EtcdLedger:
         try:
             async with contextlib.aclosing(self._entries(source, after)) as batches:
                 async for entries in batches:
-                    yield entries
+                    self._spoilt.clear()
+                    mark = self._mark
+                    yield [each[len(mark) :] if each.startswith(mark) else b"" for each in entries]
         except (MemberError, DamagedError, TimeoutError) as error:
+            self._note_failure(source.member, error)
             # That member is tried last next time.
             self._addresses.sort(key=lambda address: address == source.member.address)
-            raise LedgerUnavailableError(str(error) or "a member did not answer") from error
+            raise self._unavailable(str(error) or "a member did not answer") from error
 
     async def trim(self, through: int) -> None:
         source = await self._write(Gateway.probe)
@@ -78,7 +95,9 @@ class EtcdLedger:
             return  # carried entries are one value, and go together at the next bootstrap
         try:
             async with asyncio.timeout(GIVE_UP_S):
-                await source.member.compact(source.bootstrap.revision_of(through))
+                await source.member.compact(
+                    source.bootstrap.revision_of(through), source.cluster_id
+                )
         except (MemberError, TimeoutError) as error:
             if "has been compacted" not in str(error):
                 raise LedgerUnavailableError(f"could not trim: {error}") from error
@@ -132,7 +151,7 @@ class EtcdLedger:
                     problem = outcome
                 if done:
                     await asyncio.sleep(RETRY_S)
-            raise LedgerUnavailableError(problem)
+            raise self._unavailable(problem)
         finally:
             for attempt in attempts:
                 attempt.cancel()
@@ -144,6 +163,7 @@ class EtcdLedger:
             if header.cluster_id not in self._bootstraps:
                 self._bootstraps[header.cluster_id] = await member.bootstrap_of(header.cluster_id)
         except MemberError as error:
+            self._note_failure(member, error)
             return str(error)
         if header.revision < layout.BOOTSTRAP_REVISION:
             return "the ledger is being bootstrapped"
@@ -153,6 +173,15 @@ class EtcdLedger:
         return _Written(
             member, header.cluster_id, bootstrap, bootstrap.position_at(header.revision)
         )
+
+    def _note_failure(self, member: Gateway, error: Exception) -> None:
+        if isinstance(error, SpoiltError | DamagedError):
+            self._spoilt[member.address] = str(error)
+
+    def _unavailable(self, problem: str) -> LedgerUnavailableError:
+        if len(self._spoilt) > 1:
+            return LedgerSpoiltError(f"the ledger is spoilt ({min(self._spoilt.values())})")
+        return LedgerUnavailableError(problem)
 
     def _note(self, written: _Written) -> None:
         """The member that has answered is tried first next time."""
@@ -227,7 +256,7 @@ def _consecutive(changes: list[Changes], source: _Written, after: int) -> list[b
             raise MemberError(f"{source.member.address}: the watch was cancelled")
         for event in change.events:
             if source.bootstrap.position_at(event.kv.mod_revision) != after + len(entries) + 1:
-                raise MemberError(
+                raise SpoiltError(
                     f"{source.member.address}: a stray write lies between two entries"
                 )
             entries.append(layout.strip_checksum(event.kv.value))

@@ -25,9 +25,15 @@ from splitledger.protocol.ports import DamagedError
 
 Reply = TypeVar("Reply")
 
+_ALARMS = (b"database space exceeded", b"corrupt cluster")
+
 
 class MemberError(Exception):
     """The member could not be reached, or would not do it. A write may have happened even so."""
+
+
+class SpoiltError(MemberError):
+    """The member's etcd holds what no trunk server would write, or has raised an alarm."""
 
 
 class Header(Struct):
@@ -88,8 +94,12 @@ class _Line(Struct):
     result: Changes
 
 
-def open_session(tls: ssl.SSLContext) -> aiohttp.ClientSession:
-    connector = aiohttp.TCPConnector(ssl=tls, limit=0, limit_per_host=64, keepalive_timeout=60)
+def open_session(tls: ssl.SSLContext, dials_afresh: bool = False) -> aiohttp.ClientSession:
+    """A call that `dials_afresh` reaches whichever machine the address leads to at that time."""
+    if dials_afresh:
+        connector = aiohttp.TCPConnector(ssl=tls, force_close=True, use_dns_cache=False)
+    else:
+        connector = aiohttp.TCPConnector(ssl=tls, limit=0, limit_per_host=64, keepalive_timeout=60)
     return aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout())
 
 
@@ -122,14 +132,24 @@ class Gateway:
     async def read_constant(self, key: bytes, cluster_id: int) -> bytes:
         """Reads a key that never changes within a cluster, and so cannot be stale."""
         reply = await self._call("kv/range", {"key": key, "serializable": True}, _Range)
-        if cluster_id != reply.header.cluster_id or not reply.kvs:
+        if cluster_id != reply.header.cluster_id or reply.header.revision < BOOTSTRAP_REVISION:
             raise MemberError(f"{self.address}: the ledger is being bootstrapped")
-        if reply.kvs[0].mod_revision != BOOTSTRAP_REVISION:
-            raise MemberError(f"{self.address}: a stray write has changed {key!r}")
+        if [each.mod_revision for each in reply.kvs] != [BOOTSTRAP_REVISION]:
+            raise SpoiltError(f"{self.address}: a stray write has changed {key!r}")
         return reply.kvs[0].value
 
-    async def compact(self, revision: int) -> None:
-        await self._call("kv/compaction", {"revision": revision}, _Done)
+    async def compact(self, revision: int, cluster_id: int) -> None:
+        """A revision means another position in another cluster, and the request can name none.
+
+        So the cluster is checked once the request has its connection, which ends with that etcd.
+        """
+
+        async def request() -> AsyncIterator[bytes]:
+            if (await self.status()).header.cluster_id != cluster_id:
+                raise MemberError(f"{self.address}: it is in another cluster now")
+            yield msgspec.json.encode({"revision": revision})
+
+        await self._call("kv/compaction", request(), _Done)
 
     async def status(self) -> Status:
         return await self._call("maintenance/status", {}, Status)
@@ -169,12 +189,14 @@ class Gateway:
             async with await self._post(path, request) as response:
                 body = await response.read()
             if response.status != 200:
-                raise MemberError(f"{self.address}: {body[:200].decode(errors='replace')}")
+                error = SpoiltError if any(words in body for words in _ALARMS) else MemberError
+                raise error(f"{self.address}: {body[:200].decode(errors='replace')}")
             return msgspec.json.decode(body, type=kind, strict=False)
 
     async def _post(self, path: str, request: object) -> aiohttp.ClientResponse:
         url = f"https://{self.address}/v3/{path}"
-        return await self._session.post(url, data=msgspec.json.encode(request))
+        data = request if isinstance(request, AsyncIterator) else msgspec.json.encode(request)
+        return await self._session.post(url, data=data)
 
 
 class Watch:

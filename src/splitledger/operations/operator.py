@@ -18,8 +18,6 @@ from splitledger.identity.credentials import Credentials
 from splitledger.protocol.entries import Mark, Order, Retire
 from splitledger.protocol.messages import (
     Done,
-    Examine,
-    Examined,
     Inspect,
     LookAround,
     Message,
@@ -99,11 +97,6 @@ class Operator:
             if surroundings := await self.ask(server, LookAround(), Surroundings):
                 return surroundings.members
         return None
-
-    async def waiting(self, server: str) -> str:
-        """What the server says that it waits for, if anything."""
-        examined = await self.ask(server, Examine(), Examined)
-        return examined.vitals.waiting if examined else ""
 
     async def finds_a_server(self) -> bool:
         """Returns as soon as one answers, since waiting for one that is down costs a timeout."""

@@ -1,5 +1,8 @@
 """`splitledger recover`: a new ledger, which goes on from the longest log of the trunk servers.
 
+It acts only if a node says that the ledger is lost. A ledger that is merely down may hold saved
+steps that no server has, and comes back by itself.
+
 1. The operator declares that the ledger's generation is ending. Each server then stops reading the
    ledger for good, and writes what it has read to its disk.
 2. When every server in the run has done so, none has acted on an entry beyond the longest of their
@@ -18,12 +21,19 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from splitledger.concurrency import now_s
 from splitledger.config.folder import OPERATOR, RunFolder
-from splitledger.config.timing import ORDER_PATIENCE_S, RETRY_S
+from splitledger.config.job import MEMBERS
+from splitledger.config.timing import LOSS_NOTICED_S, ORDER_PATIENCE_S, RETRY_S
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.authorities import Authorities
 from splitledger.operations.operator import Operator
-from splitledger.protocol.generations import Generation
+from splitledger.protocol.generations import (
+    AWAITED_LOG,
+    AWAITED_RECOVERY,
+    AWAITED_RECOVERY_WITHOUT,
+    Generation,
+)
 from splitledger.protocol.messages import Revoked, Status
 from splitledger.storage.files import exclusive
 
@@ -55,19 +65,45 @@ class _Recovery:
             "did not answer, and may know of steps that no other server has. Start it. "
             "If it is gone for good, name it with `--without`.",
         )
-        if unknown := [
-            name for name in self._without if name not in self._operator.network.servers
-        ]:
-            raise BadInputError(f"The run has no trunk server {unknown[0]}. Check `--without`.")
+        if unknown := set(self._without) - {*self._operator.network.servers, *MEMBERS}:
+            raise BadInputError(f"The run has no server or member {min(unknown)}. See `--without`.")
         if any(status.generation.number > old.number for status in statuses.values()):
             raise FatalError(
                 "The servers know of a later recovery than this folder does: is it an old copy? "
                 "Put the file `generation` from a server's credentials in authorities/."
             )
-        if all(status.ready and status.generation == old for status in statuses.values()):
+        if not await self._is_needed(old):
             return None
         position = await self._end(replace(old, is_ending=True))
         return await self._begin(Generation((*old.ends, position)))
+
+    async def _is_needed(self, present: Generation) -> bool:
+        """Only what is said of the present generation counts, so every server is told of it."""
+        signs = [AWAITED_RECOVERY, *map(AWAITED_RECOVERY_WITHOUT.format, self._without)]
+        until_s = now_s() + LOSS_NOTICED_S
+        while True:
+            statuses = await self._until_all(
+                lambda status: status.generation.number == present.number,
+                ORDER_PATIENCE_S,
+                "does not answer.",
+                self._authorities.revoked(),
+            )
+            said = {name: words for of in statuses.values() for name, words in of.waiting.items()}
+            if any(sign in words for sign in signs for words in said.values()) or all(
+                AWAITED_LOG in said.get(server, "") for server in statuses
+            ):
+                return True
+            if all(status.ready for status in statuses.values()):
+                return False
+            if now_s() >= until_s:
+                waits = "".join(
+                    f"\n{name} waits for {words}" for name, words in sorted(said.items())
+                )
+                raise FatalError(
+                    "No node says that the ledger is lost, so nothing has changed. Start the "
+                    f"members that are down, on new machines if need be, and try again.{waits}"
+                )
+            await asyncio.sleep(2 * RETRY_S)
 
     async def _end(self, ending: Generation) -> int:
         """Returns the length of the longest log."""
@@ -110,7 +146,7 @@ class _Recovery:
         news: Revoked | None = None,
     ) -> dict[str, Status]:
         """Tells the servers the news, until the condition holds for each that is in the run."""
-        operator, until_s = self._operator, asyncio.get_running_loop().time() + within_s
+        operator, until_s = self._operator, now_s() + within_s
         while True:
             if news:
                 await operator.revoke(news)
@@ -125,6 +161,6 @@ class _Recovery:
             late = [server for server in needed if not (server in heard and holds(heard[server]))]
             if needed and not late:
                 return {server: heard[server] for server in needed}
-            if asyncio.get_running_loop().time() >= until_s:
+            if now_s() >= until_s:
                 raise FatalError(f"{', '.join(late) or 'Every trunk server'} {otherwise}")
             await asyncio.sleep(2 * RETRY_S)

@@ -10,7 +10,10 @@ later one. Nodes of different generations share neither a cluster nor a log.
 
 import msgspec
 
-AWAITED_RECOVERY = "the operator to run `splitledger recover`"  # as a node says what it waits for
+# What a node says that it waits for. `recover` acts on nothing else.
+AWAITED_RECOVERY = "the operator to run `splitledger recover`"
+AWAITED_RECOVERY_WITHOUT = "{0}, or the operator to run `splitledger recover --without {0}`"
+AWAITED_LOG = "another trunk server to copy the log from"  # which is a loss if all say it
 
 
 class Generation(msgspec.Struct, frozen=True):

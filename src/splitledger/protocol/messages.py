@@ -266,13 +266,19 @@ class Log(Tagged, frozen=True):
 
 # From a ledger member to a trunk server.
 
+MAX_WAITING_CHARACTERS = 500
+Waiting = Annotated[str, msgspec.Meta(max_length=MAX_WAITING_CHARACTERS)]  # for what, in words
 
-class Locate(Tagged, frozen=True):
-    """Answered with `Located`."""
+
+class CheckIn(Tagged, frozen=True):
+    """Answered with `Addresses`."""
+
+    generation: Number
+    waiting: Waiting
 
 
-class Located(Tagged, frozen=True):
-    addresses: dict[str, Address]  # of the servers that were added to the run
+class Addresses(Tagged, frozen=True):
+    added: dict[str, Address]  # of the servers that were added to the run
 
 
 # From anyone to a trunk server. Its transport answers these: see `identity/revocations.py`.
@@ -308,7 +314,6 @@ class Terms(Tagged, frozen=True):
 
 # From an operator to a trunk server.
 
-MAX_WAITING_CHARACTERS = 500
 RaftRole = Literal["leader", "follower", "learner", "leaderless"]  # of a ledger member
 
 
@@ -345,6 +350,7 @@ class Status(Tagged, frozen=True):
     pruned: int  # the oldest version that is still served
     durable: int  # how much of the log is on this server's disk
     chain_hash: bytes  # at `durable`
+    waiting: dict[str, Waiting]  # this server, and the members that have lately checked in here
     metric: str
     score_by_hospital: dict[str, float]  # of those that share it
 
@@ -360,7 +366,7 @@ class Vitals(msgspec.Struct, frozen=True):
     load: Annotated[float, msgspec.Meta(ge=0, le=1e9)]  # steps running or waiting, for each credit
     held_bytes: int
     peak_held_bytes: int
-    waiting: Annotated[str, msgspec.Meta(max_length=MAX_WAITING_CHARACTERS)]
+    waiting: Waiting
     hospitals: list[str] = []  # that have lately been here
 
 
@@ -408,8 +414,8 @@ Message = (
     | Version
     | FetchLog
     | Log
-    | Locate
-    | Located
+    | CheckIn
+    | Addresses
     | AskRevoked
     | Revoked
     | Probe

@@ -50,6 +50,10 @@ class LedgerUnavailableError(Exception):
     """Nothing is known: an entry may or may not have landed, and may land yet."""
 
 
+class LedgerSpoiltError(LedgerUnavailableError):
+    """Several members hold what no trunk server would write."""
+
+
 class LedgerBehindError(Exception):
     """The ledger lacks entries that it had committed, which is beyond the fault model."""
 
@@ -121,7 +125,7 @@ class Ledger(Protocol):
         """Returns its position, or raises `LedgerUnavailableError`."""
 
     def follow(self, after: int) -> AsyncIterator[list[bytes]]:
-        """Yields consecutive entries until it raises one of the three errors above."""
+        """Yields consecutive entries until it raises one of the errors above."""
 
     async def trim(self, through: int) -> None: ...
 

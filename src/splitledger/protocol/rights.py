@@ -7,6 +7,7 @@ from splitledger.protocol.messages import (
     Ask,
     AskSnapshots,
     Attach,
+    CheckIn,
     Examine,
     Fetch,
     FetchLog,
@@ -14,7 +15,6 @@ from splitledger.protocol.messages import (
     Follow,
     Inspect,
     Inventory,
-    Locate,
     LookAround,
     Message,
     PreVote,
@@ -28,7 +28,7 @@ from splitledger.protocol.messages import (
 _OPENINGS: dict[str, tuple[type[Message], ...]] = {
     "hospital": (Ask, Recompute, Follow, Propose, AskSnapshots),
     "trunk": (Attach, PreVote, Store, Fetch, AddUp, Version, FetchVersion, FetchLog),
-    "ledger": (Locate,),
+    "ledger": (CheckIn,),
     "operator": (Inspect, Inventory, Examine, LookAround, Propose, FetchLog, Fetch),
 }
 

@@ -139,7 +139,9 @@ class TrunkServer:
         self._lifecycle = Lifecycle(
             archive, peers, reader, replicas, lambda: proposals.has_open, blobs, waits, job.lease_s
         )
-        self._inspection = Inspection(archive, reader, budget, self._load, self._holds_all, waits)
+        self._inspection = Inspection(
+            name, archive, reader, budget, self._load, self._holds_all, waits
+        )
         self._probes = Probes(terms)
 
     async def run(self) -> None:
@@ -230,8 +232,9 @@ class TrunkServer:
                 await self._versions.answer(channel, opening)
             case messages.FetchLog():
                 await self._reader.send_log(channel, opening)
-            case messages.Locate():
-                await channel.send(messages.Located(self._state.roster.addresses))
+            case messages.CheckIn():
+                self._inspection.note(channel.peer, opening)
+                await channel.send(messages.Addresses(self._state.roster.addresses))
             case messages.Probe():
                 await self._probes.answer(channel, opening)
             case messages.Inspect():

@@ -1,12 +1,12 @@
-"""What a trunk server tells an operator of itself and of the run. Nothing is decided by it."""
+"""What a trunk server tells an operator of itself and of the run. No step rests on it."""
 
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from splitledger.concurrency import Waits
-from splitledger.config.timing import ANSWER_S
+from splitledger.concurrency import Waits, now_s
+from splitledger.config.timing import ANSWER_S, CHECK_IN_EVERY_S
 from splitledger.protocol.budget import Budget
-from splitledger.protocol.messages import MAX_WAITING_CHARACTERS, Inspect, Status, Vitals
+from splitledger.protocol.messages import MAX_WAITING_CHARACTERS, CheckIn, Inspect, Status, Vitals
 from splitledger.protocol.ports import DeclinedError
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.reader import LogReader
@@ -14,12 +14,26 @@ from splitledger.trunk.log.reader import LogReader
 
 @dataclass
 class Inspection:
+    _name: str
     _archive: Archive
     _reader: LogReader
     _budget: Budget
     _load: Callable[[], float]
     _holds_all: Callable[[], bool]  # the replicas and snapshots that it should
     _waits: Waits
+
+    def __post_init__(self) -> None:
+        self._members: dict[str, tuple[str, float]] = {}  # what each waits for, and when it said so
+
+    def note(self, member: str, said: CheckIn) -> None:
+        if said.generation == self._archive.generation.number:
+            self._members[member] = said.waiting, now_s()
+
+    def _waiting(self) -> dict[str, str]:
+        since_s = now_s() - 1.5 * CHECK_IN_EVERY_S
+        said = {name: words for name, (words, at_s) in self._members.items() if at_s > since_s}
+        said[self._name] = self._waits.describe()[:MAX_WAITING_CHARACTERS]
+        return {name: words for name, words in said.items() if words}
 
     def vitals(self, hospitals: list[str]) -> Vitals:
         return Vitals(
@@ -63,6 +77,7 @@ class Inspection:
             pruned=state.pruned,
             durable=self._archive.durable,
             chain_hash=chain_hash_at(self._archive.durable),
+            waiting=self._waiting(),
             metric=state.metric,
             score_by_hospital={
                 name: account.score.thousandths / 1000

@@ -1,7 +1,7 @@
 """What `splitledger status` prints, and what other commands say in the same words."""
 
 import collections
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from splitledger.cluster.new_nodes import grown
 from splitledger.config.folder import RunFolder
@@ -42,7 +42,7 @@ def describe(
         yield f"{name}: {raft_role}"
     for number, snapshot in enumerate(newest.snapshots):
         yield describe_snapshot(number, snapshot)
-    yield from describe_waits(folder, job.nodes)
+    yield from describe_waits(folder, job.nodes, filter(None, statuses.values()))
     yield from certificate_warnings(folder)
 
 
@@ -51,11 +51,14 @@ def describe_steps(status: Status) -> str:
     return f"saved {status.saved:,} of {total:,} steps, refused {status.refused:,}{paused}"
 
 
-def describe_waits(folder: RunFolder, names: list[str]) -> Iterator[str]:
-    """What these nodes say that they wait for, with those that say the same on one line."""
+def describe_waits(
+    folder: RunFolder, names: list[str], statuses: Iterable[Status] = ()
+) -> Iterator[str]:
+    """What these nodes wait for, as the servers or their own state folders say."""
+    told = {name: words for status in statuses for name, words in status.waiting.items()}
     waiting = collections.defaultdict(list)
     for name in names:
-        if words := waiting_for(folder.state(name)):
+        if words := told.get(name) or waiting_for(folder.state(name)):
             waiting[words].append(name)
     for words, nodes in waiting.items():
         yield f"{some_of(nodes)}: waiting for {words}"

@@ -41,7 +41,12 @@ log = logging.getLogger(__name__)
 
 # Field numbers in etcd's protocol buffers.
 _PUT, _DELETE, _TRANSACTION, _HEADER = 4, 5, 6, 100  # of `InternalRaftRequest`
-_NEVER_OURS = (8, 9, 10, 1000)  # likewise: a lease granted or revoked, an alarm, authentication
+_NEVER_OURS = (8, 9, 1000)  # likewise: a lease granted or revoked, and authentication
+_ALARM, _ALARM_ACTION, _RAISE = (
+    10,
+    1,
+    1,
+)  # to list the alarms, as a check of health does, is harmless
 _ON_SUCCESS = 2  # of `TxnRequest`
 _OPERATION_PUT = 2  # of `RequestOp`
 _PUT_KEY, _PUT_VALUE = 1, 2  # of `PutRequest`
@@ -77,6 +82,14 @@ class Disk:
         epoch = max(_number_in(self._epoch_path), best.epoch if best else 0)
         remembers = best is not None or (epoch > 0 and not self._damaged)
         return Found(best, epoch, remembers, _number_in(self._reached_path))
+
+    def is_whole(self, folder: Path) -> bool:
+        """Whether the database of a running etcd passes its checksums."""
+        try:
+            check_database(folder)
+        except DamagedError:
+            return False
+        return True
 
     def note_epoch(self, epoch: int) -> None:
         write_durably(self._epoch_path, with_checksum(b"%d" % epoch))
@@ -136,6 +149,14 @@ def _sync_tree(folder: Path) -> None:
             sync_folder(path)
 
 
+def check_database(folder: Path) -> None:
+    for path in files_in(folder / "member" / "snap", "db"):
+        store = _Store()
+        store.load(path)
+        if BOOTSTRAP_KEY in store.constants:
+            store.as_copy(term=0)
+
+
 def read_copy(folder: Path) -> Copy | None:
     """All that etcd wrote to `folder`, committed or not. None if it never got the bootstrap."""
     store = _newest_store(folder / "member" / "snap")
@@ -170,6 +191,7 @@ class _Store:
     def load(self, path: Path) -> None:
         meta, revisions = read_buckets(path, [b"meta", b"key"])
         self.applied = int.from_bytes(dict(meta).get(b"consistent_index", b""))
+        compacted = int.from_bytes(dict(meta).get(b"scheduledCompactRev", b"")[:8])
         for place, encoded in revisions:
             stored = Fields(encoded)
             key, value = stored.blob(_STORED_KEY), stored.blob(_STORED_VALUE)
@@ -178,7 +200,9 @@ class _Store:
                 raise DamagedError("a value is filed under the wrong revision")
             if revision == layout.BOOTSTRAP_REVISION:
                 self.constants[key] = value
-            elif key != LOG_KEY or (self._entries and revision != self._revision + 1):
+            elif key != LOG_KEY or (
+                revision != self._revision + 1 and (self._entries or revision > compacted)
+            ):
                 raise DamagedError("the database skips an entry")
             else:
                 self._revision = revision
@@ -196,6 +220,7 @@ class _Store:
         deleted = deletion.blob(_DELETE_KEY), deletion.blob(_DELETE_END)
         if (
             any(map(request.blobs, _NEVER_OURS))
+            or Fields(request.blob(_ALARM)).number(_ALARM_ACTION) == _RAISE
             or (request.blobs(_PUT) and put.blob(_PUT_KEY) != LOG_KEY)
             or (request.blobs(_DELETE) and deleted != (PROBE_KEY, b""))
             or (request.blobs(_TRANSACTION) and BOOTSTRAP_KEY not in values)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import logging
 import re
 import shutil
@@ -22,6 +23,7 @@ log = logging.getLogger(__name__)
 
 # What etcd says, whatever its log level, of each hedged write and each peer in another cluster.
 _ROUTINE = re.compile(r"\[core\] (\[Server #\d+\] )?grpc:|cluster ID mismatch")
+_SHORTAGE = re.compile("memory|thread|failed to map")  # in the words of Go, and of the loader
 _FIX = "Install Debian's etcd-server, or put etcd 3.5.30 first on PATH."
 # The supervisor reads etcd's files itself, so it runs only those whose files it has been tested on.
 _TRIED = ("3.4.23", "3.5.16", "3.5.30")
@@ -52,10 +54,12 @@ def find_etcd() -> Path:
     if found is None:
         raise BadInputError(f"There is no `etcd` on PATH. {_FIX}")
     try:
-        said = subprocess.run([found, "--version"], capture_output=True, text=True).stdout
+        done = subprocess.run([found, "--version"], capture_output=True, text=True)
+        if done.returncode < 0 or (done.returncode and _SHORTAGE.search(done.stderr)):
+            raise OSError(errno.ENOMEM, "it ran short of memory")
     except OSError as error:
         raise BadInputError(f"{found} cannot be run: {error}. {_FIX}") from None
-    match = re.search(r"etcd Version: (\S+)", said)
+    match = re.search(r"etcd Version: (\S+)", done.stdout)
     if match is None:
         raise BadInputError(f"{found} does not say which version it is. {_FIX}")
     if match[1] not in _TRIED:

@@ -22,8 +22,9 @@ import aiohttp
 from splitledger.concurrency import Waits, now_s, race, stop
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import (
+    CHECK_DATABASE_EVERY_S,
+    CHECK_IN_EVERY_S,
     ETCDS_APART_S,
-    LOCATE_EVERY_S,
     LONGEST_MEMBER_PATIENCE_S,
     LOOK_S,
     MEMBER_PATIENCE_S,
@@ -45,7 +46,7 @@ from splitledger.ledger.member.rules import QUORUM, Found
 from splitledger.ledger.member.seats import Admission
 from splitledger.ledger.member.supervisor import Supervisor
 from splitledger.process import ThreadWorkers, say_waiting, waiting_path
-from splitledger.protocol.messages import Locate, Located
+from splitledger.protocol.messages import MAX_WAITING_CHARACTERS, Addresses, CheckIn
 from splitledger.protocol.ports import LinkError
 from splitledger.storage.files import exclusive
 from splitledger.transport.network import TlsNetwork
@@ -54,6 +55,8 @@ from splitledger.transport.upkeep import keep_up
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
+
+_SLOWEST_BYTES_PER_S = 1 << 20  # at which etcd takes the entries that a bootstrap carries
 
 
 async def run_member(config: NodeConfig) -> None:
@@ -64,25 +67,34 @@ async def run_member(config: NodeConfig) -> None:
     own_tls = credentials.client_context()
     own_tls.check_hostname = False  # we dial our own etcd where it listens, not as others know it
     with exclusive(Path(config.state)), contextlib.closing(network):
-        async with open_session(others_tls) as to_others, open_session(own_tls) as to_own:
+        async with (
+            open_session(others_tls, dials_afresh=True) as by_address,
+            open_session(own_tls) as to_own,
+        ):
             while True:
+                member, number = (
+                    _Member(config, network.trust, by_address, to_own),
+                    revocations.generation.number,
+                )
                 await race(
-                    _Member(config, network.trust, to_others, to_own).run(),
-                    revocations.until_later_than(revocations.generation.number, is_ending=True),
+                    member.run(),
+                    revocations.until_later_than(number, is_ending=True),
                     keep_up(network, Waits()),
-                    _keep_locating(network),
+                    _keep_in_touch(network, member, number),
                 )
                 log.warning("starts afresh, as the operator has recovered the ledger")
 
 
-async def _keep_locating(network: TlsNetwork) -> None:
-    """So that it still hears of revocations when the servers in its file have all left the run."""
+async def _keep_in_touch(network: TlsNetwork, member: "_Member", generation: int) -> None:
+    """Tells one trunk server after another what the member waits for, as an operator reaches only
+    those. It learns of added servers, so that it hears of revocations when the first have left."""
     for turn in itertools.count():
-        await asyncio.sleep(LOCATE_EVERY_S)
+        await asyncio.sleep(CHECK_IN_EVERY_S)
+        waiting = (member.waiting_on or "")[:MAX_WAITING_CHARACTERS]
         with contextlib.suppress(LinkError):
             async with network.dial(network.servers[turn % len(network.servers)]) as channel:
-                await channel.send(Locate())
-                network.learn((await channel.receive(Located)).addresses)
+                await channel.send(CheckIn(generation, waiting))
+                network.learn((await channel.receive(Addresses)).added)
 
 
 class _Member:
@@ -92,26 +104,27 @@ class _Member:
         self,
         config: NodeConfig,
         trust: Trust,
-        to_others: aiohttp.ClientSession,
+        by_address: aiohttp.ClientSession,
         to_own: aiohttp.ClientSession,
     ) -> None:
         self._config, self._trust = config, trust
-        self._generation = generation = trust.revocations.generation
+        generation = trust.revocations.generation
         self._program = etcd.find_etcd()
         listen_client, self._listen_peer = etcd.listen_addresses(config)
         self._own = Gateway(to_own, listen_client.replace("0.0.0.0:", "127.0.0.1:"))
+        self._own_by_address = Gateway(by_address, config.members[config.name].client)
         self._others = {
-            name: Gateway(to_others, member.client)
+            name: Gateway(by_address, member.client)
             for name, member in config.members.items()
             if name != config.name
         }
-        self._endpoints = RecoveryEndpoints(config.members, generation.number, to_others)
+        self._endpoints = RecoveryEndpoints(config.members, generation.number, by_address)
         self._disk = Disk(config, generation.number)
         self._at_disk = ThreadWorkers(1, "disk")  # so no clearing overlaps the next etcd's start
         self._supervisor = Supervisor(
             config, generation, self._others, self._endpoints, self._read_disk, self._say_waiting
         )
-        self._waiting_on: str | None = None
+        self.waiting_on: str | None = None
         self._patience_s = MEMBER_PATIENCE_S
         self._failed_to_start = False  # its last etcd failed by itself, before it could vote
 
@@ -144,7 +157,7 @@ class _Member:
         async def wait() -> Invitation | Admission:
             credentials = Credentials(Path(self._config.credentials))
             tls = self._trust.revocations.guard(credentials.server_context())
-            endpoint = RecoveryEndpoint(self._config.name, self._generation.number)
+            endpoint = RecoveryEndpoint(self._config.name, self._endpoints)
             async with endpoint.open(self._listen_peer, tls):
                 return await self._supervisor.way_in(endpoint)
 
@@ -198,7 +211,9 @@ class _Member:
             noting = asyncio.create_task(self._keep_noting())
             try:
                 useless = self._until_useless(settling)
-                return await race(exited(), useless, self._until_revoking())
+                return await race(
+                    exited(), useless, self._until_damaged(folder), self._until_revoking()
+                )
             finally:
                 await stop(settling, noting)
 
@@ -206,9 +221,12 @@ class _Member:
         """Makes the new etcd a voter that holds the log, and only then clears the old ones."""
         if isinstance(way_in, Invitation):
             values = layout.bootstrap_values(way_in.bootstrap, way_in.carried)
-            await self._insist(lambda: self._own.bootstrap(values))
+            writing_s = len(values[layout.CARRIED_KEY]) / _SLOWEST_BYTES_PER_S
+            await self._insist(lambda: self._own.bootstrap(values), writing_s)
         else:
-            await self._insist(self._own.status)  # etcd would promote a learner yet to start
+            await self._insist(functools.partial(seats.require_taken, way_in, self._own_by_address))
+            while not await self._is_whole(folder):  # it may be a copy of a damaged leader's
+                await asyncio.sleep(MEMBER_RETRY_S)
             promote = functools.partial(seats.be_promoted, self._config.name, way_in)
             others = self._others.values()
             await race(*(self._insist(functools.partial(promote, other)) for other in others))
@@ -220,6 +238,19 @@ class _Member:
         log.info("voting")
         self._patience_s = MEMBER_PATIENCE_S
         self._say_waiting(None)
+
+    async def _is_whole(self, folder: Path) -> bool:
+        with contextlib.suppress(OSError):
+            return await self._at_disk.run(self._disk.is_whole, folder)
+        return False
+
+    async def _until_damaged(self, folder: Path) -> str:
+        """etcd has no checksums of its own, and hands its database as it is to each that joins."""
+        failures = 0  # in a row. One may only mean that etcd was writing.
+        while failures < 5:
+            await asyncio.sleep(LOOK_S if failures else CHECK_DATABASE_EVERY_S)
+            failures = 0 if await self._is_whole(folder) else failures + 1
+        return "its database is damaged, or cannot be read"
 
     async def _keep_noting(self) -> None:
         """How far the log has come, so that the loss of every state folder at once is noticed."""
@@ -263,7 +294,7 @@ class _Member:
             patiences = 4 if theirs else 1 if waiting else 2
             if (stalled_s := now_s() - since_s) >= patiences * self._patience_s:
                 return f"it has not committed for {stalled_s:.0f} s"
-            self._say_waiting(self._waiting_on or f"{QUORUM} ledger members to agree")
+            self._say_waiting(self.waiting_on or f"{QUORUM} ledger members to agree")
 
     async def _until_revoking(self) -> str:
         """Waits until a server or a member is revoked, and then for this member's turn."""
@@ -284,11 +315,11 @@ class _Member:
         )
         return next((header.cluster_id for header in headers if header), None)
 
-    async def _insist(self, call: Callable[[], Awaitable[T]]) -> T:
+    async def _insist(self, call: Callable[[], Awaitable[T]], extra_s: float = 0) -> T:
         """Tries until it succeeds."""
         while True:
             with contextlib.suppress(MemberError, TimeoutError):
-                async with asyncio.timeout(self._patience_s):
+                async with asyncio.timeout(self._patience_s + extra_s):
                     return await call()
             await asyncio.sleep(MEMBER_RETRY_S)
 
@@ -302,8 +333,8 @@ class _Member:
     def _say_waiting(self, on: str | None) -> None:
         if on and (obstacle := self._trust.certificate_obstacle):
             on = obstacle
-        if on == self._waiting_on:
+        if on == self.waiting_on:
             return
-        self._waiting_on = on
+        self.waiting_on = on
         log.info(f"waiting for {on}" if on else "no longer waiting")
         say_waiting(waiting_path(Path(self._config.state)), on or "")

@@ -4,6 +4,10 @@ A waiting member keeps a *recovery endpoint* on the port that its etcd would use
 answer from it shows that no etcd is running there. Each wait has a random *nonce*. An invitation
 is good only for the nonce that it names, so whoever accepts has run no etcd since it showed its
 disk. A member answers only those of its own generation.
+
+Every question is put on a new connection, by the member's address. So the host of an invitation
+reaches only the machines that are its guests *now*, and each guest checks the host in the same way.
+A machine that has been replaced can be neither.
 """
 
 import asyncio
@@ -36,6 +40,7 @@ _BAD_ADDRESS = (errno.EADDRINUSE, errno.EADDRNOTAVAIL, errno.EACCES)
 class Invitation(msgspec.Struct, frozen=True):
     """One waiting member asks others to bootstrap a cluster with it, from this copy of the log."""
 
+    host: str
     nonces: dict[str, str]  # by member
     token: str  # from which etcd derives the IDs of the cluster and its seats
     bootstrap: Bootstrap
@@ -45,12 +50,12 @@ class Invitation(msgspec.Struct, frozen=True):
 class RecoveryEndpoint:
     """This member's own, for one wait."""
 
-    def __init__(self, name: str, generation: int) -> None:
+    def __init__(self, name: str, members: "RecoveryEndpoints") -> None:
         self.nonce = secrets.token_hex(8)
         self.found: Found | None = None  # until it has read its disk, and may take part
         self.invitation: asyncio.Future[Invitation] = asyncio.get_running_loop().create_future()
         self._name = name
-        self._generation = generation
+        self._members = members
 
     def accept(self, invitation: Invitation) -> bool:
         """One invitation at most: accepting it ends the wait."""
@@ -62,7 +67,7 @@ class RecoveryEndpoint:
     @contextlib.asynccontextmanager
     async def open(self, address: str, tls: ssl.SSLContext) -> AsyncIterator[None]:
         application = web.Application(client_max_size=1 << 30)
-        application.router.add_post(f"/supervisor/{self._generation}/{{question}}", self._answer)
+        application.router.add_post(self._members.path_of("{question}"), self._answer)
         runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.2)
         await runner.setup()
         try:
@@ -95,7 +100,9 @@ class RecoveryEndpoint:
             case "disk" if self.found and msgspec.msgpack.decode(body) == self.nonce:
                 reply = self.found
             case "invitation":
-                reply = self.accept(msgspec.msgpack.decode(body, type=Invitation))
+                invitation = msgspec.msgpack.decode(body, type=Invitation)
+                host, nonce = invitation.host, invitation.nonces[invitation.host]
+                reply = await self._members.leads_to(host, nonce) and self.accept(invitation)
             case _:
                 raise web.HTTPGone
         return web.Response(body=msgspec.msgpack.encode(reply))
@@ -107,7 +114,14 @@ class RecoveryEndpoints:
 
     _members: Mapping[str, Member]
     _generation: int
-    _session: aiohttp.ClientSession
+    _session: aiohttp.ClientSession  # which dials afresh
+
+    def path_of(self, question: str) -> str:
+        return f"/supervisor/{self._generation}/{question}"
+
+    async def leads_to(self, member: str, nonce: str) -> bool:
+        """Whether that member's address leads to the machine that waits with this nonce."""
+        return await self.nonces([member]) == {member: nonce}
 
     async def nonces(self, members: list[str]) -> dict[str, str]:
         """Of those among `members` that are waiting."""
@@ -124,7 +138,7 @@ class RecoveryEndpoints:
     async def _ask(
         self, member: str, question: str, body: object, kind: type[Reply], within_s: float
     ) -> Reply | None:
-        url = f"https://{self._members[member].peer}/supervisor/{self._generation}/{question}"
+        url = f"https://{self._members[member].peer}{self.path_of(question)}"
         data = aiohttp.BytesIOPayload(io.BytesIO(msgspec.msgpack.encode(body)))
         timeout = aiohttp.ClientTimeout(
             total=within_s, sock_read=max(within_s / 5, MEMBER_ANSWER_S)

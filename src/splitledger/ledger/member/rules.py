@@ -21,7 +21,7 @@ import msgspec
 
 from splitledger.config.job import MEMBERS
 from splitledger.ledger.layout import Bootstrap
-from splitledger.protocol.generations import AWAITED_RECOVERY, Generation
+from splitledger.protocol.generations import AWAITED_RECOVERY, AWAITED_RECOVERY_WITHOUT, Generation
 
 QUORUM = 3  # of the members: so many disks hold a commit, and so many are read by a bootstrap
 _SOUND_DISKS = 2  # any two that have forgotten nothing hold every commit between them
@@ -91,6 +91,5 @@ def decide(disks: Mapping[str, Found], generation: Generation) -> BootstrapFrom 
         epoch = 1 + max(disk.epoch for disk in disks.values())
         bootstrap = Bootstrap(generation.number, epoch, best.trimmed, best.position)
         return BootstrapFrom(bootstrap, best.entries)
-    if absent:
-        return Wait(f"{absent}, because {loss}. If it is gone for good, use `splitledger recover`")
-    return Wait(f"{AWAITED_RECOVERY}, because {loss}")
+    awaited = AWAITED_RECOVERY_WITHOUT.format(absent) if absent else AWAITED_RECOVERY
+    return Wait(f"{awaited}, because {loss}")

@@ -71,6 +71,12 @@ async def be_admitted(name: str, members: Mapping[str, Member], through: Gateway
     return Admission(seats, own, parked)
 
 
+async def require_taken(admission: Admission, at_its_address: Gateway) -> None:
+    """etcd would promote a learner that has yet to start, or that is on a replaced machine."""
+    if (await at_its_address.status()).header.member_id != admission.own:
+        raise MemberError(f"{at_its_address.address} leads to another machine")
+
+
 async def be_promoted(name: str, admission: Admission, through: Gateway) -> None:
     """The rest of those steps. It raises `MemberError` until the learner has caught up."""
     if any(peer.id == admission.own and peer.learner for peer in await through.peers()):

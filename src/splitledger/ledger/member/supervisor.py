@@ -11,7 +11,8 @@ nothing to forget. There are two ways in:
   start a new cluster whose first write is that copy.
 
 A member is whichever machine its address leads to. One that has been replaced finds that the
-address leads elsewhere, and takes neither way.
+address leads elsewhere, and stays out. If it slept through its replacement after it had looked, the
+guests of its invitation look again, and so does it before its learner is promoted.
 """
 
 import asyncio
@@ -116,7 +117,7 @@ class Supervisor:
                     waited_turns += 1
                     await asyncio.sleep(BOOTSTRAP_APART_S)
                 case BootstrapFrom(bootstrap, carried):
-                    invitation = Invitation(nonces, secrets.token_hex(8), bootstrap, carried)
+                    invitation = Invitation(name, nonces, secrets.token_hex(8), bootstrap, carried)
                     if await self._invite(invitation) and endpoint.accept(invitation):
                         return invitation
             await asyncio.sleep(MEMBER_RETRY_S)

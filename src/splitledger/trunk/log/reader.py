@@ -13,13 +13,13 @@ It stays up, because `splitledger recover` needs its log.
 import asyncio
 import contextlib
 import functools
-import logging
 import math
 from dataclasses import dataclass
 
 from splitledger.concurrency import Waits, now_s, race
 from splitledger.config.timing import (
     ANSWER_S,
+    LOOK_S,
     QUIET_LOG_S,
     RETRY_S,
     RETRY_SOON_S,
@@ -28,7 +28,12 @@ from splitledger.config.timing import (
 )
 from splitledger.errors import DrainedError, FatalError
 from splitledger.protocol.entries import NO_OP, Begin, Entry, encode
-from splitledger.protocol.generations import AWAITED_RECOVERY, FIRST_GENERATION, Generation
+from splitledger.protocol.generations import (
+    AWAITED_LOG,
+    AWAITED_RECOVERY,
+    FIRST_GENERATION,
+    Generation,
+)
 from splitledger.protocol.messages import FetchLog, Log
 from splitledger.protocol.points import Point, reach
 from splitledger.protocol.ports import (
@@ -36,6 +41,7 @@ from splitledger.protocol.ports import (
     DeclinedError,
     Ledger,
     LedgerBehindError,
+    LedgerSpoiltError,
     LedgerUnavailableError,
     LinkError,
     Network,
@@ -45,14 +51,10 @@ from splitledger.protocol.steps import next_chain_hash
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.membership.peers import Peers
 
-log = logging.getLogger(__name__)
-
 MAX_UNWRITTEN = 5000  # entries held in memory for a slow disk
 TRIM_ENTRIES = 1000  # the ledger keeps this many that are archived, for servers just behind
 _PAGE_ENTRIES = 500
 _PAGE_BYTES = 1 << 19
-_RECOVER = "use `splitledger recover`"
-_IF_SPOILT = f"(if its members all vote and this lasts, {_RECOVER})"
 _RETIRED = "This server has been retired from the run."
 
 
@@ -70,6 +72,7 @@ class LogReader:
         self._state = self._archive.state
         self._heard_s = -math.inf  # from the ledger
         self._caught_up = False
+        self._spoilt = ""  # how the ledger has seemed so, since the last entry
         self._halted: asyncio.Future[str] = asyncio.get_running_loop().create_future()  # and why
         if self._generation.is_ending or self._generation != self._archive.generation:
             self._halt("an earlier `recover` has not finished")
@@ -79,9 +82,23 @@ class LogReader:
             await asyncio.shield(self._halted)
 
         if not self._halted.done():
-            await race(self._follow(), self._stay_in_touch(), until_halted())
+            await race(
+                self._follow(), self._stay_in_touch(), self._tell_if_spoilt(), until_halted()
+            )
         with self._waits.on(f"{AWAITED_RECOVERY}, because {self._halted.result()}"):
             await asyncio.Event().wait()
+
+    def _note_failure(self, error: LedgerUnavailableError) -> None:
+        if isinstance(error, LedgerSpoiltError):
+            self._spoilt = str(error)
+
+    async def _tell_if_spoilt(self) -> None:
+        """It goes on trying, since a recovery may have yet to reach those members."""
+        while True:
+            await asyncio.sleep(LOOK_S)
+            if self._spoilt:
+                with self._waits.on(f"{AWAITED_RECOVERY}, because {self._spoilt}"):
+                    await self._archive.until(lambda: not self._spoilt)
 
     def _halt(self, why: str) -> None:
         if not self._halted.done():
@@ -112,12 +129,16 @@ class LogReader:
     async def append(self, entry: Entry | None) -> int | None:
         """The entry's position, if the ledger has said."""
         known = self._state.position
-        if not self._halted.done():
-            with contextlib.suppress(LedgerUnavailableError):
+        try:
+            if not self._halted.done():
                 position = await self._ledger.append(encode(entry) if entry else NO_OP)
-                if position > known:
-                    return position
-                self._halt(str(LedgerBehindError(position, known)))
+                if position <= known:
+                    raise LedgerBehindError(position, known)
+                return position
+        except LedgerUnavailableError as error:
+            self._note_failure(error)
+        except LedgerBehindError as error:
+            self._halt(str(error))
         await asyncio.sleep(RETRY_S)
         return None
 
@@ -150,15 +171,13 @@ class LogReader:
         await channel.send(Log(entries, chain_hash, self._archive.generation.number))
 
     async def _follow(self) -> None:
-        problem = ""
         while not self._halted.done():
             try:
                 async for entries in self._ledger.follow(self._state.position):
-                    self._heard_s, problem = now_s(), ""
+                    self._heard_s, self._spoilt = now_s(), ""
                     await self._take(entries)
             except LedgerUnavailableError as error:
-                if not problem:
-                    log.info("cannot follow the ledger: %s", problem := str(error))
+                self._note_failure(error)
                 await asyncio.sleep(RETRY_SOON_S)
             except TrimmedError as trimmed:
                 await self._copy_from_peers(trimmed.through)
@@ -178,9 +197,7 @@ class LogReader:
         await archive.until_durable(state.position - MAX_UNWRITTEN + 1)
 
     async def _copy_from_peers(self, through: int) -> None:
-        with self._waits.on(
-            f"another trunk server to copy the log from (if none has it, {_RECOVER})"
-        ):
+        with self._waits.on(f"{AWAITED_LOG}. If all wait for that, use `splitledger recover`"):
             while self._state.position < through:
                 asked: set[str] = set()
                 # Chosen afresh each time, as a heartbeat may meanwhile tell which are live.
@@ -205,13 +222,13 @@ class LogReader:
         return True
 
     async def _stay_in_touch(self) -> None:
-        with self._waits.on(f"the ledger, to catch up with it {_IF_SPOILT}"):
+        with self._waits.on("the ledger, to catch up with it"):
             while not (await self.propose(None if self._state.terms else self._terms)):
                 pass
         self._caught_up = True
         while True:
             await asyncio.sleep(QUIET_LOG_S / 3)
-            with self._waits.on(f"the ledger {_IF_SPOILT}"):
+            with self._waits.on("the ledger"):
                 while now_s() - self._heard_s >= QUIET_LOG_S:
                     await self.propose(None)
 
