@@ -753,3 +753,4 @@ before it had noted that marker as durable. It then waited for that for good. It
 - **Symptom.** Seed 34506, during the same work. Five of six servers were on a host that was gone. The sixth was not yet ready
   at its turn, and its next turn came 10 s later.
 - **Fix.** A hospital that has had no news for 3 s asks every server at once, and makes the first that answers its home.
+  A new server that had to copy the log lost its time in the same way (seed 60086), and now also takes the first that answers.

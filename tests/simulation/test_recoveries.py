@@ -118,3 +118,20 @@ def test_a_hospital_finds_two_servers_among_many_silent_ones() -> None:
         alliance.log.outages -= 1
         run_for(alliance, 4)
         assert alliance.oracle.replay.sites[hospital.name].cursor[0] == 2
+
+
+def test_a_server_with_an_empty_disk_finds_the_log_among_many_silent_servers(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """No coordinator tells it which are live, and it once dialled them one by one."""
+    for name, value in {"TRIM_ENTRIES": 1, "TRIM_EVERY_S": 0.2}.items():
+        monkeypatch.setattr(reader, name, value)
+    with training_at_length(servers=8) as alliance:
+        *silent, _, server = alliance.servers
+        run_for(alliance, 3)
+        for machine in [*silent, server]:
+            machine.go_down(power=True)
+        server.disk.restore([{}, {}, {}])
+        server.come_up()
+        run_for(alliance, 1.5)
+        assert server.disk.records.whole(("log", 1))

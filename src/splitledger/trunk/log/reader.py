@@ -13,6 +13,7 @@ It stays up, because `splitledger recover` needs its log.
 import asyncio
 import contextlib
 import functools
+import itertools
 import math
 from dataclasses import dataclass
 
@@ -201,7 +202,7 @@ class LogReader:
             while self._state.position < through:
                 asked: set[str] = set()
                 # Chosen afresh each time, as a heartbeat may meanwhile tell which are live.
-                while peer := next((it for it in self._peers.others() if it not in asked), None):
+                while peer := await self._next_to_ask(asked):
                     asked.add(peer)
                     try:
                         while self._state.position < through and await self._copy_page(peer):
@@ -210,6 +211,26 @@ class LogReader:
                         if isinstance(error, DeclinedError) and error.reason == "forbidden":
                             raise FatalError(_RETIRED) from None  # as it cannot read for itself
                 await asyncio.sleep(RETRY_S)
+
+    async def _next_to_ask(self, asked: set[str]) -> str | None:
+        """The best that is live, or else the first to answer: each silent one costs seconds."""
+        left = [peer for peer in self._peers.others() if peer not in asked]
+        if len(left) < 2 or self._peers.is_live(left[0]):
+            return next(iter(left), None)
+
+        async def once_it_answers(turn: int, peer: str) -> str:
+            await asyncio.sleep(turn * RETRY_SOON_S)
+            while True:
+                with contextlib.suppress(LinkError):
+                    async with self._network.dial(peer) as channel:
+                        await channel.send(FetchLog(self._state.position))
+                        with contextlib.suppress(DeclinedError):
+                            await channel.receive(Log)
+                    return peer
+                await asyncio.sleep(RETRY_S)
+
+        asking = itertools.starmap(once_it_answers, enumerate(left))
+        return await race(*asking, asyncio.sleep(timing().silence_s))
 
     async def _copy_page(self, peer: str) -> bool:
         async with self._network.dial(peer) as channel:
