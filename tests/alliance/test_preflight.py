@@ -56,7 +56,7 @@ def tinyproxy(home: Path, allowed_port: int) -> Iterator[int]:
 
 
 def test_preflight_names_each_fix(tmp_path: Path) -> None:
-    with Kits(tmp_path, "studies = [320]", "trunk_servers = 2") as kits:
+    with Kits(tmp_path, "studies = [320]", "trunk_servers = 2", "lease_s = 10") as kits:
         kits.provision()
         kits.edit(SITE, "trunk-1 =", "# trunk-1 =")  # as only one server is started
         address = load_kit(kits.kit(SITE)).servers["trunk-0"]
@@ -74,6 +74,7 @@ def test_preflight_names_each_fix(tmp_path: Path) -> None:
         wait_until(lambda: kits.waiting("trunk-0"))
         found = preflight(kits)
         assert all(words.startswith("ok") for check, words in found.items() if check != "disk")
+        assert "`in_flight` is 4" in found["in_flight"]
         assert "as at the servers" in found["numerics"]
         assert "in use by another process" in preflight(kits, "trunk-0")["disk"]
 

@@ -32,6 +32,8 @@ class Schedule:
 
     def toml(self) -> str:
         tables = [self.job] if "[data]" in self.job else [self.job, "[data]\nheld_out = 32"]
+        if "lease_s" not in self.job:  # a measured lease could outlast every pause below
+            tables.insert(0, "lease_s = 10.0")
         for event in filter(None, self.events.split(",")):
             fields = zip(("at", "action", "target", "for_s"), event.split(), strict=False)
             lines = (f"{k} = {v if k in ('at', 'for_s') else repr(v)}" for k, v in fields)
