@@ -4,7 +4,7 @@ import collections
 import math
 from collections.abc import Callable
 
-from splitledger.concurrency import Signal, Waits
+from splitledger.concurrency import Signal, Waits, now_s
 from splitledger.config.timing import SERVER_SILENCE_S, timing
 from splitledger.errors import FatalError
 from splitledger.protocol.entries import Refused
@@ -62,9 +62,10 @@ class Refusals:
             return self._saved != saved or not is_training()
 
         while True:
+            quiet_until_s = now_s() + Waits.NOTICE_S  # the time spent catching up counts too
             await self._changed.until(is_training)
             saved = self._saved
-            if not await self._changed.until(has_moved_on, Waits.NOTICE_S):
+            if not await self._changed.until(has_moved_on, quiet_until_s - now_s()):
                 why = f"the last was refused as {self._in_a_row[-1]}" if self._in_a_row else _SLOW
                 with self._waits.on(f"a step to be saved ({why})"):
                     await self._changed.until(has_moved_on)
