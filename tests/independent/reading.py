@@ -155,7 +155,7 @@ class Reading:
     def _round(self, *fields) -> None:
         closing, applied = Round(*fields), self.rounds[-1].steps if self.rounds else 0
         crosses = any(applied < snapshot.steps < closing.steps for snapshot in self.snapshots)
-        is_next = closing.version == len(self.rounds) + 1
+        is_next = closing.version == len(self.rounds) + 1 and closing.aggregator not in self.retired
         if is_next and applied < closing.steps <= len(self.saved) and not crosses:
             self.rounds.append(closing)
             self._count("round", closing.version)

@@ -26,6 +26,9 @@ from tests.ledger.test_started_by_hand import (
     until_all_serve,
 )
 
+TWO_AT_ONCE = [
+    {"request_put": {"key": key, "value": layout.add_checksum(b"")}} for key in (LOG_KEY, b"x")
+]
 # What a stolen server key could do to etcd, and no trunk server would.
 STRAY_WRITES = {
     "another key": [("kv/put", {"key": b"x", "value": b"y"})],
@@ -33,6 +36,10 @@ STRAY_WRITES = {
     "a deletion": [("kv/deleterange", {"key": b"\0", "range_end": b"\0"})],
     "another bootstrap": [
         ("kv/put", {"key": BOOTSTRAP_KEY, "value": layout.add_checksum(b"forged")})
+    ],
+    "a transaction": [("kv/txn", {"success": TWO_AT_ONCE})],
+    "a corruption": [
+        ("maintenance/alarm", {"action": "ACTIVATE", "memberID": 1, "alarm": "CORRUPT"})
     ],
     "an alarm": [("maintenance/alarm", {"action": "ACTIVATE", "memberID": 1, "alarm": "NOSPACE"})],
     "authentication": [
@@ -74,7 +81,7 @@ def until_all_vote_again(kits: Kits, before: dict[str, int]) -> None:
     wait_until(lambda: all(count > before[name] for name, count in votes(kits).items()))
 
 
-@pytest.mark.parametrize("kinds", [[*STRAY_WRITES][:3], [*STRAY_WRITES][3:]], ids=["1", "2"])
+@pytest.mark.parametrize("kinds", [[*STRAY_WRITES][n::3] for n in range(3)], ids=range(3))
 def test_a_spoilt_ledger_is_replaced_with_nothing_lost(kits: Kits, kinds: list[str]) -> None:
     async def write_astray(kind: str) -> None:
         async with as_a_server(kits) as gateway:
@@ -90,6 +97,22 @@ def test_a_spoilt_ledger_is_replaced_with_nothing_lost(kits: Kits, kinds: list[s
         assert "The ledger is recovered" in recover(kits)
         until_all_vote_again(kits, before)
         kits.until_more_saved(HOSPITAL)
+    assert_promises_kept(kits)
+
+
+def test_a_seat_that_a_stranger_has_added_is_left_behind_with_no_operator(kits: Kits) -> None:
+    async def add_a_seat() -> None:
+        async with as_a_server(kits) as gateway:
+            with contextlib.suppress(MemberError):  # the answer may be cut off by the healing
+                await gateway._call(
+                    "cluster/member/add", {"peerURLs": ["https://127.0.0.1:9"]}, object
+                )
+
+    until_all_serve(kits)
+    before = votes(kits)
+    asyncio.run(add_a_seat())
+    until_all_vote_again(kits, before)
+    kits.until_more_saved(HOSPITAL)
     assert_promises_kept(kits)
 
 

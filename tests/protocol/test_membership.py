@@ -69,6 +69,11 @@ def test_a_new_server_takes_its_share_of_the_rounds_and_moves_no_other() -> None
     assert len(moved) == 16 * 10 and {after.first_for(n) for n in moved} == {16}
 
 
+def test_a_retired_server_closes_no_round(state: State) -> None:
+    land(state, save(step(0)), Retire("trunk-0"), close(1, 1))
+    assert (state.saved, state.version) == (1, 0)
+
+
 def test_pruning_keeps_what_later_steps_read_and_refuses_older_reads(
     state: State,
 ) -> None:

@@ -279,7 +279,7 @@ def test_a_site_keeps_a_credit_no_longer_for_having_stalled_often() -> None:
     for number in range(50):
         for second in range(3):
             server.run_a_step(20.0 * number + second, 0.1, f"hospital-{3 + second}")
-        assert not holds_its_credit(server, 20.0 * number + 3, for_s=1.1 * OVERDUE_S)
+        assert not holds_its_credit(server, 20.0 * number + 3, for_s=1.1 * OVERDUE_TIMES * 0.1)
         server.report(20.0 * number + 13)
 
 
@@ -288,7 +288,7 @@ def test_a_site_has_one_voice_in_what_is_usual_however_many_steps_it_runs() -> N
     server.run_a_step(0.0, 0.1, "hospital-3")
     for number in range(1, 100):
         server.run_a_step(10.0 * number, 9.0, "hospital-1")
-    assert not holds_its_credit(server, 1000.0, for_s=1.1 * OVERDUE_S)
+    assert not holds_its_credit(server, 1000.0, for_s=1.1 * OVERDUE_TIMES * 0.1)
 
 
 def test_slow_steps_hold_credits_when_most_are_slow_but_not_when_few_are() -> None:

@@ -115,6 +115,8 @@ class Replay:
                 self._world.seen["Seal of a step that is fenced"] += 1
             case Join():
                 self._join(entry)
+            case Round() if entry.aggregator in self.retired:
+                pass
             case Round() if entry.version == len(self.versions):
                 self._close(entry)
             case Round():

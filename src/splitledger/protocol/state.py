@@ -289,7 +289,8 @@ class State(msgspec.Struct):
         return dict.fromkeys([*prepared, *(saved.save for saved in self.unapplied)])
 
     def _close_round(self, entry: Round) -> list[Fact]:
-        if entry.version != self.version + 1:
+        """A retired server's disk counts as lost, and its sum may be on just one other."""
+        if entry.version != self.version + 1 or entry.aggregator in self.retired:
             return []
         if not self.applied < entry.steps <= min(self.saved, self.marker_after(self.applied)):
             return []
