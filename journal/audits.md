@@ -361,7 +361,7 @@ The same reader checked the changes to fault tests from 64f1bec to 7d80738:
 
 ## The audit's own changes
 
-Whoever played [the last round](../docs/independent-audit.md#what-was-run), on 983d6c4, also read what the auditor
+Whoever played [the last round with three members](#the-last-audit-of-the-ledger-of-three-members), on 983d6c4, also read what the auditor
 before had changed in the fault tests (e743f87, 13c4de5 and cfc700d).
 
 | test | change | verdict |
@@ -373,6 +373,15 @@ before had changed in the fault tests (e743f87, 13c4de5 and cfc700d).
 | the simulator's `roll_back` | A disk without an image comes back empty, with as many shelves as it has. | As strict. The fault now strikes where the nemesis crashed. |
 | the simulator's lost disks | No second one until a retiring server has stopped, and its replicas are repaired. | **Looser,** and rightly, as [the fourth reading](#a-fourth-hostile-reading) found: two losses between repairs are beyond the model. No check or limit changed. |
 | the simulator's members | A learner, or a member alone in its cluster, gives its etcd up after one turn and not four. | As strict: it follows the same change to `process.py`, and no limit moved. But it is a copy of that rule, so seeds 207, 262136 and 263817 say nothing of the real one, and the mend came with no test of its own. |
+
+## The last audit of the ledger of three members
+
+`git show 0090297:docs/independent-audit.md` prints the whole report. On 983d6c4, all 72 drills passed, with 23,330 saved
+steps, and so did 19,997 of 20,000 seeds of the simulation. The three seeds missed limits of time, and their causes
+[have been mended](bugs.md#a-stalled-hospital-cost-the-others-more-than-2-s). Two earlier commits, bec6214 and 075d3ce,
+were also audited on 13 virtual machines, with real losses of power and with clocks a day out. Each of those runs saved
+6,188 steps and was clean. That audit never brought back a disk with an entry that a bootstrap had dropped, which is
+[how a saved step was then lost](finality.md).
 
 ## A hostile review of the ledger of four members
 
@@ -390,3 +399,58 @@ real processes. None came from an entry that a bootstrap of three sound members 
 | A member that was short of memory ended. | NumPy started a thread for each core, and an `etcd --version` that died was taken for bad input. | Members pin their threads, and that error passes. |
 | One byte that rotted in the leader's database spread to each member that joined. | A member counted as repaired once it voted, whatever it had copied. | A learner's copy is checked before it is promoted, and a running member's every 10 s. |
 | No bootstrap finished with 250 MB of untrimmed entries. | The first write had a fixed deadline. | The deadline grows with the write. |
+
+## The fault tests, after the ledger got four members
+
+Someone who wrote none of the changes from 0090297 to 0b2c9d5 read every change to a fault test, the simulator's checks,
+the models and the independent audit. No test had been skipped or marked to fail.
+
+These were **looser**:
+
+| test | change | now |
+|---|---|---|
+| a hospital files its part only once it could restart from there | It was deleted with `test_dropped_entries.py`, but its rule remains and has nothing to do with the ledger. With the rule taken out, the 39 tests nearest to it passed. | NOW_A |
+| `test_fence.py` | Two of its four tests were not about the fence. One refused a ledger that is a single entry behind, and one tried a failed member last. | NOW_B |
+| a retired server closes no round | It was deleted with its rule, also from the simulator's and the audit's readings of the log. A retired server's `Save` is still refused. | NOW_C |
+| `test_strays.py` | The ledger healed by itself after nine kinds of stray write. `test_recover.py` needs the operator, as [was decided](recovery.md), and tries six kinds. A transaction, the alarm `CORRUPT` and a new seat are not tried. | NOW_D |
+| a member sets aside a copy with entries that the new log lacks | It was deleted, and a member now deletes such a copy once it votes. Within the fault model those entries were never committed. Beyond it, a copy that an operator might have read is lost. | Unchanged. |
+| `test_seeds.py` | Three more kinds of fault share the same 560 seeds, so each old kind strikes about 92% as often. | NOW_F |
+| `test_scheduler.py`, a site that has stalled often | The limit is 0.99 s, and was 1.1 s. But the rule's floor of 1 s is gone, so the rule now gives 0.3 s there, and stalls could triple that unnoticed. | NOW_G |
+| drills that set no `lease_s` | Their lease was 10 s. It is now measured: 300 s at first, and at least 10 s. So a pause of 12 s need not outlast it, and `thin-links` no longer needed 9 s of 10 s. | The audit's schedules set 10 s again, except those that are written for measured leases. The drills of late `Save`s always set their own. |
+| the audit's `boundary` | `Ask`, `Activations` and `Join` could each carry any number, which could have been a loss or a label. | `Activations` must name exactly the bytes that it spares, and `Join` the hospital's true count. The lease is held to the job's, or to 10 s to an hour. |
+| the audit's `replicated`, now `final` | It asks for one disk, where it asked for two, as the protocol does. That is enough only if no committed entry is ever undone, which it checked only at heartbeats. | `never_undone` holds every entry that any server read to the final log. |
+| the audit's `no-ledger-disks`, `old-ledger-disks`; `test_supervisor.py`, every ledger disk lost | The run had to heal by itself. It must now stop, name `recover`, and then finish with nothing lost. | Unchanged: the promise is weaker, and [the ledger's page](../docs/ledger.md#beyond-the-fault-model) says so. |
+| `test_memory_budget.py`, a site that is only slow | It was given ever more time. It now trains only while memory is to spare. | Unchanged: the promise is weaker, and the protocol says so. `test_slow_passes.py` checks that the site names the settings to raise. |
+| `supervisor.pml` | It takes Raft on trust, and no longer plants the bugs of a member that votes on an old disk. | Unchanged. Real etcd still shows that loss in `test_supervisor.py`, and the simulator has a model of Raft. |
+
+These tested only a **mechanism that is gone**:
+
+| test | mechanism | what covers the behaviour now |
+|---|---|---|
+| most of `test_rules.py` and `test_log_guards.py`; five tests in `test_dropped_entries.py`; "nobody has vouched for" in `test_aggregation_guards.py`; a snapshot on the word of one disk | Entries were tentative until replicated, and members asked servers for their high-water marks. | No entry is dropped. The oracle checks every bootstrap and every row that a server writes. `test_started_by_hand.py` brings back a lost disk that alone had read 200 entries. |
+| the rest of `test_fence.py`; the fence in `test_client.py` and `contracts/test_ledger.py`; three planted bugs | The ledger's fence, and counting two disks. | `told_before_it_is_written`, four planted bugs in the supervisor, and the tests of generations. |
+| `test_moving.py`, `replacing.pml`, `Move` in `tests/protocol`, a second member replaced | A member's address was in the log. | Two tests of a replaced machine that wakes, `seats.pml`, and the audit's `replacing`. |
+| an order to retire lasts only as long as its command | Retiring without a ledger. | A blackout with a member and a server gone needs no order. The simulator still cuts `retire` short. |
+| a server enlists once its adding is on three disks; `Introduce`; `test_starting.py`'s wait for servers | A bootstrap had to find every server. | A bootstrap asks no server. The audit's `stale-files` is unchanged. |
+| `test_convolutions.py`, `test_heap.py` | Code in C. | |
+
+These are **as strict**, or stricter:
+
+| test | change | why |
+|---|---|---|
+| `test_supervisor.py`, `test_client.py`, `test_disk.py`, `test_identity.py`, `test_launcher.py` | Four members. | Each count rose by one, and random faults strike up to all four. The lost disk is now tried with a commit that no server has read. |
+| `test_progress.py`; a disk that cannot be read for a while | They moved. | The assertions are the same, and one more was added. |
+| `tests/faults/test_leases.py` | It stops two of three followers. | That is the least that ends the quorum, as two of two was. |
+| `operating/test_machines.py` | The replaced member waits and says why, where it exited. | Another member is then killed, so nothing commits without the successor. |
+| `tests/trunk`: news, deleting blobs, settling, filing a part | They wait for this server's disk. | Each still shows the wait, and its end. Replicas must still be on two disks. |
+| `test_scheduler.py`: `twice_running`, `OVERDUE_S` | The step is overdue after 0.3 s, and the constant is 0.9 s, where both were 1 s. | Stricter. |
+| `test_forks.py` | A lost fork fails one pass, where it stopped the server. | Its successor must give the same bits. The audit's `forks` still stops a server. |
+| the oracle, "trimmed through 0" | It is not checked. | Such a compaction removes no entry. Every other is checked where it lands, by hosts too, and half of all seeds must trim. |
+| the oracle's `final`, `epochs` and watchdog | They replace `replicated`. | Stricter. No dropped entry is excused. |
+| the nemesis | A member counts as repaired when it says so. | Stricter, since a false word is now struck. Faults last up to 30 s, and the limits of 2, 5, 15 and 90 s are the same. |
+| the planted bugs | `no_fence` is sought in seeds 0 to 999, and those of the ledger in 100 seeds, where it was 2,000. | Stricter. A fault now aims at a `Seal` that a `Join` overtakes. The three new bugs of hosts have 500 seeds. |
+| `test_capacity.py`, `test_three_failures.py`, `test_callers.py`, `test_scheduling.py` | They name the lease of 10 s. | The limits are the same. |
+| `test_recover.py`, since the hostile review | A ledger that is only down must be left alone. | Stricter. The killed command now meets lost disks that return. |
+| the audit's `kept` | The freeing entry must be on that server's disk. | It follows the protocol, and `never_undone` checks the premise. |
+| the audit's `tapped` | It is new. | Stricter. A record with no taps fails, and so does one without the tap of a node that saved a step. Each has a forgery. |
+| the audit's `replacing`, `revoking`, `no-disks-by-hand` | They follow the new commands and words. | The same faults and limits. |

@@ -1,6 +1,7 @@
 """The independent audit passes a true record of a run under faults, and fails doctored ones."""
 
 import copy
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -13,6 +14,7 @@ from tests.independent.evidence import Evidence, digest, gather
 from tests.independent.reading import Reading
 from tests.independent.retraining import Retraining
 from tests.independent.schedules import SCHEDULES, play
+from tests.independent.sweep import BRIEF
 
 
 def lines(evidence: Evidence, role: str, what: str, kind: str | None = None) -> list[dict]:
@@ -181,6 +183,31 @@ def report_a_save_that_it_did_not_grant(evidence: Evidence) -> None:
     entries.append(["Save", [["hospital-0", 1, 9999], 0], *entries[0][2:]])
 
 
+def enlist_another_machine(evidence: Evidence) -> None:
+    """Which holds nothing, so that all three replicas are on one machine of two."""
+    evidence.job, evidence.files["trunk-3"] = evidence.job.grown((), added_servers=1), {}
+    insert(evidence, ["Add", "trunk-3", "elsewhere:1"], ["Enlist", "trunk-3"])
+
+
+def join_with_another_count(evidence: Evidence) -> None:
+    entries = (line["message"][1] for line in lines(evidence, "hospital", "sent", "Propose"))
+    next(entry for entry in entries if entry[0] == "Join")[6] = 693
+
+
+def say_in(evidence: Evidence, kind: str, field: int, number: int) -> None:
+    lines(evidence, "hospital", "sent", kind)[0]["message"][field] = number
+
+
+def name_shorter_leases(evidence: Evidence) -> None:
+    for line in lines(evidence, "trunk", "got", "Ask"):
+        line["message"][4] = 0.001
+
+
+def call_the_cut_sparse(evidence: Evidence) -> None:
+    network = msgspec.structs.replace(evidence.job.network, cut="sparse")
+    evidence.job = msgspec.structs.replace(evidence.job, network=network)
+
+
 FORGERIES = [
     ("one_log", lambda e: e.logs["trunk-1"].pop(3)),
     ("printed_log", lambda e: e.printed[-1].update(studies=31)),
@@ -238,6 +265,17 @@ FORGERIES = [
     ("tapped", lambda e: e.lives.clear()),
     ("tapped", lambda e: [life.lines.clear() for life in e.lives_of("hospital-1")]),
     ("stages", forget_a_server),
+    ("counts", lambda e: e.studies.update({"hospital-0": 331})),
+    ("exactly_once", lambda e: e.studies.update({"hospital-0": 353})),
+    ("machines", lambda e: e.hosts.update({"trunk-1": "elsewhere"})),
+    ("replicas", enlist_another_machine),
+    ("durable_at_the_trunk", enlist_another_machine),
+    ("never_undone", lambda e: lines(e, "trunk", "read")[5].update(digest="00" * 16)),
+    ("numbers", join_with_another_count),
+    ("numbers", lambda e: say_in(e, "Ask", 4, 3601)),
+    ("boundary", lambda e: say_in(e, "Activations", 1, 4)),
+    ("boundary", call_the_cut_sparse),
+    ("leases", name_shorter_leases),
     ("draining", drain_unheeded),
     ("memory", shrink_the_budget),
     ("memory", lambda e: lines(e, "trunk", "wrote")[0].update(path="/var/activations")),
@@ -261,8 +299,20 @@ def test_it_passes_a_true_record_and_fails_each_forgery(tmp_path: Path) -> None:
     assert "replay" in judge(evidence, reading, Retraining(evidence, reading)).broken
 
 
+def test_the_brief_sweep_plays_a_schedule_for_every_promise() -> None:
+    drawn = {"random-N", "wide-N", "sparse-N"}
+    for row in (
+        Path(__file__).with_name("independent").joinpath("PROMISES.md").read_text().split("\n")
+    ):
+        named = set(re.findall(r'"([\w-]+)"', row))
+        assert named <= {*SCHEDULES, *drawn}, row
+        assert not named or named & {*BRIEF, *drawn}, row
+
+
 @pytest.mark.drill
-@pytest.mark.parametrize("name", [*SCHEDULES, "random-1", "random-2", "random-3", "wide-1"])
+@pytest.mark.parametrize(
+    "name", [*SCHEDULES, "random-1", "random-2", "random-3", "wide-1", "sparse-1"]
+)
 def test_every_promise_holds(name: str, tmp_path: Path) -> None:
     command = [sys.executable, "-m", "tests.independent", "drill", str(tmp_path), name]
     done = subprocess.run(command, capture_output=True, text=True, cwd=Path(__file__).parents[1])

@@ -1,6 +1,7 @@
 """The independent audit.
 
 python -m tests.independent sweep DIR SEED         plays them all, and random ones, several at once
+python -m tests.independent brief DIR SEED         the same with one schedule for each promise
 python -m tests.independent drill DIR [NAME ...]   plays schedules (all, by default) and checks them
 python -m tests.independent record JOB.toml DIR    runs any job with taps
 python -m tests.independent check DIR              checks the folder of a run with taps
@@ -38,8 +39,8 @@ def main(arguments: list[str]) -> bool:
     match arguments:
         case ["drill", home, *names]:
             return all([drill(name, Path(home, name)) for name in names or SCHEDULES])  # noqa: C419
-        case ["sweep", home, seed]:
-            return sweep(Path(home), int(seed))
+        case ["sweep" | "brief" as extent, home, seed]:
+            return sweep(Path(home), int(seed), is_brief=extent == "brief")
         case ["record", job_file, root]:
             print(ending := asyncio.run(record(Path(job_file), Path(root).absolute())))
             return ending == "finished"

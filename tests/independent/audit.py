@@ -14,6 +14,8 @@ OF_RECORDS = (
     records.one_log,
     records.printed_log,
     records.exactly_once,
+    records.counts,
+    records.machines,
     records.told_the_truth,
     records.told_everything,
     records.in_order,
@@ -30,12 +32,14 @@ OF_RECORDS = (
 )
 OF_TAPS = (
     conduct.boundary,
+    conduct.numbers,
     conduct.payloads,
     conduct.leases,
     conduct.votes,
     conduct.durable_at_the_trunk,
     conduct.durable_at_the_hospital,
     conduct.final,
+    conduct.never_undone,
     conduct.kept,
     conduct.memory,
     changes.draining,

@@ -25,6 +25,8 @@ def obeyed(evidence: Evidence, reading: Reading, _):
                 is_logged = words[0] in reading.retired
             case "prune":
                 is_logged = reading.pruned > 0
+            case "recover":  # which writes nothing in the log
+                is_logged = True
             case "snapshot":
                 is_logged = len(reading.snapshots) > reading.is_trained
             case _:

@@ -11,12 +11,12 @@ from typing import NamedTuple
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.utils import decode_dss_signature
 
-from tests.independent.evidence import Conversation, Evidence, Life, Note
+from tests.independent.evidence import Conversation, Evidence, Life, Note, digest
 from tests.independent.reading import Reading, Round, Save, step_id
 from tests.independent.records import TRUNK_FILE
-from tests.independent.retraining import Retraining
+from tests.independent.retraining import STUDY_VALUES, Retraining
 
-STUDY_BYTES = {"Activations": 4 * 32 * 64 * 64, "FeatureGradient": 4 * 128}
+STUDY_BYTES = {"Activations": 4 * STUDY_VALUES, "FeatureGradient": 4 * 128}
 _STORING_S = 1.0  # from choosing the servers for a blob until its first replica is durable
 RSS_SLACK_MIB = 256  # versions, sums and kernels, none of which grow with the load
 
@@ -102,6 +102,17 @@ def _steps(evidence: Evidence, role: str) -> dict[str, list[tuple[Life, Conversa
     return found
 
 
+def _size_of(evidence: Evidence, message: list, studies: int) -> int | None:
+    """What its payload must weigh. `Activations` names the bytes that a sparse cut has spared."""
+    whole = studies * STUDY_BYTES.get(message[0], 0)
+    if message[0] != "Activations":
+        return whole
+    spared = message[1]
+    if not evidence.is_sparse:
+        return None if spared else whole
+    return whole + whole // 32 - spared if spared <= whole and spared % 4 == 0 else None
+
+
 def boundary(evidence: Evidence, reading: Reading, _):
     for life in evidence.lives_of("hospital"):
         for line in life.of("stray", "socket.listen", "socket.sendto", "socket.sendmsg"):
@@ -120,13 +131,26 @@ def boundary(evidence: Evidence, reading: Reading, _):
                 yield f"{life.node} spoke to {talk.peer}"
             studies = talk.opening[2] if talk.opening[0] == "Recompute" else 0
             if talk.opening[0] == "Ask":
-                studies = evidence.job.batch_studies(life.node, talk.opening[1][1])
+                *_, studies = evidence.place(life.node, talk.opening[1][1])
             for frame in (frame for frame in talk.frames if frame["what"] == "sent"):
-                size = studies * STUDY_BYTES.get(frame["message"][0], 0)
+                size = _size_of(evidence, frame["message"], studies)
                 shape = _shape(frame["message"], life.node)
                 is_shared = shape == _SCORE and life.node in evidence.sharing
                 if not (_SAYINGS.fullmatch(shape) or is_shared) or frame["size"] != size:
                     yield f"{life.node} sent {frame['message']} with {frame['size']} bytes"
+
+
+def numbers(evidence: Evidence, *_):
+    """A number that a hospital chooses is what the protocol says, and so carries nothing else."""
+    job = evidence.job
+    for life in evidence.lives_of("hospital"):
+        for ask in life.frames("sent", "Ask"):
+            lease_s = ask["message"][4]
+            if not (lease_s == math.ceil(job.lease_s) if job.lease_s else 10 <= lease_s <= 3600):
+                yield f"{life.node} asked for a lease of {lease_s} s"
+        for entry in (frame["message"][1] for frame in life.frames("sent", "Propose")):
+            if entry[0] == "Join" and entry[6] not in (0, evidence.studies[life.node]):
+                yield f"{life.node} said that it has {entry[6]} studies"
 
 
 def payloads(evidence: Evidence, reading: Reading, retraining: Retraining):
@@ -277,10 +301,14 @@ def durable_at_the_trunk(evidence: Evidence, reading: Reading, _):
                 disks = {server for server, at_s in times_s.items() if at_s < line["at_s"]}
                 known = _archived_by(archived, min(*times_s.values(), line["at_s"]) - _STORING_S)
                 left = min(map(len, reading.lineups_from(known)))
-                if len(disks) < min(2, left) or (kind == "Save" and set(fields[2]) - disks):
+                hosts = min(map(reading.machines, reading.lineups_from(known)))
+                is_short = len(disks) < min(2, left) or reading.machines(disks) < min(2, hosts)
+                if is_short or (kind == "Save" and set(fields[2]) - disks):
                     yield f"{life.node} proposed {kind} {fields[0]} while it was on {sorted(disks)}"
                 elif len(disks) < min(3, left):
                     yield Note(f"a {kind} was proposed with two replicas, not three")
+                elif reading.machines(disks) < min(3, hosts):
+                    yield Note(f"a {kind} was proposed with replicas on two machines, not three")
 
 
 def durable_at_the_hospital(evidence: Evidence, reading: Reading, retraining: Retraining):
@@ -322,7 +350,8 @@ def final(evidence: Evidence, reading: Reading, _):
                 yield f"{life.node} claimed {claimed} entries on its disk, which had {here}"
             elif kind == "Heartbeat":
                 beat = Heartbeat(*fields)  # whose entries may not have reached any server's disk
-                if chain_hashes.get(beat.position, beat.chain_hash) != beat.chain_hash:
+                is_true = chain_hashes.get(beat.position, beat.chain_hash) == beat.chain_hash
+                if not (is_true or _may_be_cut_off(evidence, life, beat.position)):
                     yield f"{life.node} had read an entry {beat.position} which the log has lost"
             elif kind == "News" and fields[0] and fields[0][-1][0] > here:
                 yield f"{life.node} told of entry {fields[0][-1][0]} before it was on its disk"
@@ -331,6 +360,30 @@ def final(evidence: Evidence, reading: Reading, _):
             for position, chain_hash, _ in news["message"][1]:
                 if chain_hashes.get(position) != chain_hash:
                     yield f"{life.node} was told of entry {position}, which the log has lost"
+
+
+def _recovered_s(evidence: Evidence) -> list[float]:
+    return [line["at_s"] for line in evidence.obeyed if line["command"][0] == "recover"]
+
+
+def _may_be_cut_off(evidence: Evidence, life: Life, position: int) -> bool:
+    """`recover` keeps what is on a server's disk, and a process may die before writing an entry."""
+    is_earlier = any(life.lines[-1]["at_s"] < at_s for at_s in _recovered_s(evidence))
+    return is_earlier and all(line["position"] < position for line in life.of("archived"))
+
+
+def never_undone(evidence: Evidence, reading: Reading, _):
+    """Committed is final: whatever the ledger showed to any server stays at that position."""
+    shown = {at: digest(entry) for at, (_, entry) in enumerate(reading.entries, start=1)}
+    for life in evidence.lives_of("trunk"):
+        for line in life.of("read"):
+            if shown.setdefault(line["position"], line["digest"]) == line["digest"]:
+                continue
+            if _may_be_cut_off(evidence, life, line["position"]):
+                yield Note("a recovery left out an entry that its reader had not written")
+            else:
+                yield f"{life.node} had read an entry {line['position']} which the log has lost"
+                break
 
 
 def _needed_until(reading: Reading) -> dict[str, float]:
@@ -391,7 +444,7 @@ def memory(evidence: Evidence, *_):
         for talk in life.conversations():
             if grant := talk.frame("Grant"):
                 is_step = talk.opening[0] == "Ask"
-                size = evidence.job.batch_studies(talk.peer, talk.opening[1][1]) if is_step else 0
+                size = evidence.place(talk.peer, talk.opening[1][1])[2] if is_step else 0
                 held_mib = size or talk.opening[2]  # half a MiB a study, twice
                 last = [frame for frame in talk.frames if frame["size"]] or [grant]
                 changes += [(grant["at_s"], held_mib), (last[-1]["at_s"] + 1e-9, -held_mib)]
@@ -406,6 +459,7 @@ def memory(evidence: Evidence, *_):
         for line in life.of("wrote"):
             _, inside, name = line["path"].rpartition(f"/{life.node}")
             is_list = evidence.revoked and name in ("/core.draft", "/edge.draft")  # of the revoked
+            is_list = is_list or (_recovered_s(evidence) and name == "/generation.draft")
             if line["path"] == "/proc/self/comm":  # a fork names itself
                 continue
             if not inside or not (is_list or TRUNK_FILE.fullmatch(name.removeprefix("/"))):

@@ -4,6 +4,7 @@ Entries and messages stay as they are on the wire, a name followed by fields, wi
 """
 
 import contextlib
+import csv
 import json
 import socket
 import sqlite3
@@ -102,6 +103,8 @@ class Conversation:
 class Evidence:
     job: Job
     run: str
+    studies: dict[str, int]  # that each hospital really has to train on
+    hosts: dict[str, str]  # of the trunk servers, as the operator's node file has them
     secrets: dict[str, bytes]
     sharing: set[str]  # the hospitals whose policy lets their scores out
     starts: dict[str, bytes]  # each node's first weights, if the run began from a snapshot
@@ -121,6 +124,16 @@ class Evidence:
     def lives_of(self, role: str) -> list[Life]:
         return [life for life in self.lives if life.node.startswith(role)]
 
+    @property
+    def is_sparse(self) -> bool:
+        return self.job.network.cut == "sparse"
+
+    def place(self, hospital: str, batch: int) -> tuple[int, int, int]:
+        """A batch's epoch, its number within that epoch, and how many studies it has."""
+        studies, size = self.studies[hospital], self.job.batch_size
+        epoch, batch = divmod(batch, -(-studies // size))
+        return epoch, batch, min(size, studies - size * batch)
+
     def part(self, node: str, snapshot: int) -> bytes | None:
         path = self.files[node].get(f"snapshots/{snapshot}.safetensors")
         return path and path.read_bytes()
@@ -128,7 +141,8 @@ class Evidence:
 
 def gather(root: Path) -> Evidence:
     job = load_job(root / "job.toml")
-    admitted = tomllib.loads((root / "config/operator.toml").read_text()).get("admitted", [])
+    operator = tomllib.loads((root / "config/operator.toml").read_text())
+    admitted = operator.get("admitted", [])
     job = job.grown(admitted, max(0, len([*root.glob("config/trunk-*.toml")]) - job.trunk_servers))
     configs = {n: tomllib.loads((root / f"config/{n}.toml").read_text()) for n in job.hospitals}
     command = [sys.executable, "-m", "splitledger", "log", str(root), "--json"]
@@ -139,6 +153,8 @@ def gather(root: Path) -> Evidence:
     return Evidence(
         job=job,
         run=configs["hospital-0"]["run"],
+        studies={name: _studies(job, name) for name in job.hospitals},
+        hosts={name: address.rpartition(":")[0] for name, address in operator["servers"].items()},
         secrets={n: bytes.fromhex((root / f"credentials/{n}/secret").read_text()) for n in configs},
         sharing={n for n, c in configs.items() if c.get("policy", {}).get("share_scores")},
         starts={p.parent.name: p.read_bytes() for p in root.glob("credentials/*/start.*")},
@@ -155,6 +171,14 @@ def gather(root: Path) -> Evidence:
         egress={path.name: path.read_bytes() for path in root.glob("egress/*.log")},
         lives=_lives(root),
     )
+
+
+def _studies(job: Job, hospital: str) -> int:
+    """With a hospital's own scans, the job's number is only an estimate."""
+    if not job.scans:
+        return job.planned_of(hospital)
+    with Path(job.scans.of(hospital).folder, "labels.csv").open() as table:
+        return sum(row["held_out"] == "0" for row in csv.DictReader(table))
 
 
 def _lives(root: Path) -> list[Life]:

@@ -11,6 +11,7 @@ A deed that is not a method of `Deeds` is a command, which is given again until 
 import asyncio
 import json
 import sys
+import time
 from pathlib import Path
 
 from splitledger.cluster import disks
@@ -40,7 +41,8 @@ async def command(root: Path, verb: str, *words: str) -> None:
         said, complaint = (text.decode() for text in await process.communicate())
         if process.returncode == 0:
             with (root / "obeyed.jsonl").open("a") as file:
-                print(json.dumps({"command": [verb, *words], "said": said}), file=file)
+                noted = {"command": [verb, *words], "said": said, "at_s": time.monotonic()}
+                print(json.dumps(noted), file=file)
             return
         if "Traceback" in complaint:
             break

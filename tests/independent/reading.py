@@ -31,6 +31,7 @@ class Decided:
     batch: int
     save: Save | None  # None if it was refused
     progress: float = 0.0
+    sites: frozenset[str] = frozenset()  # that were then in the run
 
     @property
     def outcome(self) -> str:
@@ -73,6 +74,9 @@ class Reading:
         self.pauses: list[list[float]] = []  # the positions at which each began and ended
         self.counted: dict[tuple, int] = {}  # the position of each round and change
         self.cursors = dict.fromkeys(self._job.grown(()).hospitals, (0, 0))
+        self.studies = {name: self._job.planned_of(name) for name in self.cursors}  # until joined
+        self.hosts: dict[str, str] = {}
+        self.is_trial = True
         self._stages = dict.fromkeys(self._job.grown(()).servers, ("serving", 0))
         self._lineups = [(0, set(self._stages))]  # the servers that count, from each position on
         self._batches: set[tuple[str, int]] = set()
@@ -82,7 +86,8 @@ class Reading:
         for position, (_, entry) in enumerate(self.entries, start=1):
             self._position = position
             kind, *fields = plain(entry)
-            has_begun |= kind == "Begin"
+            if kind == "Begin" and not has_begun:
+                has_begun, self.hosts, self.is_trial = True, dict(fields[7]), fields[8] < 2
             if has_begun and kind not in ("Begin", "Nothing"):
                 getattr(self, f"_{kind.lower()}")(*fields)
                 if (lineup := {*self._at("serving"), *self._at("draining")}) != self._lineups[-1][
@@ -105,12 +110,19 @@ class Reading:
         first = sum(since <= position for since, _ in self._lineups) - 1
         return [lineup for _, lineup in self._lineups[first:]]
 
+    def machines(self, servers) -> int:
+        return len({self.hosts[server] for server in servers})
+
+    def _would_do(self, staying: set[str]) -> bool:
+        return (len(staying) if self.is_trial else self.machines(staying)) >= 2
+
     def _count(self, *what) -> None:
         self.counted.setdefault(what, self._position)
 
     def _steps_left(self) -> int:
         active = (name for name in self.cursors if name not in self.retired)
-        return sum(self._job.steps_of(name) - self._counts[name] for name in active)
+        batches = {name: math.ceil(self.studies[name] / self._job.batch_size) for name in active}
+        return sum(self._job.epochs * count - self._counts[name] for name, count in batches.items())
 
     def _decide(self, step: list, save: Save | None) -> None:
         (hospital, *cursor), batch = step
@@ -125,6 +137,7 @@ class Reading:
         if save and (hospital, batch) not in self._batches and save.server not in self.retired:
             self.decided[-1].save = save
             self.decided[-1].progress = len(self.saved) / (len(self.saved) + self._steps_left())
+            self.decided[-1].sites = frozenset(self.cursors.keys() - self.retired)
             self.saved.append(self.decided[-1])
             self._batches.add((hospital, batch))
             self._counts[hospital] += 1
@@ -146,8 +159,13 @@ class Reading:
     def _refuse(self, step: list, reason: str, _: str) -> None:
         self._decide(step, None)
 
-    def _join(self, hospital: str, incarnation: int, nonce: str, left_open: list, *_) -> None:
+    def _join(self, hospital: str, incarnation: int, nonce: str, left_open: list, *rest) -> None:
         if hospital not in self.retired and incarnation == self.cursors[hospital][0] + 1:
+            _, studies, _ = rest
+            if incarnation == 1:
+                if studies > 4 * self.studies[hospital]:
+                    return
+                self.studies[hospital] = studies or self.studies[hospital]
             for step in left_open:
                 self._decide(step, None)
             self.cursors[hospital] = (incarnation, 0)
@@ -180,8 +198,11 @@ class Reading:
 
     def _retire(self, node: str) -> None:
         if node in self._stages and node not in self.retired:
+            others = {*self._at("serving"), *self._at("draining")} - {node}
+            if not self.is_trial and self.machines(others) < 2:
+                return
             self._stages[node] = "gone", self._position
-            if len(self._at("serving")) < 2:
+            if not self._would_do(set(self._at("serving"))):
                 self._stages |= dict.fromkeys(self._at("draining"), ("serving", self._position))
         self.retired.add(node)
 
@@ -190,14 +211,15 @@ class Reading:
 
     def _admit(self, hospital: str, studies: int) -> None:
         if hospital == f"hospital-{len(self.cursors)}" and not self.is_trained:
-            assert studies == self._job.studies_of(hospital)
-            self.cursors[hospital] = (0, 0)
+            assert studies == self._job.planned_of(hospital)
+            self.cursors[hospital], self.studies[hospital] = (0, 0), studies
             self._count("admit", hospital)
 
     def _add(self, server: str, address: str) -> None:
         if server == f"trunk-{len(self._stages)}":
             self._stages[server] = "added", self._position
             self.addresses.add(address)
+            self.hosts[server] = address.rpartition(":")[0]
             self._count("add-server", server)
 
     def _enlist(self, server: str) -> None:
@@ -205,7 +227,8 @@ class Reading:
             self._stages[server] = "serving", self._position
 
     def _drain(self, server: str, since: int) -> None:
-        if self._stages.get(server) == ("serving", since) and len(self._at("serving")) > 2:
+        staying = set(self._at("serving")) - {server}
+        if self._stages.get(server) == ("serving", since) and self._would_do(staying):
             self._stages[server] = "draining", self._position
             self._count("draining", server)
 

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import safetensors.numpy
 
-from tests.independent.evidence import Evidence, digest, keyed
+from tests.independent.evidence import Evidence, Note, digest, keyed
 from tests.independent.reading import Reading
 from tests.independent.retraining import Retraining
 from tests.independent.tap import gradient_in
@@ -38,31 +38,47 @@ def printed_log(evidence: Evidence, reading: Reading, _):
     keys = ("step_id", "hospital", "outcome", "epoch", "batch", "studies")
     printed = [tuple(line[key] for key in keys) for line in evidence.printed]
     for line, step in itertools.zip_longest(printed, reading.decided):
-        expected = step and (step.step_id, step.hospital, step.outcome, *_place(evidence, step))
+        place = step and evidence.place(step.hospital, step.batch)
+        expected = step and (step.step_id, step.hospital, step.outcome, *place)
         if line != expected:
             yield f"`log --json` prints {line} where the raw log has {expected}"
             return
 
 
-def _place(evidence: Evidence, step) -> tuple[int, int, int]:
-    studies = evidence.job.studies_of(step.hospital)
-    epoch, batch = divmod(step.batch, -(-studies // 32))
-    return epoch, batch, min(32, studies - 32 * batch)
-
-
-def exactly_once(evidence: Evidence, reading: Reading, _):
+def exactly_once(evidence: Evidence, reading: Reading, retraining: Retraining):
     trained = Counter()
     for step in reading.saved:
-        epoch, _, studies = _place(evidence, step)
+        epoch, _, studies = evidence.place(step.hospital, step.batch)
         trained[step.hospital, epoch] += studies
-        if not step.save.activation_bytes == step.save.gradient_bytes == studies << 19:
+        sent = step.save.activation_bytes, step.save.gradient_bytes
+        if evidence.is_sparse:
+            if sent != retraining.sizes.get(step.step_id):
+                yield f"{step.step_id} did not send just its bitmaps and what is not zero"
+        elif sent != (studies << 19, studies << 19):
             yield f"{step.step_id} did not send 512 KiB a study each way"
     job = evidence.job
     for name, epoch in itertools.product(job.hospitals, range(job.epochs + 1)):
-        due = job.studies_of(name) if epoch < job.epochs else 0
+        due = evidence.studies[name] if epoch < job.epochs else 0
         is_due = reading.is_finished and name not in reading.retired
         if trained[name, epoch] > due or (is_due and trained[name, epoch] < due):
             yield f"{name} trained {trained[name, epoch]} of {due} studies in epoch {epoch}"
+
+
+def counts(evidence: Evidence, reading: Reading, _):
+    """The log has each hospital's own count of its studies, whatever the job had planned."""
+    for name, (incarnation, _) in reading.cursors.items():
+        if incarnation and reading.studies[name] != evidence.studies[name]:
+            yield f"the log gives {name} {reading.studies[name]} of its {evidence.studies[name]}"
+
+
+def machines(evidence: Evidence, reading: Reading, _):
+    """The log knows which servers share a host. Outside a trial they never all share one."""
+    for one, other in itertools.combinations(sorted(reading.hosts.keys() & evidence.hosts), 2):
+        is_shared = evidence.hosts[one] == evidence.hosts[other]
+        if is_shared != (reading.hosts[one] == reading.hosts[other]):
+            yield f"the log and the node files differ on whether {one} and {other} share a host"
+    if not reading.is_trial and min(map(reading.machines, reading.lineups_from(0))) < 2:
+        yield "the run was left on one machine"
 
 
 def told_the_truth(evidence: Evidence, reading: Reading, _):
@@ -116,6 +132,7 @@ def in_order(evidence: Evidence, reading: Reading, _):
 
 def replay(evidence: Evidence, reading: Reading, retraining: Retraining):
     yield from retraining.differences
+    yield from [Note("a step was weighed down for its norm")] * retraining.beyond_the_bound
 
 
 def snapshots(evidence: Evidence, reading: Reading, retraining: Retraining):
@@ -134,7 +151,7 @@ def snapshots(evidence: Evidence, reading: Reading, retraining: Retraining):
 
 
 def replicas(evidence: Evidence, reading: Reading, _):
-    """At the end every version can be made again without the hospitals, from any of three disks."""
+    """At the end every version can be made again without the hospitals, on any of three hosts."""
     servers = [server for server in evidence.job.servers if server not in reading.retired]
     checkpoints = (each.version for each in reading.rounds[: reading.pruned] if each.state_digest)
     first = max(checkpoints, default=0)  # from which the oldest version that is not pruned is made
@@ -142,10 +159,12 @@ def replicas(evidence: Evidence, reading: Reading, _):
         total = closing.sum_digest if closing.version > first else None
         for kind, content in (("sum", total), ("state", closing.state_digest)):
             name = f"blobs/{kind}.{closing.version}.{content}.safetensors"
-            paths = filter(None, (evidence.files[server].get(name) for server in servers))
-            whole = sum(digest(path.read_bytes()) == content for path in paths)
-            if content and whole < min(3, len(servers)):
-                yield f"the {kind} of round {closing.version} is on {whole} disks"
+            paths = {server: evidence.files[server].get(name) for server in servers}
+            whole = [
+                at for at, path in paths.items() if path and digest(path.read_bytes()) == content
+            ]
+            if content and any(n(whole) < min(3, n(servers)) for n in (len, reading.machines)):
+                yield f"the {kind} of round {closing.version} is only on {whole}"
 
 
 def _tensors_in(path: Path) -> dict:

@@ -1,14 +1,17 @@
 """Trains again from the seed: one saved step after another, in one thread, in the log's order.
 
 It borrows the layers and the optimisers from `learning/`. Which weights a step reads, how it is
-weighed and how a round is summed are worked out here, from docs/protocol.md.
+weighed and how a round is summed are worked out here, from docs/protocol.md. It always computes
+with whole tensors, and works out for itself what a sparse cut should have sent of them.
 """
 
 import math
+import statistics
 from collections import defaultdict
 
 import numpy as np
 import safetensors.numpy
+from msgspec.structs import replace
 
 from splitledger.data.opening import open_hospital
 from splitledger.learning.trunk import Trunk
@@ -16,10 +19,25 @@ from splitledger.protocol.models import RoundFacts
 from tests.independent.evidence import Evidence, digest, keyed
 from tests.independent.reading import Decided, Reading, Round
 
+STUDY_VALUES = 32 * 64 * 64  # at the first cut
+
+
+def _without_zeros(activations, gradient) -> tuple[bytes, bytes]:
+    """Each study's bitmap and the values that it marks; and the gradient of just those values."""
+    values, slopes = (np.frombuffer(each, np.uint32) for each in (activations, gradient))
+    studies = values.reshape(-1, STUDY_VALUES)
+    pieces = ((np.packbits(each != 0, bitorder="little"), each[each != 0]) for each in studies)
+    sent = b"".join(piece.tobytes() for pair in pieces for piece in pair)
+    return sent, slopes[values != 0].tobytes()
+
 
 class Retraining:
     def __init__(self, evidence: Evidence, reading: Reading) -> None:
-        job = evidence.job
+        job, self._is_sparse = evidence.job, evidence.is_sparse
+        if self._is_sparse:
+            job = replace(job, network=replace(job.network, cut="float32"))
+        self.beyond_the_bound = 0  # how many steps had a norm that was
+        self.sizes: dict[str, tuple[int, int]] = {}  # of the activations and their gradient
         self.differences: list[str] = []
         self.payloads: dict[str, dict[str, str]] = {}  # digests, by step and message
         self.gradients: dict[str, str] = {}  # of bottom and head, unkeyed, by step
@@ -60,11 +78,15 @@ class Retraining:
         middle = self._trunk.forward(self._served[save.version], own.activations)
         feature_gradient = own.turn(middle.features)
         activation_gradient, trunk_gradient = middle.backward(feature_gradient)
+        sent, returned = own.activations, activation_gradient
+        if self._is_sparse:
+            sent, returned = _without_zeros(sent, returned)
+        self.sizes[step.step_id] = len(sent), len(returned)
         self.payloads[step.step_id] = {
-            "Activations": digest(own.activations),
+            "Activations": digest(sent),
             "Features": digest(middle.features),
             "FeatureGradient": digest(feature_gradient),
-            "ActivationGradient": digest(activation_gradient),
+            "ActivationGradient": digest(returned),
         }
         gradient = own.finish(activation_gradient)
         self.gradients[step.step_id] = digest(gradient)
@@ -88,7 +110,11 @@ class Retraining:
             self.differences.append(
                 f"{step.step_id} has norm {norm}, but the log has {gradient_norm}"
             )
-        bound = max(1, 8 * sorted(usual.values())[(len(usual) - 1) // 2]) if usual else 100
+        bound = max(1, 8 * statistics.median_low(usual.values())) if usual else 100
+        if bound > 100:  # which more than half of all sites must call for
+            silent = [0.0] * len(step.sites - usual.keys())
+            bound = max(100, 8 * statistics.median_low([*usual.values(), *silent]))
+        self.beyond_the_bound += gradient_norm > bound
         before = usual.get(step.hospital, min(gradient_norm, bound))
         usual[step.hospital] = before + (min(gradient_norm, bound) - before) / 8
         return 1.0 if gradient_norm <= bound else (bound / gradient_norm) * (bound / gradient_norm)

@@ -9,7 +9,7 @@ from splitledger.cluster.random_faults import with_random_faults
 from splitledger.config.files import write_toml
 from splitledger.config.job import load_job
 from tests.clusters import splitledger
-from tests.independent import moving, sites
+from tests.independent import losses, moving, sites
 from tests.independent.recording import kill_the_launcher, record, start_a_twin
 
 RANDOM_FAULTS = 30
@@ -20,6 +20,10 @@ ON_KITS = {
     "no-disks-by-hand": moving.lose_every_disk,
     "revoking": sites.revoke_and_renew,
     "own-scans": sites.train_on_files,
+    "gone-for-good": losses.go_on_without_two,
+    "returning-disks": losses.bring_disks_back,
+    "lost-host": losses.lose_a_host,
+    "recovering": losses.recover_twice,
 }
 
 
@@ -29,11 +33,15 @@ class Schedule:
     events: str = ""  # each is "AT ACTION [TARGET [FOR_S]]", and commas part them
     orders: str = ""  # as orders.py reads them
     is_within_model: bool = True
+    measures_leases: bool = False  # which could outlast the pauses of most schedules
 
     def toml(self) -> str:
-        tables = [self.job] if "[data]" in self.job else [self.job, "[data]\nheld_out = 32"]
-        if "lease_s" not in self.job:  # a measured lease could outlast every pause below
-            tables.insert(0, "lease_s = 10.0")
+        data = "" if "[data]" in self.job else "[data]\nheld_out = 32"
+        lease = "" if self.measures_leases or "lease_s" in self.job else "lease_s = 10.0"
+        return "\n".join([lease, self.job, data, self.events_toml()])
+
+    def events_toml(self) -> str:
+        tables = []
         for event in filter(None, self.events.split(",")):
             fields = zip(("at", "action", "target", "for_s"), event.split(), strict=False)
             lines = (f"{k} = {v if k in ('at', 'for_s') else repr(v)}" for k, v in fields)
@@ -47,6 +55,7 @@ _USUAL = "studies = [1600, 1000, 650]\n"  # 103 steps, and two short last batche
 _WIDE = "studies = [2400, 2000, 1600, 1300, 970]\ntrunk_servers = 9\nlease_s = 3.0\n"
 _LONG_ROUNDS = "[training]\nround_steps = 8"
 _CHANGING = "studies = [4800, 3200, 1610]\n"
+_FAST = 'in_flight = 8\ntrunk_servers = 4\n[network]\ncut = "sparse"'
 _THIN = '[[pace]]\ntarget = "hospital-{}"\nlink_mbit_s = 30\nrtt_ms = 40\n'
 
 SCHEDULES = {
@@ -83,6 +92,30 @@ SCHEDULES = {
     ),
     "thin-links": Schedule(
         "studies = [200, 100, 1600]\n" + _THIN.format(0) + _THIN.format(1), "0.5 snapshot"
+    ),
+    # One step needs 18 s of hospital-0's link. The others' leases are short, and are outlasted.
+    "named-leases": Schedule(
+        _CHANGING.replace("4800", "100") + _THIN.format(0).replace("30", "15"),
+        orders="0.3 stop ledger-* 30, 0.6 stop trunk-0 12 & stop hospital-1 12",
+        measures_leases=True,
+    ),
+    "fast": Schedule(
+        _CHANGING + _FAST,
+        "0.1 kill trunk-0 1, 0.2 pause hospital-0 4, 0.3 snapshot, 0.3 mute trunk-1 3,"
+        "0.45 wipe trunk-2, 0.45 wipe ledger-3, 0.45 wipe hospital-1, 0.45 kill * 0,"
+        "0.7 kill leader 2, 0.7 rollback hospital-0, 0.85 deafen hospital-0 3",
+    ),
+    # The job plans for other numbers of studies than the sites have, which is 70 each.
+    "miscounted": Schedule(
+        "",
+        "0 wipe hospital-0 0, 0.2 kill * 0, 0.3 snapshot, 0.5 wipe hospital-1, 0.5 wipe trunk-0,"
+        "0.7 rollback hospital-2",
+    ),
+    # Norms grow so fast that they pass the bound, while three of five sites have not begun.
+    "wild-norms": Schedule(
+        "studies = [640, 640, 64, 64, 64]\n[training]\nhead_learning_rate = 1.0",
+        "0.6 kill * 0",
+        "0 stop hospital-2+hospital-3+hospital-4 25",
     ),
     "one-server": Schedule(
         _USUAL + "trunk_servers = 1\nin_flight = 1",
@@ -153,7 +186,7 @@ SCHEDULES = {
         "0.5 kill coordinator 1, 0.6 stop coordinator 5, 0.7 snapshot & kill coordinator 0,"
         "0.8 stop coordinator 6 & wait 1.8; stop coordinator 4, 0.95 kill coordinator 0",
     ),
-    "log-syncers": Schedule(
+    "twelve-servers": Schedule(
         _WIDE.replace("= 9", "= 12") + _LONG_ROUNDS,
         "0.1 kill trunk-1 3, 0.1 kill trunk-2 3, 0.3 pause trunk-1 5, 0.3 pause trunk-2 5,"
         "0.5 mute trunk-1 4, 0.5 deafen trunk-2 4, 0.65 isolate trunk-9 4, 0.65 snapshot,"
@@ -241,13 +274,16 @@ _RANDOM = Schedule("studies = [2400, 1500, 1000, 330]\nepochs = 2\ntrunk_servers
 
 
 def schedule_of(name: str) -> Schedule:
-    """Besides those above, `random-N` and `wide-N` have faults drawn from the seed N."""
+    """Besides those above, `random-N`, `wide-N` and `sparse-N` have faults from the seed N."""
     kind, _, seed = name.partition("-")
     if kind == "wide":
         at = sorted(random.Random(seed).sample(range(5, 60), 3))
         admit, add, pause = (share / 100 for share in at)
         orders = f"{admit} admit hospital-5 --studies 500, {add} add-server trunk-9"
         return Schedule(_WIDE + _LONG_ROUNDS, orders=f"{orders}, {pause} pause; wait 2; resume")
+    if kind == "sparse":
+        job = f"studies = [2400, 1500, 330]\nepochs = 2\nbatch_size = 24\n{_FAST}"
+        return Schedule(job, measures_leases=True)
     return _RANDOM if kind == "random" else SCHEDULES[name]
 
 
@@ -256,11 +292,13 @@ def play(name: str, home: Path) -> str:
     home.mkdir(parents=True, exist_ok=True)
     job_file, root = home / "job.toml", home.absolute() / "run"
     job_file.write_text(schedule_of(name).toml())
-    if name.startswith(("random-", "wide-")):
+    if name.startswith(("random-", "wide-", "sparse-")):
         seed = int(name.partition("-")[2])
         write_toml(job_file, with_random_faults(load_job(job_file), seed, RANDOM_FAULTS))
     elif name in ON_KITS:
         return ON_KITS[name](home.absolute(), root)
+    elif name == "miscounted":
+        job_file.write_text(sites.with_estimates(home) + SCHEDULES[name].events_toml())
     elif name == "twins":
         ending = asyncio.run(record(job_file, root, start_a_twin))
         assert "Another process has joined" in ending, ending

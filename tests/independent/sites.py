@@ -128,6 +128,13 @@ def revoke_and_renew(home: Path, root: Path) -> str:
         return kits.finish(root, *kits.job.servers)
 
 
+def with_estimates(home: Path) -> str:
+    """A job on files, of which each site has 70 to train on, in batches that do not divide that."""
+    subprocess.run([sys.executable, _MAKE_SCANS, home, "--studies=70", "--epochs=12"], check=True)
+    job = (home / "job.toml").read_text()
+    return job.replace("studies = [70, 70, 70]", "studies = [20, 70, 120]\nbatch_size = 12")
+
+
 def train_on_files(home: Path, root: Path) -> str:
     """DICOM, PNG and JPEG. Only hospital-0's policy shares its score."""
     subprocess.run([sys.executable, _MAKE_SCANS, home, "--studies=70", "--epochs=50"], check=True)

@@ -1,4 +1,4 @@
-"""Plays every schedule and some random drills, several at once, each in a process of its own."""
+"""Plays schedules and some random drills, several at once, each in a process of its own."""
 
 import os
 import shutil
@@ -11,20 +11,32 @@ from pathlib import Path
 from tests.independent.schedules import SCHEDULES
 
 _CORES_A_RUN = 2.5
+_LONGEST_S = 1200  # after which a drill has failed
 _LONGEST = (
-    *("long-log", "revoking", "many-sites", "replacing", "stale-files", "own-scans"),
-    *("log-syncers", "aggregators", "partial-aggregators", "coordinators"),
+    *("long-log", "revoking", "many-sites", "lost-host", "recovering", "gone-for-good"),
+    *("returning-disks", "replacing", "stale-files", "own-scans", "twelve-servers", "aggregators"),
+    *("partial-aggregators", "coordinators"),
+)
+# At least one for each promise in PROMISES.md.
+BRIEF = (
+    *("revoking", "lost-host", "recovering", "gone-for-good", "returning-disks", "replacing"),
+    *("own-scans", "fast", "named-leases", "late-saves", "zombies", "twins", "pruning"),
+    *("admitting", "sleeper", "miscounted", "wild-norms", "forks", "two-disks", "wrong-disks"),
+    *("killed-launcher", "no-disks", "relapses", "growing", "stale-files", "slow-rebuild"),
+    "no-disks-by-hand",
 )
 
 
-def sweep(home: Path, seed: int) -> bool:
+def sweep(home: Path, seed: int, is_brief: bool = False) -> bool:
     """Keeps the folders of those that fail."""
-    drawn = [f"wide-{seed}", f"random-{seed}", f"random-{seed + 1}"]
-    names = list(dict.fromkeys([*_LONGEST, *drawn, *SCHEDULES]))
+    drawn = [f"wide-{seed}", f"random-{seed}", f"sparse-{seed + 1}"]
+    every = [*_LONGEST, *drawn, f"random-{seed + 2}", *SCHEDULES]
+    names = [*drawn, *BRIEF] if is_brief else list(dict.fromkeys(every))
 
     def passes(name: str) -> bool:
         began_s = time.monotonic()
-        command = [sys.executable, "-m", __package__, "drill", str(home), name]
+        drill = [sys.executable, "-m", __package__, "drill", str(home), name]
+        command = ["timeout", "--signal=KILL", str(_LONGEST_S), *drill]
         done = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
         verdict = "FAILED" if done.returncode else "passed"
         print(f"{done.stdout}  {name} {verdict} in {time.monotonic() - began_s:.0f} s", flush=True)

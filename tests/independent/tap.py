@@ -12,6 +12,7 @@ Whoever cuts a node's power adds the line {"what": "lost power", "at_s": 0} to i
 import itertools
 import json
 import os
+import re
 import socket
 import ssl
 import struct
@@ -25,6 +26,7 @@ from blake3 import blake3
 
 _LENGTHS = struct.Struct("!II")
 _WRITING = os.O_WRONLY | os.O_RDWR
+_GENERATION = re.compile(rb"\Ageneration \d+:")  # before each entry, once a ledger is recovered
 
 
 class Notebook:
@@ -248,7 +250,7 @@ def tap_ledger(notebook: Notebook) -> None:
 
     def tapped(append, what: str, checksum_bytes: int):
         async def noted(self, value: bytes, *arguments, **options):
-            if entry := value[: len(value) - checksum_bytes]:
+            if entry := _GENERATION.sub(b"", value[: len(value) - checksum_bytes]):
                 notebook.note(what, entry=msgspec.msgpack.decode(entry))
             return await append(self, value, *arguments, **options)
 
@@ -256,8 +258,9 @@ def tap_ledger(notebook: Notebook) -> None:
 
     async def tapped_follow(self, after: int, follow=EtcdLedger.follow):
         async for entries in follow(self, after):
-            for entry in filter(None, entries):
-                notebook.note("read", entry=msgspec.msgpack.decode(entry))
+            for entry in entries:
+                fields, after = msgspec.msgpack.decode(entry) if entry else ["Nothing"], after + 1
+                notebook.note("read", entry=fields, position=after, digest=blake3(entry).digest(16))
             yield entries
 
     EtcdLedger.follow = tapped_follow
