@@ -409,13 +409,13 @@ These were **looser**:
 
 | test | change | now |
 |---|---|---|
-| a hospital files its part only once it could restart from there | It was deleted with `test_dropped_entries.py`, but its rule remains and has nothing to do with the ledger. With the rule taken out, the 39 tests nearest to it passed. | NOW_A |
-| `test_fence.py` | Two of its four tests were not about the fence. One refused a ledger that is a single entry behind, and one tried a failed member last. | NOW_B |
-| a retired server closes no round | It was deleted with its rule, also from the simulator's and the audit's readings of the log. A retired server's `Save` is still refused. | NOW_C |
-| `test_strays.py` | The ledger healed by itself after nine kinds of stray write. `test_recover.py` needs the operator, as [was decided](recovery.md), and tries six kinds. A transaction, the alarm `CORRUPT` and a new seat are not tried. | NOW_D |
+| a hospital files its part only once it could restart from there | It was deleted with `test_dropped_entries.py`, but its rule remains and has nothing to do with the ledger. With the rule taken out, the 39 tests nearest to it passed. | Open. |
+| `test_fence.py` | Two of its four tests were not about the fence. One refused a ledger that is a single entry behind, and one tried a failed member last. | Open. |
+| a retired server closes no round | It was deleted with its rule, also from the simulator's and the audit's readings of the log. A retired server's `Save` is still refused. | Open. |
+| `test_strays.py` | The ledger healed by itself after nine kinds of stray write. `test_recover.py` needs the operator, as [was decided](recovery.md), and tries six kinds. A transaction, the alarm `CORRUPT` and a new seat are not tried. | Open. |
 | a member sets aside a copy with entries that the new log lacks | It was deleted, and a member now deletes such a copy once it votes. Within the fault model those entries were never committed. Beyond it, a copy that an operator might have read is lost. | Unchanged. |
-| `test_seeds.py` | Three more kinds of fault share the same 560 seeds, so each old kind strikes about 92% as often. | NOW_F |
-| `test_scheduler.py`, a site that has stalled often | The limit is 0.99 s, and was 1.1 s. But the rule's floor of 1 s is gone, so the rule now gives 0.3 s there, and stalls could triple that unnoticed. | NOW_G |
+| `test_seeds.py` | Three more kinds of fault share the same 560 seeds, so each old kind strikes about 92% as often. | Open. |
+| `test_scheduler.py`, a site that has stalled often | The limit is 0.99 s, and was 1.1 s. But the rule's floor of 1 s is gone, so the rule now gives 0.3 s there, and stalls could triple that unnoticed. | Open. |
 | drills that set no `lease_s` | Their lease was 10 s. It is now measured: 300 s at first, and at least 10 s. So a pause of 12 s need not outlast it, and `thin-links` no longer needed 9 s of 10 s. | The audit's schedules set 10 s again, except those that are written for measured leases. The drills of late `Save`s always set their own. |
 | the audit's `boundary` | `Ask`, `Activations` and `Join` could each carry any number, which could have been a loss or a label. | `Activations` must name exactly the bytes that it spares, and `Join` the hospital's true count. The lease is held to the job's, or to 10 s to an hour. |
 | the audit's `replicated`, now `final` | It asks for one disk, where it asked for two, as the protocol does. That is enough only if no committed entry is ever undone, which it checked only at heartbeats. | `never_undone` holds every entry that any server read to the final log. |

@@ -275,6 +275,12 @@ def _archived_by(archived: list[dict], at_s: float) -> int:
     return archived[count - 1]["position"] if count else 0
 
 
+def _read_at_most(archived: list[dict], at_s: float) -> float:
+    """The next write of the log may have begun already. The one after it has all that was read."""
+    later = archived[bisect.bisect(archived, at_s, key=lambda line: line["at_s"]) :][:2]
+    return later[1]["position"] if len(later) == 2 else math.inf
+
+
 def durable_at_the_trunk(evidence: Evidence, reading: Reading, _):
     for life in evidence.lives_of("trunk"):
         own, holders, votes = _durable_s(life), defaultdict(dict), {}
@@ -300,8 +306,8 @@ def durable_at_the_trunk(evidence: Evidence, reading: Reading, _):
                 times_s = holders[content] | {life.node: own.get(content, math.inf)}
                 disks = {server for server, at_s in times_s.items() if at_s < line["at_s"]}
                 known = _archived_by(archived, min(*times_s.values(), line["at_s"]) - _STORING_S)
-                left = min(map(len, reading.lineups_from(known)))
-                hosts = min(map(reading.machines, reading.lineups_from(known)))
+                lineups = reading.lineups_from(known, _read_at_most(archived, line["at_s"]))
+                left, hosts = min(map(len, lineups)), min(map(reading.machines, lineups))
                 is_short = len(disks) < min(2, left) or reading.machines(disks) < min(2, hosts)
                 if is_short or (kind == "Save" and set(fields[2]) - disks):
                     yield f"{life.node} proposed {kind} {fields[0]} while it was on {sorted(disks)}"

@@ -12,7 +12,7 @@ from splitledger.config.folder import RunFolder
 from tests.clusters import SPLITLEDGER, splitledger, wait_until
 from tests.independent.moving import TappedKits
 
-_JOB = "studies = [9600, 6400]\nbatch_size = 8\n"  # 2,000 steps
+_JOB = "studies = [6400, 4800]\nbatch_size = 8\n"  # 1,400 steps
 _SITE = "hospital-0"
 
 

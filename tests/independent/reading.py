@@ -105,10 +105,10 @@ class Reading:
     def awaited(self, snapshot: Snapshot) -> set[str]:
         return snapshot.parties - self.retired - snapshot.parts.keys()
 
-    def lineups_from(self, position: int) -> list[set[str]]:
-        """Which servers counted at that position, and after each later change."""
+    def lineups_from(self, position: int, until: float = math.inf) -> list[set[str]]:
+        """Which servers counted at that position, and after each later change up to `until`."""
         first = sum(since <= position for since, _ in self._lineups) - 1
-        return [lineup for _, lineup in self._lineups[first:]]
+        return [lineup for since, lineup in self._lineups[first:] if since <= max(position, until)]
 
     def machines(self, servers) -> int:
         return len({self.hosts[server] for server in servers})
