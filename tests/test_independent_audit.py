@@ -199,6 +199,7 @@ def say_in(evidence: Evidence, kind: str, field: int, number: int) -> None:
 
 
 def name_shorter_leases(evidence: Evidence) -> None:
+    evidence.job = msgspec.structs.replace(evidence.job, lease_s=None)
     for line in lines(evidence, "trunk", "got", "Ask"):
         line["message"][4] = 0.001
 
