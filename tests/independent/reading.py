@@ -75,7 +75,7 @@ class Reading:
         self.counted: dict[tuple, int] = {}  # the position of each round and change
         self.cursors = dict.fromkeys(self._job.grown(()).hospitals, (0, 0))
         self.studies = {name: self._job.planned_of(name) for name in self.cursors}  # until joined
-        self.hosts: dict[str, str] = {}
+        self.hosts = dict(evidence.hosts)  # until `Begin` names them
         self.is_trial = True
         self._stages = dict.fromkeys(self._job.grown(()).servers, ("serving", 0))
         self._lineups = [(0, set(self._stages))]  # the servers that count, from each position on
