@@ -47,8 +47,12 @@ def event(at: float, action: str, target: str | None = None, for_s: float = 0) -
 
 
 def write_job(home: Path, *lines: str) -> Path:
-    """Unless the lines have a `[data]` table, few studies are held out, so scoring is quick."""
+    """Unless the lines have a `[data]` table, few studies are held out, so scoring is quick.
+
+    Unless they speak of `lease_s`, it is 10 s, as a measured lease could outlast a test's faults.
+    """
     text = "\n".join(lines)
+    text = text if "lease_s" in text else f"lease_s = 10\n{text}"
     path = home / "job.toml"
     path.write_text(text if "[data]" in text else f"{text}\n[data]\nheld_out = 64\n")
     return path

@@ -56,7 +56,7 @@ def tinyproxy(home: Path, allowed_port: int) -> Iterator[int]:
 
 
 def test_preflight_names_each_fix(tmp_path: Path) -> None:
-    with Kits(tmp_path, "studies = [320]", "trunk_servers = 2", "lease_s = 10") as kits:
+    with Kits(tmp_path, "studies = [320]", "trunk_servers = 2") as kits:
         kits.provision()
         kits.edit(SITE, "trunk-1 =", "# trunk-1 =")  # as only one server is started
         address = load_kit(kits.kit(SITE)).servers["trunk-0"]

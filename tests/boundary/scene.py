@@ -31,7 +31,7 @@ from tests.protocol.scripts import DIGEST
 from tests.simulation.model import HospitalHashes, Overflows, TrunkHashes
 
 SERVER, SITE, RUN = "trunk-0", "hospital-0", "run"
-JOB = Job(studies=(32 * 24,), trunk_servers=1, in_flight=2)
+JOB = Job(studies=(32 * 24,), lease_s=10, trunk_servers=1, in_flight=2)
 
 
 class Record(Desk):

@@ -32,7 +32,7 @@ from tests.simulation.network import FakeNetwork
 from tests.simulation.shape import Shape
 from tests.simulation.world import World
 
-JOB = Job(studies=(320_000,) * 4, trunk_servers=3, trunk_memory_mib=256)
+JOB = Job(studies=(320_000,) * 4, lease_s=10, trunk_servers=3, trunk_memory_mib=256)
 HOSTILE = JOB.hospitals[-1]
 FROM_S, UNTIL_S = 10.0, 25.0
 

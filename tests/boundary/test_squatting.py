@@ -13,7 +13,9 @@ from tests.simulation.network import FakeNetwork
 from tests.simulation.shape import Shape
 from tests.simulation.world import World
 
-JOB = Job(studies=(3200,) * 4, trunk_servers=2, trunk_memory_mib=12)  # room for 12 passes
+JOB = Job(
+    studies=(3200,) * 4, lease_s=10, trunk_servers=2, trunk_memory_mib=12
+)  # room for 12 passes
 HONEST_STEPS = 300
 
 

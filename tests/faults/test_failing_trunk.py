@@ -44,7 +44,9 @@ from tests.fuzzing.frames import Desk, ListLedger
 from tests.simulation.model import TrunkHashes
 
 SERVER = "trunk-0"
-JOB = Job(studies=(64, 64), trunk_servers=1, network=NetworkChoice(build=f"{__name__}:build"))
+JOB = Job(
+    studies=(64, 64), lease_s=10, trunk_servers=1, network=NetworkChoice(build=f"{__name__}:build")
+)
 failures_left = {"optimiser": 0}
 
 

@@ -75,6 +75,15 @@ def test_a_slow_network_stops_the_run_with_a_lease_that_works(tmp_path: Path) ->
     splitledger("verify", tmp_path / "run")  # with the trial passes in the egress record
 
 
+def test_without_a_lease_no_step_is_refused_however_slow_link_and_network_are(tmp_path: Path):
+    """A pass takes 6 s on the link and 6 s in the trunk, and the usual lease is 10 s."""
+    size, network = job_lines(tmp_path, 96, lease_s=0, batch_s=6)
+    size = size.replace("lease_s = 0", "").replace("held_out = 32", "held_out = 2")
+    run_to_an_end(tmp_path, "# It sets no lease_s.", size, network, link(mbit_s=3))
+    report = Run(RunFolder(tmp_path / "run")).report
+    assert (report["saved_steps"], report["refused_steps"]) == (3, 0)
+
+
 def test_the_lease_that_run_advises_for_a_thin_link_works(tmp_path: Path) -> None:
     """The network is as slow as the link, so a lease that fits the link alone saves nothing."""
     said = run_to_an_end(tmp_path, *job_lines(tmp_path, 96, 1, batch_s=2), link(12), status=2)

@@ -162,7 +162,7 @@ def test_a_stopped_hospital_delays_no_other_by_two_seconds(tmp_path: Path) -> No
                 strikes.arm(point, victim)
                 await strikes.until_struck(point, cluster.changed)
                 await asyncio.sleep(3)
-            await asyncio.sleep(cluster.job.usual_lease_s)
+            await asyncio.sleep(cluster.job.lease_s)
             times.append(time.time())
 
     asyncio.run(train())

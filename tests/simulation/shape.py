@@ -138,6 +138,7 @@ def _enlarged(job: Job, chance: random.Random) -> Job:
 def _stall_job(chance: random.Random, stalled: Role) -> Job:
     return Job(
         studies=(640,) * chance.randint(2, 3),
+        lease_s=10.0,
         in_flight=chance.randint(1, 4),
         trunk_servers=chance.randint(1, 3) if stalled == "hospital" else chance.randint(3, 5),
         trunk_memory_mib=chance.choice([1, 2, 4, 64]),

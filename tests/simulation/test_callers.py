@@ -20,7 +20,7 @@ from tests.simulation.network import FakeNetwork
 from tests.simulation.shape import Shape
 from tests.simulation.world import World
 
-JOB = Job(studies=(32, 32), trunk_servers=3, retire_after_s=6.0)
+JOB = Job(studies=(32, 32), lease_s=10, trunk_servers=3, retire_after_s=6.0)
 
 
 @contextlib.contextmanager
@@ -71,7 +71,9 @@ def test_a_hospital_told_by_a_server_that_it_is_retired_reports_its_open_steps(
         raise DeclinedError("fenced")
 
     monkeypatch.setattr(Scorer, "run", lambda self: self._home.insist("the trunk", score))
-    with training_without_hospital_1(Job(studies=(3200, 32), trunk_servers=3)) as alliance:
+    with training_without_hospital_1(
+        Job(studies=(3200, 32), lease_s=10, trunk_servers=3)
+    ) as alliance:
         alliance.world.after(2.0, alliance.log.land, encode(Retire("hospital-0")))
         alliance.world.run(lambda: alliance.hospitals[0].is_gone)
 
@@ -201,5 +203,5 @@ def test_a_hospital_that_falls_silent_in_a_recomputed_pass_is_absent_from_then_o
     with training_without_hospital_1() as alliance:
         world, hospital = alliance.world, alliance.spawn("hospital-1")
         hospital.create_task(begin(FakeNetwork(alliance.wires, hospital, JOB.servers)))
-        world.run(lambda: world.now_s > 2 + JOB.retire_after_s + JOB.usual_lease_s / 2)
+        world.run(lambda: world.now_s > 2 + JOB.retire_after_s + JOB.lease_s / 2)
         assert list(alliance.oracle.replay.retired) == ["hospital-1"]

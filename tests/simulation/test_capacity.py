@@ -27,7 +27,7 @@ def use_of_cores(
     cores: list[int], credits: list[int], hospitals: int, seed: int = 0
 ) -> list[float]:
     """For each server, the share of the time in which its cores worked on steps."""
-    job = Job(studies=(80_000,) * hospitals, trunk_servers=len(cores))
+    job = Job(studies=(80_000,) * hospitals, lease_s=10, trunk_servers=len(cores))
     world = World(seed, False)
     alliance = Alliance(world, Shape(job, 0, 0.005, 0.002, 0.002, 0, 0, None, {}))
     for machine, count, own_credits in zip(alliance.servers, cores, credits, strict=True):

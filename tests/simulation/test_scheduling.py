@@ -47,7 +47,11 @@ def training(job: Job, credits: int = 8) -> Iterator[Alliance]:
 
 
 def uneven(steps: int) -> Job:
-    return Job(studies=tuple(USUAL_BATCH_SIZE * steps * size for size in SIZES), trunk_servers=4)
+    return Job(
+        studies=tuple(USUAL_BATCH_SIZE * steps * size for size in SIZES),
+        lease_s=10,
+        trunk_servers=4,
+    )
 
 
 def test_sites_of_uneven_sizes_finish_together(is_scheduled: bool) -> None:
@@ -62,7 +66,7 @@ def test_sites_of_uneven_sizes_finish_together(is_scheduled: bool) -> None:
 
 def test_staleness_stays_within_what_the_job_bears(is_scheduled: bool) -> None:
     bearing = Training(round_steps=4, staleness_steps=32)
-    job = Job(studies=(32_000,) * 30, trunk_servers=4, training=bearing)
+    job = Job(studies=(32_000,) * 30, lease_s=10, trunk_servers=4, training=bearing)
     with training(job, credits=32) as alliance:
         steps = alliance.oracle.replay.steps
         alliance.world.run(lambda: len(steps) >= 1000)
@@ -100,7 +104,7 @@ def test_a_site_in_trouble_does_not_slow_the_others(trouble: str, site: int) -> 
 
 def test_a_hospital_whose_processors_hang_does_not_keep_the_memory_for_a_lease() -> None:
     """Its connection lives, so it is not silent. The server has memory for one pass."""
-    job = Job(studies=(32_000,) * 2, in_flight=1, trunk_servers=1, trunk_memory_mib=1)
+    job = Job(studies=(32_000,) * 2, in_flight=1, lease_s=10, trunk_servers=1, trunk_memory_mib=1)
     with training(job) as alliance, contextlib.ExitStack() as stack:
         world, (hung, healthy) = alliance.world, alliance.hospitals
 
@@ -111,7 +115,7 @@ def test_a_hospital_whose_processors_hang_does_not_keep_the_memory_for_a_lease()
         world.run(lambda: world.now_s > FROM_S)
         points.observers.append(hang)
         stack.callback(points.observers.remove, hang)
-        world.run(lambda: world.now_s > FROM_S + 1.5 * job.usual_lease_s)
+        world.run(lambda: world.now_s > FROM_S + 1.5 * job.lease_s)
         saved_s = [*alliance.oracle.histories[healthy.name].saved_s, world.now_s]
     assert hung.slowness > 1
     assert max(b - a for a, b in itertools.pairwise(saved_s)) <= STALL_COST_S["hospital"]
@@ -119,7 +123,7 @@ def test_a_hospital_whose_processors_hang_does_not_keep_the_memory_for_a_lease()
 
 def test_a_hospital_that_hangs_in_every_step_never_stalls_another_twice_running() -> None:
     """The server has memory for one pass and one credit, so the others seldom queue there."""
-    job = Job(studies=(32_000,) * 3, trunk_servers=1, trunk_memory_mib=1)
+    job = Job(studies=(32_000,) * 3, lease_s=10, trunk_servers=1, trunk_memory_mib=1)
     with training(job, credits=1) as alliance, pytest.MonkeyPatch.context() as patch:
         world, (hung, *healthy), turn_back = alliance.world, alliance.hospitals, Exchange.turn_back
 
@@ -138,7 +142,7 @@ def test_a_hospital_that_hangs_in_every_step_never_stalls_another_twice_running(
 
 def test_a_hospital_that_lost_power_in_a_pass_does_not_wait_out_its_old_lease() -> None:
     """Its old self never hung up, and holds all of the site's share of the memory."""
-    job = Job(studies=(32_000,) * 2, in_flight=1, trunk_servers=1, trunk_memory_mib=1)
+    job = Job(studies=(32_000,) * 2, in_flight=1, lease_s=10, trunk_servers=1, trunk_memory_mib=1)
     with training(job) as alliance, contextlib.ExitStack() as stack:
         world, (machine, other) = alliance.world, alliance.hospitals
         granted = list[points.Point]()
@@ -151,4 +155,4 @@ def test_a_hospital_that_lost_power_in_a_pass_does_not_wait_out_its_old_lease() 
         machine.come_up()
         saved, lost_s = len(alliance.oracle.replay.steps), world.now_s
         world.run(lambda: len(alliance.oracle.replay.steps) > saved)
-        assert world.now_s - lost_s < job.usual_lease_s / 4
+        assert world.now_s - lost_s < job.lease_s / 4

@@ -29,7 +29,7 @@ from tests.signing import honest
 from tests.simulation.disk import Disk, FakeBlobFiles, FakeParts, FakeRecords
 from tests.simulation.world import Process, World
 
-JOB = Job(studies=(32_000, 64), trunk_servers=5)
+JOB = Job(studies=(32_000, 64), lease_s=10, trunk_servers=5)
 TERMS = honest(Begin("job", "numerics"))
 OPENING = TERMS, Join(A, 1, DIGEST, ()), Join(B, 1, DIGEST, ())
 T0, T1, T2, T3, T4 = JOB.servers
