@@ -85,6 +85,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Tasks](tasks.md) | one object, given with the network's code | a table in the job |
 | [Cutting a whole model](cutting.md) | record a real run into a `torch.fx` graph | symbolic tracing; `torch.export` |
 | [Using the result](using-the-result.md) | a `torch.export` program | a state dict; TorchScript |
+| [Evaluating](evaluating.md) | resampled patients, with a widened interval for shares; a signed entry with coarse numbers | percentiles; resampled studies; pooled predictions |
 | [Wrong answers and lost runs](wrong-answers.md) | whole patients; flagged scores; corrections once joined; watched builds | leaving findings out; a mark on disk; copying the folder |
 | [The console](console.md) | read the log; healthy means saving steps | polling the servers |
 | [First use](first-use.md) | a newcomer on ten machines, and each stumble | trusting the tutorial's test |

@@ -19,6 +19,7 @@ from splitledger.protocol.entries import (
     TRUNK,
     Begin,
     Entry,
+    Evaluation,
     GroupCommit,
     Join,
     Part,
@@ -84,6 +85,8 @@ def hospital_of(entry: Entry) -> str | None:
     match entry:
         case Save(step=step) | Refuse(step=step):
             return step.id.hospital
+        case Evaluation(hospital=name):
+            return name
         case Join(hospital=name) | Score(hospital=name) | Part(party=name) if name != TRUNK:
             return name
     return None

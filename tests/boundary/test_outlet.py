@@ -12,7 +12,15 @@ from splitledger.config.policy import Policy
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.boundary import Boundary, Outlet, Parcel
 from splitledger.hospital.egress import EgressFile, anchor_path, read_record
-from splitledger.protocol.entries import Join, Refuse, Retire, Score, Voucher
+from splitledger.protocol.entries import (
+    Evaluation,
+    Join,
+    Refuse,
+    Retire,
+    Score,
+    SharedFinding,
+    Voucher,
+)
 from splitledger.protocol.messages import Activations, Ask, Failure, Log, Propose, Vote
 from splitledger.protocol.models import Cut
 from splitledger.protocol.ports import DamagedError, Departure, LinkError
@@ -60,6 +68,8 @@ def outlet(witness: Witness) -> Outlet:
         (Ask(SMUGGLED, 0), None),
         (Propose(Join(NAME, 1, bytes(16), (SMUGGLED,))), None),
         (Propose(Retire("trunk-0")), None),
+        (Propose(Evaluation("hospital-1", 0, ())), None),
+        (Propose(Evaluation(NAME, 0, (None,) * 101)), None),
         (Ask(STEP, 0), bytes(8)),
         (Activations(), bytes(9)),
         (Activations(), None),
@@ -86,6 +96,24 @@ def test_a_score_stays_unless_the_policy_lets_it_go() -> None:
     boundary = Boundary(NAME, witness := Witness(), witness, Cut(8, 8), 1, Policy())
     with pytest.raises(FatalError):
         asyncio.run(boundary.propose("trunk-0", Score(NAME, 1, 900)))
+    assert witness.events == []
+
+
+@pytest.mark.parametrize(
+    ("policy", "counts"),
+    [
+        (Policy(share_scores=True), (40, 80)),
+        (Policy(share_evaluation=True), (0, 80)),
+        (Policy(share_evaluation=True), (42, 80)),
+        (Policy(share_evaluation=True), ()),
+        (Policy(share_evaluation=True, fewest_shared_patients=50), (40, 80)),
+    ],
+)
+def test_an_evaluation_stays_unless_it_is_allowed_and_coarse(policy: Policy, counts: tuple) -> None:
+    boundary = Boundary(NAME, witness := Witness(), witness, Cut(8, 8), 1, policy)
+    evaluation = Evaluation(NAME, 0, (None, SharedFinding(900, 850, 950, counts)))
+    with pytest.raises(FatalError):
+        asyncio.run(boundary.propose("trunk-0", evaluation))
     assert witness.events == []
 
 

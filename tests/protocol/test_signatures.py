@@ -13,6 +13,7 @@ from splitledger.protocol.entries import (
     Admit,
     Begin,
     Entry,
+    Evaluation,
     Join,
     Mark,
     Part,
@@ -122,3 +123,8 @@ def test_a_hospital_knows_its_own_voucher_and_signature_again() -> None:
     assert vouches_for(A, voucher_of(A), authority=None)
     assert signer.has_signed(prepare(step(0)))
     assert not signer.has_signed(THIEF.signed(prepare(step(0))))
+
+
+def test_no_server_can_share_an_evaluation_in_a_hospitals_name(state: State) -> None:
+    land(state, Mark(0), Evaluation(A, 0, (None,)), THIEF.signed(Evaluation(A, 0, ())))
+    assert [each.findings for each in state.evaluations_of(0)] == [(None,)]

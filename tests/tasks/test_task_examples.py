@@ -2,6 +2,7 @@
 
 import csv
 import io
+import json
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -58,8 +59,12 @@ class Example:
         with ThreadPoolExecutor() as threads:  # each command mostly waits for PyTorch to load
             checking = threads.submit(run.assert_promises_kept)
             exporting = threads.submit(splitledger, "export", root, *whose, "--out", model)
+            evaluating = threads.submit(splitledger, "evaluate", root, *whose, "--json")
             printed = splitledger("predict", root, *paths, *whose, *predicting).stdout
         checking.result(), exporting.result()
+        evaluated = json.loads(evaluating.result().stdout)[SITE].values()
+        assert np.mean([each[metric] for each in evaluated]) == pytest.approx(self.score)
+        assert all(each["low"] <= each[metric] <= each["high"] for each in evaluated)
         self.predicted = rows_of(printed)
         assert [row["file"] for row in self.predicted] == list(map(str, paths))
 

@@ -34,6 +34,39 @@ _PROGRAM, _WEIGHTS = ".pt2", ".safetensors"
 
 
 @app.command(rich_help_panel=_PANEL)
+def evaluate(
+    place: Place,
+    snapshot: Number = None,
+    hospital: Annotated[str | None, typer.Option(help="Only this one, in a run's folder.")] = None,
+    specificity: Annotated[
+        list[float] | None,
+        typer.Option(help="Give the sensitivity here, such as 0.8. By default 0.9 and 0.95."),
+    ] = None,
+    out: Annotated[
+        Path | None, typer.Option(help="By default, evaluation/ in KIT or DIR.", metavar="FOLDER")
+    ] = None,
+    as_json: AsJson = False,
+) -> None:
+    """Measure the model on the held-out studies, with intervals, plots and each prediction."""
+    if not all(0 < each < 1 for each in specificity or ()):
+        raise BadInputError("`--specificity` is a share between 0 and 1. For 90%, give 0.9.")
+    numerics.pin()
+    from rich.console import Console
+
+    from splitledger.results.evaluation import command
+
+    folder = RunFolder(place)
+    out, points = out or folder.evaluation, specificity or (0.9, 0.95)
+    with Console(stderr=True).status("reading the log") as status:
+        if (own := folder.lone_node()) and role_of(own.name) == "operator" and not hospital:
+            outcome = command.of_the_alliance(own, snapshot, out)
+        else:
+            work = command.of_hospitals(folder, hospital, snapshot, points, out, status.update)
+            outcome = asyncio.run(work)
+    print(json.dumps(outcome.figures) if as_json else "\n".join(outcome.lines).strip())
+
+
+@app.command(rich_help_panel=_PANEL)
 def predict(
     place: Place,
     scans: Annotated[

@@ -14,6 +14,7 @@
     kits/NAME/                what `provision` has made for each node
     launcher/                 what `run` itself remembers: its clock, the events it fired
     console/                  what the console has seen, and its token
+    evaluation/               each hospital's page and held-out predictions, from `evaluate`
     report.json, curves.png   the results, and console.html: the console's page as the run ended
 
 The node files name these by relative paths, so a copy of the folder works where it lands.
@@ -58,6 +59,10 @@ class RunFolder:
     @property
     def curves(self) -> Path:
         return self.root / "curves.png"
+
+    @property
+    def evaluation(self) -> Path:
+        return self.root / "evaluation"
 
     @property
     def console(self) -> Path:

@@ -3,6 +3,10 @@
 It is read from that file alone. Nothing in a job, in the log or in a message can loosen it.
 """
 
+from typing import Annotated
+
+from msgspec import Meta
+
 from splitledger.config.files import Section
 from splitledger.config.job import Job, Positive
 from splitledger.errors import BadInputError
@@ -13,6 +17,8 @@ class Policy(Section, frozen=True, kw_only=True):
     max_label_epsilon: Positive | None = None  # the weakest label protection that is accepted
     allow_common_start: bool = False  # whether the bottom may start from weights that servers know
     share_scores: bool = False  # whether the alliance is told the mean held-out score
+    share_evaluation: bool = False  # whether `evaluate` tells it each finding's score and counts
+    fewest_shared_patients: Annotated[int, Meta(ge=10)] = 10  # of each kind, for such a finding
 
     def require(self, job: Job, code: str) -> None:
         """To be called before any of `code` is imported, and before a study is read."""

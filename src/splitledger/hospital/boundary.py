@@ -18,7 +18,7 @@ import msgspec
 from splitledger.config.policy import Policy
 from splitledger.config.timing import LONGEST_CONVERSATION_S
 from splitledger.errors import FatalError
-from splitledger.protocol.entries import Join, Part, Refuse, Score, encode
+from splitledger.protocol.entries import ROUNDED_TO, Evaluation, Join, Proposal, Score, encode
 from splitledger.protocol.messages import (
     ActivationGradient,
     Activations,
@@ -247,12 +247,21 @@ class Boundary:
             await outlet.send(follow)
             return await channel.receive(News)
 
-    async def propose(self, server: str, entry: Join | Refuse | Part | Score) -> None:
+    async def propose(self, server: str, entry: Proposal) -> None:
         if isinstance(entry, Score) and not self._policy.share_scores:
             raise _stopped(Score)
+        if isinstance(entry, Evaluation) and not self._may_share(entry):
+            raise _stopped(Evaluation)
         async with self._dial(server, {}) as (outlet, channel):
             await outlet.send(Propose(entry))
             await channel.receive(Done)
+
+    def _may_share(self, evaluation: Evaluation) -> bool:
+        """No count may be small or exact, whatever the code that made it has done."""
+        counts = [count for each in evaluation.findings if each for count in each.counts or [0]]
+        fewest = self._policy.fewest_shared_patients // ROUNDED_TO * ROUNDED_TO
+        are_coarse = all(count >= fewest and not count % ROUNDED_TO for count in counts)
+        return self._policy.share_evaluation and are_coarse
 
     async def snapshots(self, server: str) -> Snapshots:
         async with self._dial(server, {}) as (outlet, channel):

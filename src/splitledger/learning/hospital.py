@@ -61,7 +61,7 @@ class BottomAndHead:
         if job.privacy.label_epsilon is not None:
             self.task.protection(job.privacy.label_epsilon)  # which may refuse
             self.loss = self.task.loss_of_answers(self.loss, job.privacy.label_epsilon)
-        self.findings = studies.findings
+        self.findings, self.held_out_identities = studies.findings, studies.held_out_identities
         self.cut = self._network.cut
         self._order = SampleOrder(job, name, secret)
         self.held_out_batches = math.ceil(studies.held_out_count / job.batch_size)

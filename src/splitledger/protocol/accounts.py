@@ -5,7 +5,7 @@ Only the rules in `state.py` change an account.
 
 import msgspec
 
-from splitledger.protocol.entries import Save, Score
+from splitledger.protocol.entries import Evaluation, Save, Score
 
 # A hospital counts its own studies. The job's figure sets the learning rates, and the count sets
 # how long the run lasts, so a hospital may not claim more than so many times that figure.
@@ -46,6 +46,7 @@ class Account(msgspec.Struct):
     prepared: dict[int, Save] = {}  # of its undecided steps, by sequence
     usual_norm: float | None = None  # a running mean of the norms of its trunk gradients
     score: Score | None = None
+    evaluation: Evaluation | None = None
     key: bytes = b""  # with which it signs, from its first `Join` on
 
     @property

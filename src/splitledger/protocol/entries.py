@@ -26,7 +26,11 @@ from splitledger.protocol.steps import (
 )
 
 TRUNK = "trunk"  # the trunk's name as a party to a snapshot
+MOST_FINDINGS, MOST_KINDS = 100, 3  # in an `Evaluation`, which must fit in a hospital's message
+ROUNDED_TO = 10  # its counts, so that two evaluations a study apart seldom show that study's label
 _MOST_THOUSANDTHS = 10**7
+
+Thousandths = Annotated[int, msgspec.Meta(ge=-_MOST_THOUSANDTHS, le=_MOST_THOUSANDTHS)]
 
 
 class Tagged(msgspec.Struct, frozen=True, array_like=True, tag=True, forbid_unknown_fields=True):
@@ -202,13 +206,37 @@ class Score(Tagged, frozen=True):
 
     hospital: str
     epochs: Number
-    thousandths: Annotated[int, msgspec.Meta(ge=-_MOST_THOUSANDTHS, le=_MOST_THOUSANDTHS)]
+    thousandths: Thousandths
     signature: Signature = UNSIGNED
 
     @classmethod
     def of(cls, hospital: str, epochs: int, mean: float) -> "Score":
-        within = max(-_MOST_THOUSANDTHS, min(_MOST_THOUSANDTHS, 1000 * mean))
-        return cls(hospital, epochs, round(within))
+        return cls(hospital, epochs, in_thousandths(mean))
+
+
+class SharedFinding(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """The metric that `Begin` names, its 95% interval, and the studies of each kind."""
+
+    value: Thousandths
+    low: Thousandths
+    high: Thousandths
+    counts: Annotated[tuple[Number, ...], msgspec.Meta(max_length=MOST_KINDS)]
+
+
+class Evaluation(Tagged, frozen=True):
+    """A hospital's held-out scores by finding, if its policy lets the alliance know.
+
+    Findings and kinds stand in the task's order, with None for a finding that is suppressed.
+    """
+
+    hospital: str
+    snapshot: Number
+    findings: Annotated[tuple[SharedFinding | None, ...], msgspec.Meta(max_length=MOST_FINDINGS)]
+    signature: Signature = UNSIGNED
+
+
+def in_thousandths(value: float) -> int:
+    return round(max(-_MOST_THOUSANDTHS, min(_MOST_THOUSANDTHS, 1000 * value)))
 
 
 class Retire(Tagged, frozen=True):
@@ -263,6 +291,8 @@ class Prune(Tagged, frozen=True):
 
 # What only an operator may propose.
 Order = Mark | Retire | Admit | Add | Drain | Pause | Resume | Prune
+# What a hospital may propose, of itself.
+Proposal = Join | Refuse | Part | Score | Evaluation
 Entry = (
     Begin
     | Join
@@ -273,6 +303,7 @@ Entry = (
     | Round
     | Part
     | Score
+    | Evaluation
     | Enlist
     | Leave
     | Elect

@@ -26,14 +26,12 @@ from splitledger.config.node import Address
 from splitledger.config.timing import LONGEST_LEASE_S, USUAL_LEASE_S
 from splitledger.protocol.entries import (
     Begin,
+    Evaluation,
     Fact,
-    Join,
     Order,
-    Part,
-    Refuse,
+    Proposal,
     Save,
     Saved,
-    Score,
     Seal,
     Tagged,
 )
@@ -130,7 +128,7 @@ class Vote(Tagged, frozen=True):
 class Propose(Tagged, frozen=True):
     """Asks a server to put an entry in the log. Hospitals and operators never reach the ledger."""
 
-    entry: Join | Refuse | Part | Score | Order
+    entry: Proposal | Order
 
 
 class Follow(Tagged, frozen=True):
@@ -165,6 +163,8 @@ class Snapshots(Tagged, frozen=True):
 
     terms: Begin | None
     snapshots: list[Snapshot]
+    # If it has shared one: its own, and then the others' of the same snapshot, without their names.
+    evaluations: list[Evaluation] = []
 
 
 # Between trunk servers.

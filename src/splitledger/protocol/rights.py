@@ -1,7 +1,7 @@
 """Who may ask what of a trunk server. A caller's name, and so its role, is in its certificate."""
 
 from splitledger.config.node import role_of
-from splitledger.protocol.entries import Join, Order, Part, Refuse, Score
+from splitledger.protocol.entries import Evaluation, Join, Order, Part, Proposal, Refuse, Score
 from splitledger.protocol.messages import (
     AddUp,
     Ask,
@@ -43,10 +43,10 @@ def may_open(name: str, opening: Message) -> bool:
     return isinstance(opening, (Probe, *_OPENINGS.get(role, ())))
 
 
-def may_propose(name: str, entry: Join | Refuse | Part | Score | Order) -> bool:
+def may_propose(name: str, entry: Proposal | Order) -> bool:
     """A hospital speaks only for itself, and only an operator gives orders."""
     match entry:
-        case Join() | Score():
+        case Join() | Score() | Evaluation():
             return name == entry.hospital
         case Refuse():
             return name == entry.step.id.hospital

@@ -21,11 +21,11 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from cryptography.x509.oid import NameOID
 from msgspec.structs import replace
 
-from splitledger.protocol.entries import Join, Part, Refuse, Save, Score, Voucher, encode
+from splitledger.protocol.entries import Proposal, Refuse, Save, Voucher, encode
 from splitledger.protocol.messages import Ask, Vote
 from splitledger.protocol.steps import UNSIGNED
 
-Signed = Ask | Refuse | Vote | Save | Join | Part | Score
+Signed = Ask | Vote | Save | Proposal
 S = TypeVar("S", bound=Signed)
 
 _VOUCHING = b"splitledger: this hospital signs with "

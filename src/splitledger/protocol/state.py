@@ -40,6 +40,7 @@ from splitledger.protocol.entries import (
     Elect,
     Enlist,
     Entry,
+    Evaluation,
     Fact,
     Filed,
     GroupCommit,
@@ -139,6 +140,8 @@ class State(msgspec.Struct):
                 return self._file_part(entry)
             case Score():
                 return self._record_score(entry)
+            case Evaluation():
+                return self._record_evaluation(entry)
             case Retire():
                 return self._retire(entry.node)
             case Admit():
@@ -397,6 +400,18 @@ class State(msgspec.Struct):
         if account.score is None or account.score.epochs <= score.epochs:
             account.score = score
         return []
+
+    def _record_evaluation(self, evaluation: Evaluation) -> list[Fact]:
+        """Likewise. A hospital may evaluate the snapshots in any order, so its last one stands."""
+        account = self._active(evaluation.hospital)
+        is_known = evaluation.snapshot < len(self.snapshots)
+        if account and is_known and self.is_from(evaluation.hospital, evaluation):
+            account.evaluation = evaluation
+        return []
+
+    def evaluations_of(self, snapshot: int) -> list[Evaluation]:
+        latest = (account.evaluation for account in self.accounts.values())
+        return [each for each in latest if each and each.snapshot == snapshot]
 
     def _retire(self, node: str) -> list[Fact]:
         if node in self.retired:

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from splitledger.audit import disks
+from splitledger.audit.log import Log
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig
@@ -68,7 +69,11 @@ class TrainedModel(OwnModel):
 
 @contextlib.asynccontextmanager
 async def open_model(
-    folder: RunFolder, config: NodeConfig, number: int | None, from_disks: bool
+    folder: RunFolder,
+    config: NodeConfig,
+    number: int | None,
+    from_disks: bool,
+    log: Log | None = None,  # the folder's, if it has been read already
 ) -> AsyncIterator[TrainedModel]:
     """As of snapshot `number`, or of the last that is complete."""
     job = config.own_job()
@@ -77,7 +82,7 @@ async def open_model(
     findings = findings_of(job, config.name)
     network = network_of(job, len(findings))
     bottom = network.bottom_of(job, secret)
-    trunk = FromTheDisks(folder, job) if from_disks else OverTheWire(config, job, network.cut)
+    trunk = FromTheDisks(folder, job, log) if from_disks else OverTheWire(config, job, network.cut)
     with contextlib.closing(trunk):
         terms, snapshots = await trunk.read_log()
         if terms:

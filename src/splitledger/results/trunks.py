@@ -11,19 +11,20 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
-from splitledger.audit.log import read_facts
+from splitledger.audit.log import Log, read_facts
 from splitledger.audit.snapshots import load_part
 from splitledger.concurrency import Waits, now_s
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy
+from splitledger.config.timing import RETRY_S
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.boundary import Boundary, Parcel
 from splitledger.hospital.egress import EgressFile
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.trunk import Trunk
-from splitledger.protocol.entries import TRUNK, Begin
+from splitledger.protocol.entries import TRUNK, Begin, Evaluation
 from splitledger.protocol.models import Cut, NonFiniteError
 from splitledger.protocol.ports import DeclinedError, LinkError
 from splitledger.protocol.snapshots import Snapshot
@@ -93,6 +94,21 @@ class OverTheWire:
 
         return await self._insist(infer)
 
+    async def share(self, own: Evaluation) -> list[Evaluation]:
+        """Puts it in the log, and returns the other hospitals' of the same snapshot."""
+
+        async def share(server: str) -> list[Evaluation]:
+            told = await self._boundary.snapshots(server)
+            if told.evaluations[:1] != [own]:
+                await self._boundary.propose(server, own)
+                await asyncio.sleep(RETRY_S)
+                told = await self._boundary.snapshots(server)
+            if told.evaluations[:1] != [own]:
+                raise LinkError(f"{server} does not have the evaluation yet")
+            return told.evaluations[1:]
+
+        return await self._insist(share)
+
     def close(self) -> None:
         self._links.close()
         self._egress.close()
@@ -111,8 +127,8 @@ class OverTheWire:
 
 
 class FromTheDisks:
-    def __init__(self, folder: RunFolder, job: Job) -> None:
-        self._folder, self._log = folder, read_facts(folder)
+    def __init__(self, folder: RunFolder, job: Job, log: Log | None) -> None:
+        self._folder, self._log = folder, log or read_facts(folder)
         self._trunk = Trunk(job)
         self._served: dict[int, bytes] = {}  # by snapshot
 

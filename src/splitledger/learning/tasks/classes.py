@@ -11,7 +11,9 @@ from splitledger.errors import BadInputError
 from splitledger.learning import privacy
 from splitledger.learning.network.definition import Loss
 from splitledger.learning.studies import Batch, Floats, Shape
+from splitledger.learning.tasks import ranking
 from splitledger.learning.tasks.findings import auroc
+from splitledger.learning.tasks.showing import Figure, Plot
 from splitledger.learning.tasks.task import Task
 from splitledger.protocol.models import Measure
 
@@ -23,6 +25,19 @@ class Classes(Task):
     metric = "balanced_accuracy"
     label_kind = "yes or no"
     prediction = "each class's probability"
+    glossary = {
+        "balanced_accuracy": Figure(
+            "Sensitivity",
+            "The share of a class's studies for which that class was the likeliest. The mean over "
+            "the classes is the balanced accuracy.",
+            is_share=True,
+        ),
+        "precision": Figure(
+            "Positive predictive value",
+            "Of the studies for which a class was the likeliest, the share that are of that class.",
+            is_share=True,
+        ),
+    }
 
     def logit_shape(self, findings: int, input_shape: Shape) -> Shape:
         if findings < 2:
@@ -71,6 +86,31 @@ class Classes(Task):
             return Measure(_share(is_chosen[is_true]), {"studies": int(is_true.sum())}, others)
 
         return {finding: measure(number) for number, finding in enumerate(findings)}
+
+    def figures(
+        self,
+        predictions: Floats,
+        labels: Floats,
+        findings: Sequence[str],
+        specificities: Sequence[float],
+    ) -> dict[str, Measure]:
+        """Each class is also taken as a finding, against all the others."""
+        measures = self.measure(predictions, labels, findings)
+        return ranking.added_to(measures, predictions, labels, findings, specificities)
+
+    def explain(self, figure: str) -> Figure:
+        return ranking.explain(figure) or super().explain(figure)
+
+    def plots(
+        self, predictions: Floats, labels: Floats, findings: Sequence[str]
+    ) -> dict[str, list[Plot]]:
+        def of(number: int) -> list[Plot]:
+            said = np.bincount(predictions[labels[:, number] == 1].argmax(1), None, len(findings))
+            words = "What its studies were taken for", "Likeliest class", "Studies"
+            curves = ranking.plots(predictions[:, number], labels[:, number])
+            return [Plot(*words, np.array(findings), said, "bars"), *curves[::2]]
+
+        return {finding: of(number) for number, finding in enumerate(findings)}
 
     def protection(self, epsilon: float) -> str:
         return f"Labels are protected, with epsilon {epsilon:g} for each study's class."

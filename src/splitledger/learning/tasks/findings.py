@@ -9,6 +9,8 @@ from torch.nn.functional import logsigmoid
 from splitledger.learning import privacy
 from splitledger.learning.network.definition import Loss, loss_of_known_labels
 from splitledger.learning.studies import Batch, Floats
+from splitledger.learning.tasks import ranking
+from splitledger.learning.tasks.showing import Figure, Plot
 from splitledger.learning.tasks.task import Task
 from splitledger.protocol.models import Measure
 
@@ -38,6 +40,24 @@ class Findings(Task):
             finding: Measure(auroc(values, truth), counted(truth))
             for finding, values, truth in zip(findings, predictions.T, labels.T, strict=True)
         }
+
+    def figures(
+        self,
+        predictions: Floats,
+        labels: Floats,
+        findings: Sequence[str],
+        specificities: Sequence[float],
+    ) -> dict[str, Measure]:
+        measures = self.measure(predictions, labels, findings)
+        return ranking.added_to(measures, predictions, labels, findings, specificities)
+
+    def explain(self, figure: str) -> Figure:
+        return ranking.explain(figure) or super().explain(figure)
+
+    def plots(
+        self, predictions: Floats, labels: Floats, findings: Sequence[str]
+    ) -> dict[str, list[Plot]]:
+        return dict(zip(findings, map(ranking.plots, predictions.T, labels.T), strict=True))
 
     def protection(self, epsilon: float) -> str:
         return f"Labels are protected, with epsilon {epsilon:g} for each finding."

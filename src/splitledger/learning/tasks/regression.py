@@ -13,6 +13,7 @@ from splitledger.errors import BadInputError
 from splitledger.learning import draws, privacy
 from splitledger.learning.network.definition import Loss
 from splitledger.learning.studies import Batch, Floats, Shape
+from splitledger.learning.tasks.showing import Figure, Plot
 from splitledger.learning.tasks.task import Task
 from splitledger.protocol.models import Measure
 
@@ -25,6 +26,18 @@ class Regression(Task):
     metric = "MAE"
     higher_is_better = False
     prediction = "each finding's value, in the labels' unit"
+    glossary = {
+        "mae": Figure("Mean absolute error", "How far off a prediction is, in the labels' unit."),
+        "rmse": Figure("Root mean squared error", "Likewise, but large errors weigh more."),
+        "bias": Figure("Bias", "The mean of prediction minus label. Above 0, it reads high."),
+        "r2": Figure("R²", "The share of the labels' variance that is explained. 1 is perfect."),
+        "lower_limit": Figure("Lower limit of agreement"),
+        "upper_limit": Figure(
+            "Upper limit of agreement",
+            "The bias, plus 1.96 standard deviations of the errors. About 95% of the errors lie "
+            "between the lower and the upper limit.",
+        ),
+    }
 
     def __init__(self, low: Bound, high: Bound) -> None:
         self._low, self._high = np.array(np.broadcast_arrays(low, high), np.float32)
@@ -67,6 +80,26 @@ class Regression(Task):
         self, predictions: Floats, labels: Floats, findings: Sequence[str]
     ) -> dict[str, Measure]:
         return dict(zip(findings, map(_measure, predictions.T, labels.T), strict=True))
+
+    def figures(
+        self,
+        predictions: Floats,
+        labels: Floats,
+        findings: Sequence[str],
+        specificities: Sequence[float],
+    ) -> dict[str, Measure]:
+        measures = self.measure(predictions, labels, findings)
+        for finding, errors in zip(findings, (predictions - labels).T, strict=True):
+            if finding in measures and len(errors := errors[~np.isnan(errors)]) > 1:
+                bias, margin = float(errors.mean()), 1.96 * float(errors.std(ddof=1))
+                limits = {"lower_limit": bias - margin, "upper_limit": bias + margin}
+                measures[finding].others.update(limits)
+        return measures
+
+    def plots(
+        self, predictions: Floats, labels: Floats, findings: Sequence[str]
+    ) -> dict[str, list[Plot]]:
+        return dict(zip(findings, map(_plots, predictions.T, labels.T), strict=True))
 
     def protection(self, epsilon: float) -> str:
         return f"Labels are protected, with epsilon {epsilon:g} for each finding's value."
@@ -115,3 +148,16 @@ def _measure(values: Floats, labels: Floats) -> Measure:
         "r2": 1 - squared / variance if variance else None,
     }
     return Measure(float(np.abs(errors).mean()), counts, others)
+
+
+def _plots(values: Floats, labels: Floats) -> list[Plot]:
+    if not (known := ~np.isnan(labels)).any():
+        return []
+    values, labels = values[known], labels[known]
+    low, high = float(labels.min()), float(labels.max())
+    agreement = "Predicted against true", "Label", "Prediction", labels, values
+    errors = "Bland-Altman plot", "Mean of label and prediction", "Prediction minus label"
+    return [
+        Plot(*agreement, "dots", ((low, low), (high, high))),
+        Plot(*errors, (labels + values) / 2, values - labels, "dots", ((low, 0), (high, 0))),
+    ]

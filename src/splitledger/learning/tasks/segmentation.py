@@ -2,11 +2,13 @@
 
 from collections.abc import Sequence
 
+import numpy as np
 import torch
 from torch import Tensor
 
 from splitledger.errors import BadInputError
 from splitledger.learning.studies import Floats, Shape
+from splitledger.learning.tasks.showing import Figure, Plot
 from splitledger.learning.tasks.task import Task
 from splitledger.protocol.models import Measure
 
@@ -17,6 +19,19 @@ class Segmentation(Task):
     metric = "Dice"
     label_kind = "mask"
     prediction = "each finding's probability at each pixel"
+    glossary = {
+        "dice": Figure(
+            "Dice",
+            "The overlap of the predicted and the drawn outline, from 0 for none to 1 for perfect. "
+            "It is averaged over the studies that have the structure, at the network's own size.",
+        ),
+        "iou": Figure("Intersection over union", "The shared area, over the area of either."),
+        "false_alarms": Figure(
+            "False alarms",
+            "Of the studies without the structure, the share in which any of it is predicted.",
+            is_share=True,
+        ),
+    }
 
     def logit_shape(self, findings: int, input_shape: Shape) -> Shape:
         if findings < 2:
@@ -73,6 +88,33 @@ class Segmentation(Task):
             return Measure(float((2 * right / both).mean()), {"studies": len(both)}, others)
 
         return {finding: measure(number) for number, finding in enumerate(findings) if number}
+
+    def plots(
+        self, predictions: Floats, labels: Floats, findings: Sequence[str]
+    ) -> dict[str, list[Plot]]:
+        def of(number: int) -> list[Plot]:
+            has = labels[:, number] > 0
+            (predicted, right), true = predictions[has, number].T, labels[has, number]
+            most, size = float(np.max(true, initial=1)), "True size, in pixels"
+            dice, equal = 2 * right / (predicted + true), ((0.0, 0.0), (most, most))
+            return [
+                Plot("Overlap in each study", size, "Dice", true, dice, "dots"),
+                Plot("Size in each study", size, "Predicted size", true, predicted, "dots", equal),
+            ]
+
+        return {finding: of(number) for number, finding in enumerate(findings) if number}
+
+    def held_out_row(
+        self, prediction: Floats, label: Floats, findings: Sequence[str]
+    ) -> dict[str, str | float]:
+        """Counts of pixels. `predict --masks` writes the masks themselves."""
+        columns = {"predicted": prediction[:, 0], "true": label, "shared": prediction[:, 1]}
+        return {
+            f"{kind}_{finding}": int(pixels[number])
+            for number, finding in enumerate(findings)
+            for kind, pixels in columns.items()
+            if number
+        }
 
     def protection(self, epsilon: float) -> str:
         raise BadInputError(

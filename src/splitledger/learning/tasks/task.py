@@ -8,7 +8,7 @@ for what is unknown. *Logits* are what the head gives, and *predictions* are wha
 """
 
 import abc
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import ClassVar, Literal
 
 import numpy as np
@@ -17,6 +17,7 @@ from torch import Tensor, nn
 from splitledger.errors import BadInputError
 from splitledger.learning.network.definition import Loss
 from splitledger.learning.studies import Batch, Floats, Shape
+from splitledger.learning.tasks.showing import Figure, Plot
 from splitledger.protocol.models import Measure
 
 
@@ -29,6 +30,7 @@ class Task(abc.ABC):
     # How a hospital's table gives a label: as numbers, as 1, 0 or names, or as a file.
     label_kind: ClassVar[Literal["numbers", "yes or no", "mask"]] = "numbers"
     prediction: ClassVar[str] = "a number for each finding"  # what `predict` gives, in words
+    glossary: ClassVar[Mapping[str, Figure]] = {}  # by the metric's key, or a name in `others`
 
     def label_shape(self, findings: int, input_shape: Shape) -> Shape:
         """Of one study's label."""
@@ -74,6 +76,37 @@ class Task(abc.ABC):
         self, predictions: Floats, labels: Floats, findings: Sequence[str]
     ) -> dict[str, Measure]:
         """How good the predictions for a hospital's held-out studies are, by finding."""
+
+    # For `splitledger evaluate`. All take what `condense` has kept.
+
+    def figures(
+        self,
+        predictions: Floats,
+        labels: Floats,
+        findings: Sequence[str],
+        specificities: Sequence[float],
+    ) -> dict[str, Measure]:
+        """As `measure`, with whatever else a paper needs. Each figure is given an interval."""
+        return self.measure(predictions, labels, findings)
+
+    def explain(self, figure: str) -> Figure:
+        name = self.metric if figure == self.metric.lower() else figure
+        return self.glossary.get(figure) or Figure(name[0].upper() + name[1:].replace("_", " "))
+
+    def plots(
+        self, predictions: Floats, labels: Floats, findings: Sequence[str]
+    ) -> dict[str, list[Plot]]:
+        """By finding."""
+        return {}
+
+    def held_out_row(
+        self, prediction: Floats, label: Floats, findings: Sequence[str]
+    ) -> dict[str, str | float]:
+        """One study's cells in the table of held-out predictions."""
+        values = label.flatten().tolist()
+        names = findings if len(values) == len(findings) else range(len(values))
+        truth = {f"true_{name}": value for name, value in zip(names, values, strict=True)}
+        return self.row(prediction, findings) | truth
 
     # Label protection. A task that leaves these three alone refuses it.
 

@@ -12,8 +12,10 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from splitledger.config.timing import KEEPALIVE_S, NO_NEWS_S
+from splitledger.protocol.entries import Evaluation, encode
 from splitledger.protocol.messages import Follow, News, Snapshots
 from splitledger.protocol.ports import DeclinedError
+from splitledger.protocol.state import State
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.membership.peers import Peers
@@ -50,7 +52,8 @@ class Feeds:
         state = self._archive.state
         if not self._reader.ready:
             raise DeclinedError("not-ready")
-        told = Snapshots(state.terms, [each.as_told_to(hospital) for each in state.snapshots])
+        snapshots = [each.as_told_to(hospital) for each in state.snapshots]
+        told = Snapshots(state.terms, snapshots, _evaluations_for(hospital, state))
         await self._until_written(state.position)
         return told
 
@@ -70,3 +73,11 @@ class Feeds:
             raise DeclinedError("forked")
         if state.position < follow.position:
             raise DeclinedError("not-ready")
+
+
+def _evaluations_for(hospital: str, state: State) -> list[Evaluation]:
+    """Only one that has shared is told. The others' are sorted, or their order would name them."""
+    if hospital not in state.accounts or not (own := state.accounts[hospital].evaluation):
+        return []
+    others = (each for each in state.evaluations_of(own.snapshot) if each != own)
+    return [own, *sorted((Evaluation("", own.snapshot, o.findings) for o in others), key=encode)]

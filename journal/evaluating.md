@@ -1,0 +1,42 @@
+# Evaluating
+
+A run reported one AUROC for each finding, with no interval. On 621 real X-rays a new user could not tell a result from chance, and had
+no predictions from which to work an interval out. A paper also needs average precision, calibration and an operating point.
+
+## Intervals
+
+The figures come from the task, and may be a user's own, so the method cannot depend on the metric. That rules out DeLong's formula,
+and leaves resampling. scikit-learn has the figures, but not the intervals, and a hospital would have to install SciPy and it for forty lines of
+NumPy. The tests hold our figures to scikit-learn's.
+
+The table has the share of 95% intervals that held the true value, for AUROC, average precision and sensitivity at 90% specificity.
+Seven tenths of an error's variance belong to the patient. The first two rows had 500 trials and the others 1,000, so each number is good to about 2 points.
+
+| method | 200 patients, 4 studies each, AUROC 0.84 | 300 patients, 15 positive, AUROC 0.84 | 150 patients, 3 studies each, 22 positive, AUROC 0.98 |
+|---|---|---|---|
+| resampled studies | 70, 68, 79 | | |
+| resampled patients, percentiles | 94, 93, 95 | 89, 92, 96 | 80, 89, 84 |
+| Wilson's, with the resamples' variance | 94, 94, 95 | 92, 92, 97 | 87, 93, 96 |
+| and Student's t, by the rarer kind's patients | 95, 95, 95 | 94, 94, 98 | 89, 94, 96 |
+| **and one patient of the greatest variance** | **95, 95, 95** | **97, 95, 98** | **97, 95, 96** |
+| with four such patients | 96, 95, 95 | 99, 95, 98 | 99, 97, 96 |
+
+We expected Wilson's interval alone to be enough, and it was not. A small sample that happens to lack hard cases has both too high a
+score and too small a variance, and resampling cannot bring back what the sample lacks. One made-up patient mends that, and
+costs 2% of the width with 90 positive patients. With 90, average precision is covered in 94% of trials.
+
+Figures that are not shares keep the percentiles. Those of a regression were covered in 93% to 95% of trials. The calibration slope
+was covered in 91% to 93%, and in only 81% in the last column's cohort, where the Brier score had 89%.
+`python -m tests.evaluation.cohorts` measures the method that was chosen, and the first two rows.
+
+## The alliance's table
+
+| option | why, or why not |
+|---|---|
+| Pool the predictions | Labels would leave. Histograms of the scores by label are nearly as telling. Each hospital also has its own bottom and head, so a pooled curve describes no model. |
+| Files that people send to the operator | They would bypass the boundary and the egress record, and nothing would show who made them. |
+| The hospital's node shares by itself, after the last step | The node would need the patients, and 12 s of resampling, and a site could not look at its figures first. |
+| **`evaluate` proposes one signed entry** | It uses the boundary, the egress record and the signature of a `Score`. A site can look first, and allow it afterwards. |
+
+The entry has numbers only, in the task's order, so the boundary still lets out no text. Suppression counts patients and not studies, since
+twelve positive studies may be one patient's. The boundary cannot know the patients, but it checks the counts again.

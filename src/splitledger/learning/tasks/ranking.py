@@ -1,0 +1,160 @@
+"""What a paper says of the probabilities of one finding: how well they rank, and if they are true.
+
+A study is *called positive* if its probability is at the threshold or above. Lowering the threshold
+through every probability that was given traces both the ROC and the precision-recall curve.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from splitledger.learning.studies import Floats
+from splitledger.learning.tasks.showing import Figure, Plot
+from splitledger.protocol.models import Measure
+
+_GROUPS, _FEWEST_IN_A_GROUP = 10, 20  # of studies, in the plot of calibration
+_NEWTON_STEPS = 30
+_SUREST = 1e-9  # a probability is kept this far from 0 and 1, so that it has finite odds
+
+_GLOSSARY = {
+    "auroc": Figure(
+        "AUROC",
+        "The chance that a study with the finding gets a higher probability than a study without. "
+        "Guessing gives 0.5, and a perfect model 1.",
+        is_share=True,
+    ),
+    "average_precision": Figure(
+        "Average precision",
+        "How often a positive call is right, averaged over all sensitivities. Guessing gives the "
+        "prevalence, so a rare finding has a low value even with a good model.",
+        is_share=True,
+    ),
+    "prevalence": Figure("Prevalence", "The share of the studies that have the finding.", True),
+    "observed_to_expected": Figure(
+        "Observed to expected",
+        "The studies that have the finding, divided by the sum of the probabilities. Above 1, the "
+        "probabilities are too low on the whole, and below 1 too high.",
+    ),
+    "calibration_slope": Figure(
+        "Calibration slope",
+        "It is 1 if the probabilities can be taken at their word. Below 1, they are too extreme.",
+    ),
+    "brier": Figure("Brier score", "The mean squared error of the probabilities. Lower is better."),
+}
+_AT_A_SPECIFICITY = {
+    "sensitivity": "The share of the positive studies that are found, at the lowest threshold that "
+    "clears at least that share of the negative studies.",
+    "threshold": "The probability from which a study is then called positive. It was chosen on "
+    "these same studies, so confirm it on new studies before you use it.",
+}
+
+
+class _Curve(NamedTuple):
+    """A point for each threshold, from the highest."""
+
+    thresholds: Floats
+    found: np.ndarray  # how many positives are called positive
+    false_alarms: np.ndarray  # and how many negatives
+
+    @property
+    def sensitivity(self) -> Floats:
+        return np.asarray(self.found / self.found[-1])
+
+    @property
+    def precision(self) -> Floats:
+        return np.asarray(self.found / (self.found + self.false_alarms))
+
+
+def added_to(
+    measures: dict[str, Measure],
+    predictions: Floats,
+    labels: Floats,
+    findings: Sequence[str],
+    specificities: Sequence[float],
+) -> dict[str, Measure]:
+    for finding, values, truth in zip(findings, predictions.T, labels.T, strict=True):
+        if finding in measures and (known := _known(values, truth)):
+            measures[finding].others.update(_figures(*known, specificities))
+    return measures
+
+
+def explain(figure: str) -> Figure | None:
+    kind, _, percent = figure.partition("_at_")
+    if kind in _AT_A_SPECIFICITY:
+        title = f"{kind.capitalize()} at {percent}% specificity"
+        return Figure(title, _AT_A_SPECIFICITY[kind], is_share=kind == "sensitivity")
+    return _GLOSSARY.get(figure)
+
+
+def plots(values: Floats, labels: Floats) -> list[Plot]:
+    if not (known := _known(values, labels)):
+        return []
+    values, has = known
+    curve, prevalence = _curve(values, has), float(has.mean())
+    alarms, found = np.r_[0, curve.false_alarms / curve.false_alarms[-1]], curve.sensitivity
+    count = max(1, min(_GROUPS, len(has) // _FEWEST_IN_A_GROUP))
+    groups = np.array_split(np.argsort(values), count)
+    said, seen = (np.array([each[group].mean() for group in groups]) for each in (values, has))
+    most = float(max(said.max(), seen.max()))
+    roc = "ROC curve", "1 - specificity", "Sensitivity", alarms, np.r_[0, found]
+    precision = "Precision and recall", "Sensitivity", "Positive predictive value"
+    calibration = f"Calibration, in {count} equal groups", "Mean probability", "Share positive"
+    chance, precisions = ((0.0, prevalence), (1.0, prevalence)), curve.precision
+    return [
+        Plot(*roc, "line", ((0, 0), (1, 1)), is_of_shares=True),
+        Plot(*precision, np.r_[0, found], np.r_[precisions[0], precisions], "steps", chance, True),
+        Plot(*calibration, said, seen, "marks", ((0, 0), (most, most))),
+    ]
+
+
+def _known(values: Floats, labels: Floats) -> tuple[Floats, np.ndarray] | None:
+    """The probabilities of the studies that have a label, and which are positive, if both occur."""
+    known = ~np.isnan(labels)
+    has = labels[known] > 0.5
+    return (values[known], has) if 0 < has.sum() < len(has) else None
+
+
+def _curve(values: Floats, has: np.ndarray) -> _Curve:
+    order = np.argsort(-values)
+    ranked = values[order]
+    ends = np.append(np.flatnonzero(ranked[1:] != ranked[:-1]), len(ranked) - 1)  # of each tie
+    found = has[order].cumsum()[ends]
+    return _Curve(ranked[ends], found, ends + 1 - found)
+
+
+def _figures(
+    values: Floats, has: np.ndarray, specificities: Sequence[float]
+) -> dict[str, float | None]:
+    curve = _curve(values, has)
+    sensitivity = curve.sensitivity
+    figures: dict[str, float | None] = {
+        "average_precision": float(np.diff(sensitivity, prepend=0) @ curve.precision)
+    }
+    for specificity in specificities:
+        allowed = (1 - specificity) * curve.false_alarms[-1] + 1e-9
+        at, name = np.searchsorted(curve.false_alarms, allowed) - 1, f"at_{100 * specificity:g}"
+        figures[f"sensitivity_{name}"] = float(sensitivity[at]) if at >= 0 else 0.0
+        figures[f"threshold_{name}"] = float(curve.thresholds[at]) if at >= 0 else None
+    return figures | {
+        "prevalence": float(has.mean()),
+        "observed_to_expected": float(has.sum() / max(_SUREST, values.sum())),
+        "calibration_slope": _slope(values, has),
+        "brier": float(np.square(values - has).mean()),
+    }
+
+
+def _slope(values: Floats, has: np.ndarray) -> float | None:
+    """Of a logistic regression of the labels on the log odds. It has none if those never err."""
+    within = values.clip(_SUREST, 1 - _SUREST)
+    odds = np.log(within / (1 - within))
+    if odds[has].min() >= odds[~has].max() or odds[has].max() <= odds[~has].min():
+        return None
+    inputs, fitted = np.stack([np.ones_like(odds), odds - odds.mean()]), np.zeros(2)
+    for _ in range(_NEWTON_STEPS):
+        chances = (1 + np.tanh(fitted @ inputs / 2)) / 2
+        curvature = (inputs * (chances * (1 - chances))) @ inputs.T + _SUREST * np.eye(2)
+        fitted += (step := np.linalg.solve(curvature, inputs @ (has - chances)))
+        if np.abs(step).max() < 1e-3:  # so that the next would be about a millionth
+            return float(fitted[1])
+    return None

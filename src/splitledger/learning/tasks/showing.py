@@ -1,0 +1,26 @@
+"""How a task tells `splitledger evaluate` what its figures mean and what to draw, as plain data."""
+
+from typing import Literal, NamedTuple
+
+import numpy as np
+
+Point = tuple[float, float]
+
+
+class Figure(NamedTuple):
+    """One of the numbers in a `Measure`, for a reader who is not a statistician."""
+
+    title: str
+    meaning: str = ""
+    is_share: bool = False  # it lies from 0 to 1, and so gets an interval that does too
+
+
+class Plot(NamedTuple):
+    title: str
+    x_label: str
+    y_label: str
+    x: np.ndarray  # for bars, their names
+    y: np.ndarray
+    style: Literal["line", "steps", "marks", "dots", "bars"] = "line"
+    guide: tuple[Point, Point] | None = None  # a dashed line through these, to compare with
+    is_of_shares: bool = False  # both axes run from 0 to 1

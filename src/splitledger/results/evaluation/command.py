@@ -1,0 +1,148 @@
+"""Evaluates what a folder allows, and writes the files.
+
+A hospital's kit gives that hospital's evaluation. If its policy allows, it puts the shareable part
+in the log, and is then told the others' in return. A run's folder gives every hospital's, and there
+the table is made of those that would share. An operator's kit gives only the table, from the log.
+"""
+
+import csv
+import io
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from splitledger.audit.findings import Findings
+from splitledger.audit.log import read_facts
+from splitledger.audit.sources.servers import TrunkServers
+from splitledger.config.folder import RunFolder
+from splitledger.config.job import Job
+from splitledger.config.node import NodeConfig
+from splitledger.config.policy import Policy
+from splitledger.data.opening import findings_of
+from splitledger.errors import BadInputError, FatalError
+from splitledger.learning.network.building import network_of
+from splitledger.protocol.entries import MOST_FINDINGS, Evaluation
+from splitledger.protocol.signatures import Signer
+from splitledger.results import places
+from splitledger.results.evaluation import alliance, page, site, tables
+from splitledger.results.model import open_model
+from splitledger.results.trunks import OverTheWire, choose
+from splitledger.storage.files import write_durably
+
+
+@dataclass
+class Outcome:
+    figures: dict[str, Any] = field(default_factory=dict)  # by hospital, for JSON
+    lines: list[str] = field(default_factory=list)  # for the screen
+
+
+async def of_hospitals(
+    folder: RunFolder,
+    name: str | None,
+    number: int | None,
+    specificities: Sequence[float],
+    out: Path,
+    tell: Callable[[str], None],
+) -> Outcome:
+    from_disks = places.has_stopped(folder)
+    log = read_facts(folder) if places.has_several_nodes(folder) else None
+    names = [name]
+    if log and name is None:
+        number, snapshot = choose(log.state.snapshots, number)
+        here = [each for each in log.remaining(log.job.hospitals) if folder.state(each).exists()]
+        names = [each for each in here if each in snapshot.parts] or names
+    sites: list[site.Evaluated] = []
+    shared: dict[str, Evaluation] = {}
+    for config in [places.hospital_in(folder.root, each) for each in names]:
+        tell(f"evaluating {config.name}")
+        async with open_model(folder, config, number, from_disks, log) as model:
+            sites.append(evaluated := await site.evaluate(model, specificities))
+            own, others = await _share(evaluated)
+            shared |= {config.name: own} if own else {}
+    everyone = [*shared.values(), *([] if log else others)]
+    table = _table(model.job, model.findings, everyone, out)
+    outcome = Outcome()
+    for each in sites:
+        tell(f"drawing {(name := each.model.config.name)}'s page")
+        outcome.figures[name] = tables.as_json(each.results)
+        outcome.lines += _written(each, table if name in shared else None, out)
+    outcome.lines += _spoken(table, out) if table else []
+    return outcome
+
+
+def of_the_alliance(operator: NodeConfig, number: int | None, out: Path) -> Outcome:
+    with TrunkServers(operator) as servers:
+        state = servers.read_log(Findings()).state
+    number, job = choose(state.snapshots, number).number, operator.own_job()
+    shared, findings = state.evaluations_of(number), findings_of(job, job.hospitals[0])
+    if not (table := _table(job, findings, shared, out)):
+        raise FatalError(
+            f"No hospital has shared an evaluation of snapshot {number}. One that wishes to sets "
+            "`share_evaluation = true` under `[policy]`, and runs `splitledger evaluate KIT`."
+        )
+    network = network_of(job, len(findings))
+    key, outline = network.task.metric.lower(), alliance.outline_of(network, findings)
+    figures = {e.hospital: tables.as_json(alliance.named(e, key, outline)) for e in shared}
+    return Outcome(figures, _spoken(table, out))
+
+
+async def _share(evaluated: site.Evaluated) -> tuple[Evaluation | None, list[Evaluation]]:
+    """Returns what it shares, if anything, and what it is told of the other hospitals."""
+    model, name = evaluated.model, evaluated.model.config.name
+    if not (policy := model.config.policy or Policy()).share_evaluation:
+        return None, []
+    results = dict([*evaluated.results.items()][:MOST_FINDINGS])
+    own = alliance.shareable(name, model.chosen.number, results, policy.fewest_shared_patients)
+    if not isinstance(model.trunk, OverTheWire):
+        return own, []
+    return own, await model.trunk.share(Signer(model.secret, model.config.run).signed(own))
+
+
+def _table(
+    job: Job, findings: tuple[str, ...], shared: list[Evaluation], out: Path
+) -> tables.Table | None:
+    if not shared:
+        return None
+    network = network_of(job, len(findings))
+    outline, task = alliance.outline_of(network, findings), network.task
+    table = tables.of_the_alliance(task, alliance.pooled(shared, task.metric.lower(), outline))
+    _write(out / "alliance.csv", _as_csv(table))
+    return table
+
+
+def _spoken(table: tables.Table, out: Path) -> list[str]:
+    heading = f"Across the alliance. {page.ALLIANCE_MEANS}"
+    return [heading, *tables.aligned(table), f"That table is {out / 'alliance.csv'}."]
+
+
+def _written(evaluated: site.Evaluated, table: tables.Table | None, out: Path) -> list[str]:
+    """Writes one hospital's files, and returns what to say of it."""
+    model, results, rows = evaluated.model, evaluated.results, list(evaluated.predictions())
+    name, (number, snapshot) = model.config.name, model.chosen
+    predictions, its_page = out / f"{name}.csv", out / f"{name}.html"
+    _write(predictions, _as_csv([rows[0], *(row.values() for row in rows)]))
+    _write(its_page, page.page(evaluated, table))
+    return [
+        f"{name}, snapshot {number}, after {snapshot.steps:,} steps: "
+        f"{len(rows):,} held-out studies of {evaluated.patients:,} patients.",
+        *(f"Warning: {words}" for words in page.warnings_of(evaluated)),
+        *tables.aligned(tables.at_a_glance(model.network.task, results)),
+        *([tables.THIN_MEANS] if any(map(tables.is_thin, results.values())) else []),
+        f"Its page is {its_page}. Its predictions, which are patient data, are {predictions}.",
+        "",
+    ]
+
+
+def _as_csv(rows: Iterable[Iterable[object]]) -> str:
+    csv.writer(text := io.StringIO(), lineterminator="\n").writerows(rows)
+    return text.getvalue()
+
+
+def _write(path: Path, text: str) -> None:
+    try:
+        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        write_durably(path, text.encode())
+        path.chmod(0o600)
+    except OSError as error:
+        raise BadInputError(f"{path}: {error.strerror}. Give `--out` another folder.") from None

@@ -1,0 +1,148 @@
+"""A hospital's evaluation as one file for a browser or a printer. It has no script, and loads
+nothing. It names no study and no patient, but has exact counts and may plot single studies.
+"""
+
+import base64
+import io
+from collections.abc import Iterator, Mapping
+from html import escape
+from importlib import resources
+
+import matplotlib
+from matplotlib.axes import Axes
+from matplotlib.figure import Figure
+
+from splitledger.learning.intervals import RESAMPLES, Result
+from splitledger.learning.tasks.showing import Plot
+from splitledger.learning.tasks.task import Task
+from splitledger.protocol.entries import ROUNDED_TO
+from splitledger.results.evaluation import tables
+from splitledger.results.evaluation.site import Evaluated
+
+_INK, _GUIDE = "#0b5394", "#8792a1"
+_POLICY = "default-src 'none'; style-src 'unsafe-inline'; img-src data:"
+_METHOD = (
+    "The hospital's own first and last layers, around the alliance's trunk, predicted each of its "
+    "held-out studies. None of those was trained on. Figures count each study once, and leave out "
+    f"unknown labels. Intervals come from {RESAMPLES:,} resamples of whole patients: Wilson's with "
+    "the effective sample size for figures from 0 to 1, and percentiles for the others. They show "
+    "the chance in which patients were held out. They do not show how much another training run, "
+    "another hospital or wrong labels would change the result."
+)
+ALLIANCE_MEANS = (
+    "Each hospital that shares its evaluation counts alike. A hospital suppresses a finding that "
+    f"rests on few patients, and rounds its counts down to a multiple of {ROUNDED_TO}."
+)
+
+
+def page(site: Evaluated, alliance: tables.Table | None) -> str:
+    style = resources.files(__package__).joinpath("page.css").read_text(encoding="utf-8")
+    title = escape(f"Evaluation at {site.model.config.name}")
+    return (
+        '<!doctype html>\n<html lang="en-GB">\n<meta charset="utf-8">\n'
+        f'<meta http-equiv="Content-Security-Policy" content="{_POLICY}">\n'
+        '<meta name="viewport" content="width=device-width, initial-scale=1">\n'
+        f"<title>{title}</title>\n<style>{style}</style>\n<h1>{title}</h1>\n"
+    ) + "\n".join(_body(site, alliance))
+
+
+def warnings_of(site: Evaluated) -> Iterator[str]:
+    job = site.model.job
+    if not (job.data.findings or job.data.npz):
+        yield "These studies are synthetic, so the figures say nothing about real patients."
+    elif not any(each.patient for each in site.identities):
+        yield (
+            "No study names its patient. If a patient has several studies, some may have been "
+            "trained on, so that the figures are too good and the intervals too narrow."
+        )
+
+
+def _body(site: Evaluated, alliance: tables.Table | None) -> Iterator[str]:
+    model, results, (predictions, labels, _) = site.model, site.results, site.held_out
+    task, (number, snapshot) = model.network.task, model.chosen
+    yield _paragraph(
+        f"{len(site.identities):,} held-out studies of {site.patients:,} patients. Network "
+        f"{model.job.network.build}, snapshot {number} of run {model.config.run}, after "
+        f"{snapshot.steps:,} steps. This page has exact counts: keep it in the hospital.",
+        "quiet",
+    )
+    yield from (_paragraph(words, "warning") for words in warnings_of(site))
+    yield _table(tables.at_a_glance(task, results))
+    if any(map(tables.is_thin, results.values())):
+        yield _paragraph(tables.THIN_MEANS, "quiet")
+    if alliance:
+        yield f"<h2>Across the alliance</h2>{_paragraph(ALLIANCE_MEANS, 'quiet')}{_table(alliance)}"
+    yield from _glossary(task, results)
+    plots = task.plots(predictions, labels, model.findings)
+    for finding, result in results.items():
+        yield from _finding(task, finding, result, plots.get(finding, []))
+    yield f"<h2>Method</h2>{_paragraph(_METHOD)}"
+
+
+def _glossary(task: Task, results: Mapping[str, Result]) -> Iterator[str]:
+    yield "<h2>What the figures mean</h2><dl>"
+    explained = {each.meaning: each for each in map(task.explain, tables.figures_in(results))}
+    for meaning, figure in explained.items():
+        if meaning:
+            yield f"<dt>{escape(figure.title)}</dt><dd>{escape(meaning)}</dd>"
+    yield "<dt>95% interval</dt><dd>The range in which the figure probably lies for all such "
+    yield "patients at this hospital. Fewer patients give a wider range.</dd></dl>"
+
+
+def _finding(task: Task, finding: str, result: Result, plots: list[Plot]) -> Iterator[str]:
+    yield f"<section><h2>{escape(finding)}</h2>"
+    counts = (
+        f"{count:,} {kind} from {result.patients[kind]:,} patients"
+        for kind, count in result.counts.items()
+    )
+    yield _paragraph(f"{'; '.join(counts)}.", "quiet")
+    if all(each.value is None for each in result.figures.values()):
+        yield _paragraph("The held-out studies do not allow it to be measured.", "warning")
+    else:
+        if tables.is_thin(result):
+            yield _paragraph("That is too few patients to rely on these figures.", "warning")
+        if plots:
+            yield _picture(finding, plots)
+        rows = ([task.explain(name).title, tables.spelt(e)] for name, e in result.figures.items())
+        yield _table([["Figure", "Value (95% interval)"], *rows])
+    yield "</section>"
+
+
+def _paragraph(words: str, kind: str = "") -> str:
+    return f'<p class="{kind}">{escape(words)}</p>'
+
+
+def _table(table: tables.Table) -> str:
+    def row(tag: str, cells: list[str]) -> str:
+        return f"<tr>{''.join(f'<{tag}>{escape(cell)}</{tag}>' for cell in cells)}</tr>"
+
+    return f"<table>{row('th', table[0])}{''.join(row('td', cells) for cells in table[1:])}</table>"
+
+
+def _picture(finding: str, plots: list[Plot]) -> str:
+    with matplotlib.rc_context({"font.size": 9, "text.parse_math": False}):
+        figure, file = Figure(figsize=(3.4 * len(plots), 3.2), layout="constrained"), io.BytesIO()
+        for axes, plot in zip(figure.subplots(1, len(plots), squeeze=False)[0], plots, strict=True):
+            _draw(axes, plot)
+        figure.savefig(file, format="svg")
+    words = escape(f"{finding}: {', '.join(plot.title for plot in plots)}")
+    picture = base64.b64encode(file.getvalue()).decode()
+    return f'<img alt="{words}" src="data:image/svg+xml;base64,{picture}">'
+
+
+def _draw(axes: Axes, plot: Plot) -> None:
+    if plot.style == "bars":
+        axes.bar_label(axes.bar(plot.x, plot.y, color=_INK))
+        axes.tick_params(axis="x", labelrotation=45 if len(plot.x) > 3 else 0)
+    elif plot.style == "dots":
+        axes.scatter(plot.x, plot.y, s=8, color=_INK, alpha=0.4, linewidths=0)
+    else:
+        form = "o-" if plot.style == "marks" else "-"
+        drawn = "steps-pre" if plot.style == "steps" else "default"
+        axes.plot(plot.x, plot.y, form, color=_INK, markersize=4, drawstyle=drawn)
+    if plot.guide:
+        axes.plot(*zip(*plot.guide, strict=True), "--", color=_GUIDE, linewidth=1)
+    if plot.is_of_shares:
+        axes.set(xlim=(-0.02, 1.02), ylim=(-0.02, 1.02))
+    axes.set(title=plot.title, xlabel=plot.x_label, ylabel=plot.y_label)
+    axes.spines[["top", "right"]].set_visible(False)

@@ -1,0 +1,67 @@
+"""One hospital's held-out studies, predicted by a snapshot and measured with intervals.
+
+Their activations meet the trunk as they do when the hospital scores itself, so the metric is the
+one in its records. Nothing else leaves: the predictions and the labels are joined here.
+"""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from splitledger.audit.models import open_hospital
+from splitledger.errors import BadInputError, FatalError
+from splitledger.identity.credentials import Credentials
+from splitledger.learning.hospital import BottomAndHead, HeldOut
+from splitledger.learning.intervals import Result, estimate
+from splitledger.learning.studies import Identity, Indices
+from splitledger.protocol.models import Measure, NonFiniteError
+from splitledger.results.model import TrainedModel
+
+
+@dataclass(frozen=True)
+class Evaluated:
+    model: TrainedModel
+    identities: list[Identity]
+    held_out: HeldOut
+    results: dict[str, Result]  # by finding
+
+    @property
+    def patients(self) -> int:
+        return len({each.group for each in self.identities})
+
+    def predictions(self) -> Iterator[dict[str, object]]:
+        """A row for each study, from which every figure can be worked out again."""
+        task, (predictions, labels, _) = self.model.network.task, self.held_out
+        for who, prediction, label in zip(self.identities, predictions, labels, strict=True):
+            cells = task.held_out_row(prediction, label, self.model.findings)
+            known = {name: "" if cell != cell else cell for name, cell in cells.items()}
+            yield {"file": who.name, "patient": who.patient, "group": who.group, **known}
+
+
+async def evaluate(model: TrainedModel, specificities: Sequence[float]) -> Evaluated:
+    name, credentials = model.config.name, Credentials(Path(model.config.credentials))
+    site = open_hospital(BottomAndHead, model.job, name, credentials)
+    if not site.held_out_batches:
+        raise BadInputError(f"{name} holds out no study. See `scans.held_out_share` for next time.")
+    held_out = site.held_out([await _results(model, site, n) for n in range(site.held_out_batches)])
+    identities, (predictions, labels, _) = site.held_out_identities(), held_out
+
+    def measuring(rows: Indices) -> dict[str, Measure]:
+        return site.task.figures(predictions[rows], labels[rows], site.findings, specificities)
+
+    groups = np.array([each.group for each in identities])
+    return Evaluated(model, identities, held_out, estimate(site.task, measuring, groups))
+
+
+async def _results(model: TrainedModel, site: BottomAndHead, batch: int) -> bytes:
+    try:
+        activations = site.held_out_activations(model.own_part, batch)
+        features = await model.trunk.features(model.chosen, activations)
+        return site.held_out_results(model.own_part, batch, features)
+    except NonFiniteError:
+        raise FatalError(
+            f"Snapshot {model.chosen.number} gives values that are not finite for held-out studies "
+            f"of {model.config.name}. Choose another with `--snapshot`."
+        ) from None
