@@ -454,3 +454,13 @@ These are **as strict**, or stricter:
 | the audit's `kept` | The freeing entry must be on that server's disk. | It follows the protocol, and `never_undone` checks the premise. |
 | the audit's `tapped` | It is new. | Stricter. A record with no taps fails, and so does one without the tap of a node that saved a step. Each has a forgery. |
 | the audit's `replacing`, `revoking`, `no-disks-by-hand` | They follow the new commands and words. | The same faults and limits. |
+
+## A second hostile review of that ledger
+
+Because the first review lost steps, another reviewer attacked its mends at 0b2c9d5, and the trunk servers' side.
+
+| finding | cause | what changed |
+|---|---|---|
+| A drain lost 81 saved steps when a machine failed afterwards. | The ledger was trimmed on the word of the draining server, which then left. This was older than the new ledger. | Trimming counts only the servers that stay. |
+| One flipped bit in the leader's database made a learner serve every later entry one position early. | A position is each etcd's own count of revisions. A shorter log still passes its checksums. | Before promotion, the learner must find a new entry at the revision that a voter gave it. |
+| Healthy members with large databases gave their etcds up as damaged. | Our new check read the file while etcd wrote it. | A failed check is repeated with etcd stopped for the read. |

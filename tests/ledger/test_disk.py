@@ -29,8 +29,8 @@ async def test_a_flipped_index_neither_skips_nor_repeats_an_entry(tmp_path: Path
         database = folder / "member" / "snap" / "db"  # which may lag behind the write-ahead log
         shutil.copy(tmp_path / f"{A}.old" / database.relative_to(rig.state(A)), database)
         truth, content = read_copy(folder), database.read_bytes()
-        assert truth and list(dict.fromkeys(truth.entries)) == entries
-        applied = dict(read_buckets(database, [b"meta"])[0])[INDEX]
+        assert truth and [e for e in dict.fromkeys(truth.entries) if e[:4] != b"seat"] == entries
+        applied = dict(read_buckets(content, [b"meta"])[0])[INDEX]
         assert INDEX + applied in content
         for bit in (*range(8), 20, 63):
             flipped = (int.from_bytes(applied) ^ 1 << bit).to_bytes(8)

@@ -34,7 +34,7 @@ from tests.ledger.rig import (
     until,
     waited,
 )
-from tests.ledger.test_client import append
+from tests.ledger.test_client import append, trim
 
 LOSSES = [Rig.wipe, Rig.roll_back, Rig.damage]
 
@@ -241,6 +241,34 @@ async def test_a_database_that_rots_under_a_running_leader_is_given_up(tmp_path:
         await until(lambda: "its database is damaged" in rig.output(leader))
         await rig.until_repaired()
         await rig.assert_log(b"sound" * 100)
+
+
+@waited
+async def test_a_learner_that_numbers_entries_differently_is_not_promoted(tmp_path: Path) -> None:
+    """One flipped bit in the leader's note of its last compaction, which no checksum covers."""
+    async with running_rig(tmp_path) as rig:
+        ledger = rig.client()
+
+        async def fill() -> None:
+            for _ in range(450):
+                await append(ledger, b"filler")
+
+        await asyncio.gather(*(fill() for _ in range(24)))  # so that a learner gets a snapshot
+        await trim(ledger, 10_000)
+        await rig.until_repaired()
+        leader = await rig.leader()
+        (database,) = rig.state(leader).glob("etcd-*/member/snap/db")
+        await until(lambda: b"finishedCompactRev" in database.read_bytes())
+        await asyncio.sleep(0.5)  # in which etcd ends its last write to it
+        with database.open("r+b") as file:
+            for found in re.finditer(b"finishedCompactRev", file.read()):
+                file.seek(found.end() + 5)
+                file.write(b"\1")
+        joiner = next(name for name in MEMBERS if name != leader)
+        rig.kill(joiner)
+        rig.start(joiner)
+        await until(lambda: "giving up" in rig.output(joiner) or "voting" in rig.output(joiner))
+        assert "voting" not in rig.output(joiner)
 
 
 @waited

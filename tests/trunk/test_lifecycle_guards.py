@@ -47,7 +47,7 @@ async def test_only_the_disks_that_count_are_counted(server: Lone) -> None:
     peers = server.peers
     server.reads(*OPENING, Drain(T1, 0), Retire(T2))
     hears_disks(server, {T0: 9, T1: 8, T2: 7, T3: 6, T4: 5})
-    assert counts() == (6, 5)
+    assert counts() == (5, 5)
     hears_disks(server, {T0: 9, T3: 6})
     assert counts() == (0, 0)
     hears_disks(server, {})

@@ -392,6 +392,9 @@ async def test_the_ledger_is_trimmed_well_behind_three_disks_and_only_by_a_ready
     await started(server.reader.keep_trimming())
     assert await trims_after(T0, T1, T2, durable=2 * TRIM_ENTRIES) == []
     await server.follows_the_ledger()
+    assert await trims_after(T0, T1, T2, durable=2 * TRIM_ENTRIES) == []  # which it has not read
+    for _ in range(3 * TRIM_ENTRIES):
+        await server.reader.append(None)
     assert await trims_after(T0, T1, durable=2 * TRIM_ENTRIES) == []
     server.ledger.trim.side_effect = [LedgerUnavailableError, None]
     assert await trims_after(T0, T1, T2, durable=2 * TRIM_ENTRIES) == [TRIM_ENTRIES] * 2

@@ -68,11 +68,22 @@ async def test_a_draining_server_waits_for_the_log_to_be_on_two_other_machines(
     begin_on(server, "bbaaa")
     server.reads(Drain(T0, 0))
     server.hears_of(T0, T2, T3, T4, durable=2)
-    assert (server.peers.kept_by_others(), server.peers.archived_on(3)) == (0, 2)
-    server.hears_of(T2, T3, T4, durable=2)
-    assert server.peers.archived_on(3) == 0
+    assert server.peers.kept_by_others() == 0
     server.hears_of(T1, T2, durable=2)
     assert server.peers.kept_by_others() == 2
+
+
+@alone
+async def test_the_ledger_is_trimmed_only_as_far_as_the_machines_will_keep_the_log(
+    server: Lone,
+) -> None:
+    begin_on(server, "bbaaa")
+    server.hears_of(T2, T3, T4, durable=2)
+    assert server.peers.archived_on(3) == 0
+    server.hears_of(T0, T2, T3, T4, durable=2)
+    assert server.peers.archived_on(3) == 2
+    server.reads(Drain(T0, 0))  # so that its machine will be left with a server that lags
+    assert server.peers.archived_on(3) == 0
 
 
 @alone

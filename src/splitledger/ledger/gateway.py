@@ -138,6 +138,12 @@ class Gateway:
             raise SpoiltError(f"{self.address}: a stray write has changed {key!r}")
         return reply.kvs[0].value
 
+    async def read_entry(self, revision: int) -> bytes | None:
+        """As this member has it, whether or not it votes. It raises if it has not come so far."""
+        request = {"key": LOG_KEY, "revision": revision, "serializable": True}
+        reply = await self._call("kv/range", request, _Range)
+        return next((each.value for each in reply.kvs if each.mod_revision == revision), None)
+
     async def compact(self, revision: int, cluster_id: int) -> None:
         """A revision means another position in another cluster, and the request can name none.
 

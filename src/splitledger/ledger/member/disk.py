@@ -12,9 +12,11 @@ agree with each other, and quietly train the lost steps again.
 
 import contextlib
 import logging
+import os
 import re
 import secrets
 import shutil
+import signal
 from pathlib import Path
 
 from splitledger.config.node import NodeConfig
@@ -83,13 +85,9 @@ class Disk:
         remembers = best is not None or (epoch > 0 and not self._damaged)
         return Found(best, epoch, remembers, _number_in(self._reached_path))
 
-    def is_whole(self, folder: Path) -> bool:
-        """Whether the database of a running etcd passes its checksums."""
-        try:
-            check_database(folder)
-        except DamagedError:
-            return False
-        return True
+    def is_whole(self, folder: Path, pid: int) -> bool:
+        """Whether the database of the running etcd with that process ID passes its checksums."""
+        return database_is_whole(folder / "member" / "snap" / "db", pid)
 
     def note_epoch(self, epoch: int) -> None:
         write_durably(self._epoch_path, with_checksum(b"%d" % epoch))
@@ -149,12 +147,27 @@ def _sync_tree(folder: Path) -> None:
             sync_folder(path)
 
 
-def check_database(folder: Path) -> None:
-    for path in files_in(folder / "member" / "snap", "db"):
-        store = _Store()
-        store.load(path)
+def database_is_whole(path: Path, pid: int) -> bool:
+    """A file that is written as we read it may only seem damaged. Then we stop etcd to read it."""
+    if not path.exists() or _passes(path.read_bytes()):
+        return True
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        content = path.read_bytes()
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    return _passes(content)
+
+
+def _passes(database: bytes) -> bool:
+    store = _Store()
+    try:
+        store.load(database)
         if BOOTSTRAP_KEY in store.constants:
             store.as_copy(term=0)
+    except DamagedError:
+        return False
+    return True
 
 
 def read_copy(folder: Path) -> Copy | None:
@@ -188,8 +201,8 @@ class _Store:
         self._revision = layout.BOOTSTRAP_REVISION
         self._entries: list[bytes] = []
 
-    def load(self, path: Path) -> None:
-        meta, revisions = read_buckets(path, [b"meta", b"key"])
+    def load(self, database: bytes) -> None:
+        meta, revisions = read_buckets(database, [b"meta", b"key"])
         self.applied = int.from_bytes(dict(meta).get(b"consistent_index", b""))
         compacted = int.from_bytes(dict(meta).get(b"scheduledCompactRev", b"")[:8])
         for place, encoded in revisions:
@@ -270,7 +283,7 @@ def _newest_store(folder: Path) -> _Store:
     for path in files_in(folder, "db") + files_in(folder, "*.snap.db"):
         store = _Store()
         try:
-            store.load(path)
+            store.load(path.read_bytes())
             if path.name == "db":
                 passed = (number for number in snapshots if number <= store.applied)
                 store.check_applied(folder.with_name("wal"), max(passed, default=0))

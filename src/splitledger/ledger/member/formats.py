@@ -62,9 +62,8 @@ def _varint(encoded: bytes, start: int) -> tuple[int, int]:
     raise DamagedError("a record cannot be decoded")
 
 
-def read_buckets(path: Path, names: list[bytes]) -> list[list[tuple[bytes, bytes]]]:
+def read_buckets(content: bytes, names: list[bytes]) -> list[list[tuple[bytes, bytes]]]:
     """The keys and values in some buckets of a bbolt file, as of its last whole transaction."""
-    content = path.read_bytes()
     try:
         page_bytes, root = _newest_meta(content)
 

@@ -10,7 +10,6 @@ them only what the operator has signed: the revoked certificates, and the ledger
 
 import asyncio
 import contextlib
-import functools
 import itertools
 import logging
 from collections.abc import Awaitable, Callable
@@ -47,7 +46,7 @@ from splitledger.ledger.member.seats import Admission
 from splitledger.ledger.member.supervisor import Supervisor
 from splitledger.process import ThreadWorkers, say_waiting, waiting_path
 from splitledger.protocol.messages import MAX_WAITING_CHARACTERS, Addresses, CheckIn
-from splitledger.protocol.ports import LinkError
+from splitledger.protocol.ports import Args, LinkError
 from splitledger.storage.files import exclusive
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.trust import Trust
@@ -55,6 +54,7 @@ from splitledger.transport.upkeep import keep_up
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
+_Check = Callable[[], Awaitable[bool]]
 
 _SLOWEST_BYTES_PER_S = 1 << 20  # at which etcd takes the entries that a bootstrap carries
 
@@ -207,29 +207,32 @@ class _Member:
                 self._failed_to_start = not settling.done()
                 return f"it exited with status {status}"
 
-            settling = asyncio.create_task(self._settle(way_in, folder))
+            async def is_whole() -> bool:
+                return await self._outlast_errors(
+                    lambda: self._at_disk.run(self._disk.is_whole, folder, child.pid)
+                )
+
+            settling = asyncio.create_task(self._settle(way_in, folder, is_whole))
             noting = asyncio.create_task(self._keep_noting())
             try:
                 useless = self._until_useless(settling)
                 return await race(
-                    exited(), useless, self._until_damaged(folder), self._until_revoking()
+                    exited(), useless, self._until_damaged(is_whole), self._until_revoking()
                 )
             finally:
                 await stop(settling, noting)
 
-    async def _settle(self, way_in: Invitation | Admission, folder: Path) -> None:
+    async def _settle(self, way_in: Invitation | Admission, folder: Path, is_whole: _Check) -> None:
         """Makes the new etcd a voter that holds the log, and only then clears the old ones."""
         if isinstance(way_in, Invitation):
             values = layout.bootstrap_values(way_in.bootstrap, way_in.carried)
             writing_s = len(values[layout.CARRIED_KEY]) / _SLOWEST_BYTES_PER_S
             await self._insist(lambda: self._own.bootstrap(values), writing_s)
         else:
-            await self._insist(functools.partial(seats.require_taken, way_in, self._own_by_address))
-            while not await self._is_whole(folder):  # it may be a copy of a damaged leader's
+            await self._through_any(seats.check_learner, way_in, self._own_by_address)
+            while not await is_whole():
                 await asyncio.sleep(MEMBER_RETRY_S)
-            promote = functools.partial(seats.be_promoted, self._config.name, way_in)
-            others = self._others.values()
-            await race(*(self._insist(functools.partial(promote, other)) for other in others))
+            await self._through_any(seats.be_promoted, self._config.name, way_in)
         # etcd may answer a write just before it is in the local log, but not the write after it.
         await self._insist(self._own.probe)
         await self._insist(self._own.probe)
@@ -239,18 +242,22 @@ class _Member:
         self._patience_s = MEMBER_PATIENCE_S
         self._say_waiting(None)
 
-    async def _is_whole(self, folder: Path) -> bool:
-        with contextlib.suppress(OSError):
-            return await self._at_disk.run(self._disk.is_whole, folder)
-        return False
+    async def _through_any(
+        self, call: Callable[[*Args, Gateway], Awaitable[None]], *args: *Args
+    ) -> None:
+        """Tries through one other member after another, until it succeeds."""
+        others = itertools.cycle(self._others.values())
+        await self._insist(lambda: call(*args, next(others)))
 
-    async def _until_damaged(self, folder: Path) -> str:
+    async def _until_damaged(self, is_whole: _Check) -> str:
         """etcd has no checksums of its own, and hands its database as it is to each that joins."""
-        failures = 0  # in a row. One may only mean that etcd was writing.
-        while failures < 5:
-            await asyncio.sleep(LOOK_S if failures else CHECK_DATABASE_EVERY_S)
-            failures = 0 if await self._is_whole(folder) else failures + 1
-        return "its database is damaged, or cannot be read"
+        took_s = 0.0
+        while True:
+            await asyncio.sleep(max(CHECK_DATABASE_EVERY_S, 20 * took_s))
+            began_s = now_s()
+            if not await is_whole():
+                return "its database is damaged"
+            took_s = now_s() - began_s
 
     async def _keep_noting(self) -> None:
         """How far the log has come, so that the loss of every state folder at once is noticed."""

@@ -258,7 +258,8 @@ class LogReader:
         trimmed = 0
         while True:
             await asyncio.sleep(TRIM_EVERY_S)
-            through = self._peers.archived_on(replicas=3) - TRIM_ENTRIES
+            # No further than it has read, since a later entry may drain a server that it counts.
+            through = min(self._peers.archived_on(replicas=3), self._state.position) - TRIM_ENTRIES
             if self.ready and through >= trimmed + TRIM_ENTRIES:
                 with contextlib.suppress(LedgerUnavailableError):
                     await self._ledger.trim(through)
