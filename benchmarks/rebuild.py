@@ -12,6 +12,7 @@ from pathlib import Path
 
 from splitledger.learning import numerics
 
+STEP_MBIT = (16 << 20) * 8e-6  # each way
 JOB = """
 studies = [32000, 32000]
 lease_s = 60
@@ -19,18 +20,18 @@ lease_s = 60
 round_steps = 8
 [[pace]]
 target = "hospital-0"
-link_mbit_s = 1000
+link_mbit_s = {mbit_s}
 rtt_ms = {rtt_ms}
 """
 
 
-async def measure(home: Path, steps: int, rtt_ms: int, repeats: int) -> None:
+async def measure(home: Path, steps: int, mbit_s: int, rtt_ms: int, repeats: int) -> None:
     from splitledger.cluster.launcher import launch
     from splitledger.hospital.egress import read_record
     from splitledger.identity.credentials import Credentials
     from splitledger.operations import orders
 
-    (job := home / "job.toml").write_text(JOB.format(rtt_ms=rtt_ms))
+    (job := home / "job.toml").write_text(JOB.format(mbit_s=mbit_s, rtt_ms=rtt_ms))
     async with launch(job, home / "run") as cluster:
         name, folder, operator = "hospital-0", cluster.folder, cluster.operator
         secret = Credentials(folder.credentials(name)).secret()
@@ -49,17 +50,19 @@ async def measure(home: Path, steps: int, rtt_ms: int, repeats: int) -> None:
                 before = len(times_of("FeatureGradient"))
             while len(times := times_of("FeatureGradient")[before:]) < saved:
                 await asyncio.sleep(1)
-            print(
-                f"{saved} steps at {(saved - 1) / (times[-1] - times[0]):.1f} a second", flush=True
-            )
+            per_s = (saved - 1) / (times[-1] - times[0])
+            share = per_s * STEP_MBIT / mbit_s
+            print(f"{saved} steps at {per_s:.2f} a second, {share:.0%} of the link", flush=True)
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(prog="python -m benchmarks.rebuild")
     parser.add_argument("--steps", type=int, default=60)
+    parser.add_argument("--mbit-s", type=int, default=1000)
     parser.add_argument("--rtt-ms", type=int, default=20)
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
     numerics.pin()
     with tempfile.TemporaryDirectory() as scratch:
-        asyncio.run(measure(Path(scratch), options.steps, options.rtt_ms, options.repeats))
+        link = options.mbit_s, options.rtt_ms
+        asyncio.run(measure(Path(scratch), options.steps, *link, options.repeats))

@@ -28,6 +28,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Room](room.md) | memory is granted before a byte is sent | two simpler rules for how many passes run at once |
 | [Membership](membership.md) | each change to a live run is an entry in the log | editing the job and node files |
 | [Counting studies](counting.md) | the job estimates, and a hospital's first `Join` settles its count | a number that must match; waiting for every count |
+| [Mirrors and pruning](disks.md) | each hospital signs away the steps that it has mirrored | automatic snapshots; consent held by the servers |
 | [Nodes](nodes.md) | coroutines, and a connection for each conversation | state machines; multiplexing |
 
 | speed | we chose | over |

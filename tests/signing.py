@@ -27,6 +27,7 @@ from splitledger.protocol.entries import (
     Save,
     Score,
     Voucher,
+    Waive,
 )
 from splitledger.protocol.signatures import Signer, vouches_for
 from splitledger.protocol.steps import UNSIGNED, digest
@@ -85,7 +86,7 @@ def hospital_of(entry: Entry) -> str | None:
     match entry:
         case Save(step=step) | Refuse(step=step):
             return step.id.hospital
-        case Evaluation(hospital=name):
+        case Evaluation(hospital=name) | Waive(hospital=name):
             return name
         case Join(hospital=name) | Score(hospital=name) | Part(party=name) if name != TRUNK:
             return name

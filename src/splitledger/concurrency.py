@@ -115,10 +115,11 @@ class Waits:
     NOTICE_S = 3.0
 
     def __init__(self) -> None:
-        self._waits: list[tuple[str, float]] = []
+        self._waits: list[tuple[str | Callable[[], str], float]] = []
 
     @contextlib.contextmanager
-    def on(self, what: str) -> Iterator[None]:
+    def on(self, what: str | Callable[[], str]) -> Iterator[None]:
+        """A wait whose words change is given as a function."""
         wait = (what, now_s())
         self._waits.append(wait)
         try:
@@ -129,4 +130,4 @@ class Waits:
     def describe(self) -> str:
         """Only the waits that have lasted long enough to be worth a person's notice."""
         long = (what for what, since_s in self._waits if now_s() - since_s >= self.NOTICE_S)
-        return "; ".join(dict.fromkeys(long))
+        return "; ".join(dict.fromkeys(what() if callable(what) else what for what in long))

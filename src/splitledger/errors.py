@@ -21,6 +21,10 @@ class DrainedError(FatalError):
     """A trunk server has left the run as it was asked to, so its command succeeds."""
 
 
+class StartAgainError(Exception):
+    """A node has put something on its disk that it can take up only by starting again."""
+
+
 def is_passing(error: BaseException | None) -> bool:
     """Whether the machine ran short or faltered, which says nothing of what was asked of it."""
     if isinstance(error, BadInputError):

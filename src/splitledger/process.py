@@ -15,8 +15,9 @@ from typing import Any
 
 from splitledger.concurrency import Waits, first_cause, race, to_the_end
 from splitledger.config.timing import LOOK_S
-from splitledger.errors import is_passing
+from splitledger.errors import StartAgainError, is_passing
 from splitledger.protocol.ports import Args, DamagedError, R
+from splitledger.storage import room
 from splitledger.storage.files import exclusive
 from splitledger.storage.records import MalformedError, is_malformed, set_aside
 
@@ -69,7 +70,11 @@ async def live_in(state: Path, node: Callable[[Waits], Coroutine[Any, Any, None]
     """Runs a node in its state folder. If the machine or the records fail it, it starts again."""
     waits = Waits()
     with exclusive(state):
-        await race(_outlive_damage(state, node, waits), _publish(waits, waiting_path(state)))
+        await race(
+            _outlive_damage(state, node, waits),
+            _publish(waits, waiting_path(state)),
+            room.keep_watching(state),
+        )
 
 
 async def _outlive_damage(
@@ -87,6 +92,8 @@ async def _outlive_damage(
             cause = first_cause(error)
             if isinstance(cause, DamagedError):
                 damage = cause
+            elif isinstance(cause, StartAgainError):
+                log.info("starts again, as %s", cause)
             elif isinstance(cause, OSError) or is_passing(cause):
                 log.warning("cannot use the disk or memory, and will start again: %r", cause)
                 with waits.on(f"its disk or memory ({cause})"):

@@ -1,7 +1,7 @@
 """A second reading of the log, from the table of entries in docs/protocol.md."""
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -82,6 +82,7 @@ class Reading:
         self._batches: set[tuple[str, int]] = set()
         self._prepared: dict[tuple, Save] = {}
         self._counts: Counter[str] = Counter()
+        self._needs: dict[str, dict[int, int]] = defaultdict(dict)
         has_begun = False
         for position, (_, entry) in enumerate(self.entries, start=1):
             self._position = position
@@ -133,6 +134,7 @@ class Reading:
             Decided(self._position, step_id(self._run, step), hospital, batch, None)
         )
         if save and save.version < self.pruned:
+            self._need(hospital, self.pruned)
             return
         if save and (hospital, batch) not in self._batches and save.server not in self.retired:
             self.decided[-1].save = save
@@ -141,6 +143,7 @@ class Reading:
             self.saved.append(self.decided[-1])
             self._batches.add((hospital, batch))
             self._counts[hospital] += 1
+            self._need(hospital, save.version)
 
     def _save(self, *fields) -> None:
         (hospital, incarnation, sequence), _ = fields[0]
@@ -237,7 +240,23 @@ class Reading:
             self._retire(server)
             self._count("drain", server)
 
-    def _prune(self, number: int) -> None:
+    def _need(self, hospital: str, version: int) -> None:
+        needs, checkpoint = self._needs[hospital], version - version % 16
+        if len(needs) >= 8:
+            checkpoint = max((each for each in needs if each <= checkpoint), default=checkpoint)
+        needs[checkpoint] = min(self._counts[hospital] + 1, self._job.steps_of(hospital))
+
+    def _waive(self, hospital: str, steps: int, _: str) -> None:
+        needs = self._needs[hospital].items()
+        self._needs[hospital] = {checkpoint: until for checkpoint, until in needs if until > steps}
+
+    def _prune(self, number: int | None, version: int) -> None:
+        if number is None:
+            needed = [v for name, of in self._needs.items() if name not in self.retired for v in of]
+            if self.pruned < version <= min([len(self.rounds), *needed]):
+                self.pruned = version
+                self._count("prune", version)
+            return
         through = self.snapshots[: number + 1]
         if len(through) > number and not any(map(self.awaited, through)):
             read = (step.save.version for step in self.saved[through[-1].steps :])

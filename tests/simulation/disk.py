@@ -83,6 +83,7 @@ class Disk:
         self.shelves = self.records, self.blobs, self.parts = [Shelf() for _ in range(3)]
         self.slowness = 1.0
         self.failing = 0  # full, or its fsyncs fail
+        self.hung = 0  # a mirror's share never answers
         self.starved = 0  # of descriptors or of memory, or its reads give I/O errors
         self.errors: list[Exception] = []  # that this has caused
         self.was_damaged = False
@@ -259,3 +260,38 @@ class FakeParts(_Store):
 
     async def write(self, snapshot: int, data: bytes) -> None:
         await self._insist(lambda: {snapshot: data})
+
+
+class FakeMirror(_Store):
+    """On the `parts` shelf of a disk of its own."""
+
+    def __init__(self, process: Process, disk: Disk) -> None:
+        super().__init__(process, disk, disk.parts)
+
+    async def names(self) -> list[str]:
+        await self._reach()
+        return [name for name, data in self._shelf.visible.items() if data != Harm.MISSING]
+
+    async def read(self, name: str) -> bytes:
+        await self._reach()
+        data = self._shelf.visible.get(name, Harm.MISSING)
+        if data is Harm.MISSING:
+            raise FileNotFoundError(name)
+        return b"garbled" if data is Harm.GARBLED else data
+
+    async def write(self, name: str, data: bytes) -> None:
+        await self._reach()
+        await self._commit(lambda: {name: data})
+
+    async def remove(self, name: str) -> None:
+        await self._reach()
+        if self._process.alive:
+            self._shelf.change({name: None})
+
+    async def _reach(self) -> None:
+        await asyncio.sleep(self._disk.delay_s() / 4)
+        while self._disk.hung:
+            await asyncio.sleep(0.5)
+        if self._disk.failing:
+            self._disk.world.seen["mirror unreachable"] += 1
+            raise OSError(errno.EHOSTDOWN, "the share is gone")

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from splitledger.concurrency import Waits, first_cause, now_s
 from splitledger.config.job import MEMBERS
 from splitledger.config.policy import Policy
-from splitledger.errors import FatalError
+from splitledger.errors import FatalError, StartAgainError
 from splitledger.hospital.home import PrunedError
 from splitledger.hospital.node import Hospital, HospitalPorts
 from splitledger.protocol.entries import Begin
@@ -22,7 +22,7 @@ from splitledger.protocol.ports import Args, DamagedError, Departure, HistoryLin
 from splitledger.storage.blobs import BlobStore
 from splitledger.trunk.server import ServerPorts, TrunkServer
 from tests.signing import AUTHORITY, secret_of, voucher_of
-from tests.simulation.disk import Disk, FakeBlobFiles, FakeParts, FakeRecords
+from tests.simulation.disk import Disk, FakeBlobFiles, FakeMirror, FakeParts, FakeRecords
 from tests.simulation.ledger import FakeLedger
 from tests.simulation.members import Member, supervisors_in
 from tests.simulation.model import HospitalHashes, Overflows, TrunkHashes
@@ -101,6 +101,8 @@ class Machine:
         self.credits = alliance.shape.credits
         self.passes = lambda process: FakeWorkers(process, self, alliance.shape.compute_s)
         self.disk = Disk(alliance.world, alliance.shape.sync_s)
+        self.mirror = Disk(alliance.world, alliance.shape.sync_s)
+        self.has_mirror = name in alliance.shape.mirrors
         self.open_steps = b""  # kept with its history, which is not on that disk
         self.process: Process | None = None
         self.network: FakeNetwork | None = None
@@ -113,6 +115,8 @@ class Machine:
         self._outages = 0
         self._task: asyncio.Task[None] | None = None
         alliance.oracle.disks[name].append(self.disk)
+        if self.has_mirror:
+            alliance.oracle.mirrors[name].append(self.mirror)
 
     def start(self) -> None:
         self._alliance.wires.dark.discard(self.host)
@@ -127,6 +131,8 @@ class Machine:
         if power:
             self._alliance.wires.dark.add(self.host)
             self.disk.lose_power()
+            if self.has_mirror:
+                self.mirror.lose_power()
         self._end_process()
 
     def come_up(self) -> None:
@@ -187,6 +193,9 @@ class Machine:
             self._world.seen["damaged records set aside"] += 1
             self.disk.records.replace({})
             self.start()
+        elif isinstance(cause, StartAgainError):
+            self._world.seen["hospital went on from its mirror"] += 1
+            self.start()
         elif cause in self.disk.errors:
             self._world.seen["node started again after a passing error"] += 1
             self.go_down(power=False)
@@ -204,7 +213,8 @@ class Machine:
         words = str(cause)
         if "retired" in words and self.name in self._oracle.replay.retired:
             return "retired node stopped"
-        if isinstance(cause, PrunedError) and self.name in self._alliance.lost_disks:
+        is_lost = self.name in self._alliance.lost_disks and self._oracle.is_exposed(self.name)
+        if isinstance(cause, PrunedError) and is_lost:
             self._alliance.beyond_rebuilding.append(self.name)
             return "hospital could not rebuild after pruning"
         twins = [each for each in self._alliance.hospitals if each.name == self.name]
@@ -248,6 +258,7 @@ class Machine:
             updates=workers,
             waits=self.disk.waits,
             chance=random.Random(self._world.chance.getrandbits(64)),
+            mirror=FakeMirror(process, self.mirror) if self.has_mirror else None,
         )
         model = HospitalHashes(job, self.name, alliance.overflows, self._note_applied)
         secret, voucher = secret_of(self.name), voucher_of(self.name, RUN)

@@ -38,6 +38,7 @@ class Nemesis:
         self._unmended = 0
         self._has_drained = False
         self._images: dict[Machine, list[list[Contents]]] = collections.defaultdict(list)
+        self._mirror_images: list[list[Contents]] = []  # of any hospital, at any time
         self._last_losses: list[tuple[Machine, list[Blob], int]] = []  # all on one host
         self._doomed: list[Machine] = []  # the servers of the host that is being lost just now
         self._half_retired: Machine | None = None  # by an order that may still take effect
@@ -64,6 +65,9 @@ class Nemesis:
             self.faults += of_the_ledger
         of_hosts = [self.lose_a_host, self.lose_a_host, self.strike_a_host, self.isolate_a_host]
         self._always = of_hosts if alliance.shape.hosts else []
+        if alliance.shape.job.disks.history_mib:
+            self._always += [self.lose_a_hospitals_disk] * 2 + [self.cut_off_a_mirror]
+            self.faults += [self.spoil_a_mirror] * 4
 
     async def rage(self) -> None:
         """Returns when every fault is over."""
@@ -126,6 +130,7 @@ class Nemesis:
     def _take_images(self) -> None:
         for machine in self._alliance.servers + self._alliance.hospitals:
             self._images[machine].append(machine.disk.image())
+            self._mirror_images.append(machine.mirror.image())
         for member in self._alliance.members:
             self._member_images[member].append(member.image())
 
@@ -589,6 +594,29 @@ class Nemesis:
 
     def damage(self, machine: Machine) -> None:
         self._swap_disk(machine, machine.disk.damaged_image())
+
+    def lose_a_hospitals_disk(self, _: Machine) -> None:
+        """Often while its mirror cannot be reached."""
+        chance = self._chance
+        hospital = chance.choice(self._alliance.hospitals)
+        self._strike(chance.choice([self.wipe, self.wipe, self.roll_back, self.damage]), hospital)
+        if chance.random() < 0.4:
+            self._for_a_while(hospital.mirror, chance.choice(["failing", "hung"]), 1)
+
+    def cut_off_a_mirror(self, _: Machine) -> None:
+        mirror = self._chance.choice(self._alliance.hospitals).mirror
+        self._for_a_while(mirror, self._chance.choice(["failing", "hung"]), 1)
+
+    def spoil_a_mirror(self, _: Machine) -> None:
+        """It becomes empty, damaged, old or another hospital's."""
+        chance = self._chance
+        hospital = chance.choice(self._alliance.hospitals)
+        others = [image for image in self._mirror_images if any(image)] or self._mirror_images
+        hospital.mirror.parts.sync()  # a write under way will be acknowledged, so it is lost too
+        hospital.mirror.restore(
+            chance.choice([hospital.mirror.damaged_image(), chance.choice(others), [{}, {}, {}]])
+        )
+        self._alliance.oracle.spoilt_mirrors.add(hospital.name)
 
     def _swap_disk(self, machine: Machine, image: list[Contents]) -> bool:
         if may_lose := self._may_lose(machine):

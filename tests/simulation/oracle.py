@@ -6,7 +6,10 @@ It never asks a node what it believes. Each complaint begins with the promise th
 import collections
 from dataclasses import dataclass, field
 
+import msgspec
+
 from splitledger.config.job import Job
+from splitledger.hospital.state import HospitalState
 from splitledger.protocol import messages
 from splitledger.protocol.entries import (
     TRUNK,
@@ -21,6 +24,7 @@ from splitledger.protocol.entries import (
     Save,
     Saved,
     Seal,
+    Waive,
     decode_entry,
     encode,
 )
@@ -61,6 +65,8 @@ class Oracle:
     def __init__(self, world: World, job: Job) -> None:
         self.replay = Replay(world, job)
         self.disks: dict[str, list[Disk]] = collections.defaultdict(list)  # a twin has its own
+        self.mirrors: dict[str, list[Disk]] = collections.defaultdict(list)
+        self.spoilt_mirrors: set[str] = set()
         self.histories = collections.defaultdict(History, {n: History() for n in job.hospitals})
         self.proposed_retired: set[str] = set()
         self._world, self._require = world, world.require
@@ -264,7 +270,32 @@ class Oracle:
                     any(disk.parts.kept(entry.snapshot) for disk in self.disks[entry.party]),
                     f"durable: {entry.party} files a part that is not on its disk",
                 )
+            case Waive():
+                self._check_mirrored(entry)
         replay.read(entry)
+
+    def _check_mirrored(self, waive: Waive) -> None:
+        name, states = waive.hospital, self.replay.sites[waive.hospital].states
+        if not self.mirrors[name]:
+            is_allowed = self._job.disks.prune_unmirrored
+            return self._require(is_allowed, f"mirrors: {name} waives steps, and has no mirror")
+        held = (
+            msgspec.msgpack.decode(data[16:], type=HospitalState)
+            for disk in self.mirrors[name]
+            for key, data in [*disk.parts.durable.items(), *disk.parts.lost.items()]
+            if key.startswith("checkpoint") and isinstance(data, bytes)
+        )
+        return self._require(
+            any(each.states[-1] in states[waive.steps :] for each in held),
+            f"mirrors: {name} waives {waive.steps} steps, which its mirror lacks",
+        )
+
+    def is_exposed(self, hospital: str) -> bool:
+        """Whether pruning may have taken what it would need after a loss of its state disk."""
+        mirrors = self.mirrors[hospital]
+        is_at_risk = hospital in self.spoilt_mirrors or len(mirrors) > 1  # a twin has its own
+        is_unmirrored = not mirrors and self._job.disks.prune_unmirrored
+        return self.replay.is_pruned_by_hand or is_at_risk or is_unmirrored
 
     def trimmed(self, through: int) -> None:
         if not through:  # a compaction at the first entry keeps that entry
@@ -398,7 +429,8 @@ class Oracle:
             holders = [(party, own) for party, own in holders if party in {TRUNK, *marker.states}]
             for party, own in holders:
                 held = [disk.parts.visible.get(number, b"") for disk in own]
-                if party != TRUNK and replay.pruned:  # what a fault took cannot be made again
+                if party != TRUNK and replay.pruned and self.is_exposed(party):
+                    # What a fault took cannot be made again.
                     held += [disk.parts.lost.get(number, b"") for disk in own]
                 self._require(
                     replay.state_at(marker, party) in held,

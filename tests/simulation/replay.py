@@ -31,6 +31,7 @@ from splitledger.protocol.entries import (
     Save,
     Saved,
     Seal,
+    Waive,
 )
 from splitledger.protocol.rounds import checkpoint_of, round_facts, step_weight
 from splitledger.protocol.steps import Blob, Step, StepId, digest, private_digest
@@ -45,6 +46,8 @@ class Site:
     states: list[bytes]  # after each of its saved steps
     untrained: set[int]
     cursor: tuple[int, int] = (0, 0)
+    waived: int = 0
+    needs: dict[int, int] = field(default_factory=dict)  # checkpoints, until which step
 
 
 @dataclass
@@ -78,6 +81,7 @@ class Replay:
         self.pauses = 0  # begun
         self.saved_in_pause: Counter[str] | None = None  # None unless it is paused
         self.pruned = 0
+        self.is_pruned_by_hand = False
         self.outcomes: dict[StepId, Outcome] = {}
         self.prepared: dict[StepId, Save] = {}
         self.steps: list[Saved] = []
@@ -144,6 +148,12 @@ class Replay:
                 self.pauses, self.saved_in_pause = self.pauses + 1, Counter()
             case Resume() if entry.number == self.pauses - 1:
                 self.saved_in_pause = None
+            case Waive():
+                site = self.sites[entry.hospital]
+                site.waived = max(site.waived, entry.steps)
+                site.needs = {each: last for each, last in site.needs.items() if last > entry.steps}
+            case Prune(snapshot=None):
+                self._prune_what_is_waived(entry.version)
             case Prune():
                 self._prune(entry.snapshot)
         self.fewest_hosts = min(self.fewest_hosts, self.hosts_of(self.servers_at("serving")))
@@ -204,13 +214,39 @@ class Replay:
         if all(map(self.is_complete, self.markers[: snapshot + 1])):
             marker = self.markers[snapshot]
             read = [saved.save.version for saved in self.steps[marker.steps :]]
-            self.pruned = max(self.pruned, min([marker.version, *read]))
-            first = checkpoint_of(self.pruned)
-            kept = {"sum": first + 1, "state": first}
-            freed = {b for b in self.needed if b.kind in kept and int(b.label) < kept[b.kind]}
-            self._world.seen["history pruned"] += bool(freed)
-            self.needed -= freed
-            self.freed |= freed
+            self.is_pruned_by_hand = True
+            self._give_up(min([marker.version, *read]), "history pruned")
+
+    def _prune_what_is_waived(self, version: int) -> None:
+        sites = {name: site for name, site in self.sites.items() if name not in self.retired}
+        versions = {steps: number for number, (steps, _) in enumerate(self.versions)}
+        unfiled = (each.steps for each in self.markers if TRUNK not in each.parts)
+        needed = [versions[steps] for steps in unfiled if steps in versions]
+        if version > min([*needed, *(v for s in sites.values() for v in s.needs)], default=version):
+            self._world.seen["Prune that was overtaken"] += 1
+            return
+        for name, site in sites.items():
+            read = [each.save.version for each in self.steps if each.save.step.id.hospital == name]
+            self._require(
+                min(read[site.waived :], default=version) >= version,
+                f"mirrors: version {version - 1} is pruned, which {name} has not waived",
+            )
+        self._give_up(version, "history pruned by the coordinator")
+
+    def _give_up(self, oldest: int, words: str) -> None:
+        self.pruned = max(self.pruned, oldest)
+        first = checkpoint_of(self.pruned)
+        kept = {"sum": first + 1, "state": first}
+        freed = {b for b in self.needed if b.kind in kept and int(b.label) < kept[b.kind]}
+        self._world.seen[words] += bool(freed)
+        self.needed -= freed
+        self.freed |= freed
+
+    def _note_need(self, hospital: str, version: int) -> None:
+        site, checkpoint = self.sites[hospital], checkpoint_of(version)
+        if len(site.needs) >= 8:
+            checkpoint = max((v for v in site.needs if v <= checkpoint), default=checkpoint)
+        site.needs[checkpoint] = len(site.states) - (not site.untrained)
 
     def is_next(self, step: StepId) -> bool:
         at_cursor = self.sites[step.hospital].cursor == (step.incarnation, step.sequence)
@@ -246,6 +282,7 @@ class Replay:
             self._decide(save.step, "refused")
         elif save.version < self.pruned:
             self._world.seen["refused: pruned"] += 1
+            self._note_need(save.step.id.hospital, self.pruned)
             self._decide(save.step, "refused")
         else:
             self._save(save)
@@ -274,6 +311,7 @@ class Replay:
         self.needed.add(save.blob)
         site.states.append(site.model.apply(site.states[-1], own, progress))
         site.untrained.discard(save.step.batch)
+        self._note_need(name, save.version)
         self._decide(save.step, "saved")
 
     def _join(self, join: Join) -> None:

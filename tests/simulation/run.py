@@ -19,6 +19,7 @@ AGAINST_THE_LEDGER = 7  # likewise
 ON_SHARED_HOSTS = 6  # likewise
 STALLED_HOST_SEEDS = range(46, 1 << 62, 50)  # which are among those
 LARGE_SEEDS = range(125, 1 << 62, 250)  # which have 40 hospitals and 16 servers
+MIRRORED_SEEDS = range(10_000_000, 20_000_000)  # whose coordinator prunes by itself
 STALL_COST_S = {"hospital": 2.0, "trunk": 5.0}
 RESUME_S = 15.0  # from the end of the last fault to the next saved step
 FINISH_S = 90.0  # and to the end of the job
@@ -43,6 +44,8 @@ def simulate(seed: int, tracing: bool = False) -> Result:
     shape = Shape.draw(world.chance, stalled_in(seed), seed in LARGE_SEEDS)
     if seed % 10 == ON_SHARED_HOSTS:
         shape = shape.crowded(world.chance)
+    if seed in MIRRORED_SEEDS:
+        shape = shape.mirrored(world.chance)
     world.note("shape", shape)
     alliance = Alliance(world, shape, has_its_ledger=seed % 30 != AGAINST_THE_LEDGER)
     Watchdog(alliance)

@@ -11,10 +11,11 @@ import random
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Literal
+from unittest import mock
 
 import msgspec
 
-from splitledger.config.job import Job
+from splitledger.config.job import Disks, Job
 from splitledger.config.training import Training
 
 Role = Literal["hospital", "trunk"]
@@ -59,6 +60,8 @@ class Shape:
     constants: dict[str, float]
     hosts: tuple[str, ...] = ()  # of the servers, by number. Any other has one to itself.
     is_trial: bool = True
+    mirrors: tuple[str, ...] = ()  # the hospitals that have one
+    history_rounds: int = 0  # that fit the job's `history_mib`, since a trunk here is a few bytes
 
     @classmethod
     def draw(cls, chance: random.Random, stalled: Role | None, is_large: bool) -> "Shape":
@@ -95,6 +98,20 @@ class Shape:
         job = msgspec.structs.replace(self.job, trunk_servers=count)
         return dataclasses.replace(self, job=job, hosts=tuple(hosts), is_trial=is_trial)
 
+    def mirrored(self, chance: random.Random) -> "Shape":
+        """With a job that bounds its history. Most hospitals have a mirror, later ones too."""
+        disks = Disks(history_mib=1, prune_unmirrored=chance.random() < 0.3)
+        share = chance.choice([1, 1, 0.6])
+        constants = {"hospital.mirror.MIRROR_EVERY_S": chance.choice([0.05, 0.3, 1.0])}
+        constants["trunk.aggregation.pruning.LOOK_S"] = chance.choice([0.05, 0.5])
+        return dataclasses.replace(
+            self,
+            job=msgspec.structs.replace(self.job, disks=disks),
+            mirrors=tuple(f"hospital-{n}" for n in range(48) if chance.random() < share),
+            history_rounds=chance.choice([0, 4, 12]),
+            constants=self.constants | constants,
+        )
+
     def host_of(self, server: str) -> str:
         number = int(server.partition("-")[2])
         return self.hosts[number] if number < len(self.hosts) else server
@@ -102,6 +119,8 @@ class Shape:
     @contextlib.contextmanager
     def constants_set(self) -> Iterator[None]:
         with contextlib.ExitStack() as stack:
+            fitting = "splitledger.trunk.aggregation.pruning.rounds_within"
+            stack.enter_context(mock.patch(fitting, lambda *_: self.history_rounds))
             for path, value in self.constants.items():
                 place, _, name = path.rpartition(".")
                 module = importlib.import_module(f"splitledger.{place}")

@@ -17,6 +17,7 @@ import pytest
 from splitledger.concurrency import Waits
 from splitledger.hospital.history import History
 from splitledger.hospital.home import HomeServer
+from splitledger.hospital.mirror import Mirror
 from splitledger.hospital.node import Hospital
 from splitledger.hospital.snapshots import OwnParts
 from splitledger.hospital.state import HospitalState
@@ -24,6 +25,7 @@ from splitledger.hospital.store import Store
 from splitledger.ledger.gateway import Gateway
 from splitledger.ledger.member import rules, seats
 from splitledger.ledger.member.disk import Disk
+from splitledger.protocol.accounts import Account
 from splitledger.protocol.budget import Budget
 from splitledger.protocol.entries import Refuse, Refused, Saved
 from splitledger.protocol.lease import Lease
@@ -40,7 +42,7 @@ from splitledger.trunk.replicas import placement
 from splitledger.trunk.replicas.placement import Replicas
 from splitledger.trunk.replicas.repair import Repair
 from tests.simulation.disk import Shelf
-from tests.simulation.run import AGAINST_THE_LEDGER, ON_SHARED_HOSTS, simulate
+from tests.simulation.run import AGAINST_THE_LEDGER, MIRRORED_SEEDS, ON_SHARED_HOSTS, simulate
 
 SEEDS = range(1000)
 STALL_SEEDS = range(9, 2000, 10)
@@ -328,6 +330,32 @@ def part_written_from_older_weights(patch: Patch) -> None:
         states, state.states = state.states, state.states[:1]
         await true(marked)
         state.states = states
+
+
+# Mirrors and pruning.
+
+
+@breaks("mirrors", seeds=MIRRORED_SEEDS[:1000])
+def steps_waived_before_the_mirror_has_them(patch: Patch) -> None:
+    without_waiting(patch, Mirror, "_write")
+
+
+@breaks("durable", seeds=MIRRORED_SEEDS[:1000])
+def one_waiver_frees_all_of_a_hospitals_history(patch: Patch) -> None:
+    patch.setattr(Account, "waive", lambda self, steps: self.needs.clear())
+
+
+@breaks("crash", seeds=MIRRORED_SEEDS[:1000])
+def hospital_gives_up_while_its_mirror_is_unreachable(patch: Patch) -> None:
+    patch.setattr(Mirror, "consult", lambda self: asyncio.sleep(0))
+
+
+@breaks("snapshots", seeds=MIRRORED_SEEDS[:1000])
+def mirror_lacks_the_markers(patch: Patch) -> None:
+    @around(patch, Mirror, "_write")
+    async def _(true, self, files, name, data):
+        if name.startswith("checkpoint"):
+            await true(files, name, data)
 
 
 # The boundary, memory and progress.

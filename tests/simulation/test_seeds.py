@@ -11,7 +11,7 @@ import pytest
 
 from tests.repository import ROOT
 from tests.simulation.nemesis import POINTS
-from tests.simulation.run import LARGE_SEEDS, simulate
+from tests.simulation.run import LARGE_SEEDS, MIRRORED_SEEDS, simulate
 
 SEEDS = range(560)  # raise it with each new kind of fault, or the others strike less often
 
@@ -85,6 +85,15 @@ def test_every_seed_keeps_the_promises_and_every_recovery_runs() -> None:
     seen = sum((result.seen for result in results), collections.Counter[str]())
     assert [recovery for recovery in RECOVERIES if not seen[recovery]] == []
     assert sum("log trimmed" in result.seen for result in results) > len(SEEDS) / 2
+
+
+def test_seeds_with_mirrors_and_a_bounded_history_keep_the_promises() -> None:
+    results = list(map(simulate, MIRRORED_SEEDS[:60]))
+    assert {result.seed: result.failure for result in results if result.failure} == {}
+    seen = sum((result.seen for result in results), collections.Counter[str]())
+    assert seen["history pruned by the coordinator"]
+    assert seen["hospital went on from its mirror"]
+    assert seen["mirror unreachable"]
 
 
 def test_some_seeds_are_as_large_as_the_main_job() -> None:

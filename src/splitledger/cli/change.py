@@ -139,22 +139,33 @@ def prune(
     yes: Annotated[bool, typer.Option("--yes", help="Do it. Otherwise, only say.")] = False,
 ) -> None:
     """Free the history before a snapshot. It first says what that makes unrecoverable."""
+    numerics.pin()
+    from splitledger.cluster.launcher import prune_finished_run
+    from splitledger.cluster.logbook import Logbook
     from splitledger.console.terminal.status import describe_pruning
     from splitledger.operations import orders
     from splitledger.operations.operator import Operator
+    from splitledger.protocol.messages import Status
+
+    async def say_and_prune(operator: Operator) -> Status:
+        status = await operator.newest()
+        number = orders.snapshot_to_prune_to(status, snapshot)
+        if status.snapshots[number].oldest_read <= status.pruned:
+            print(f"There is nothing to prune before snapshot {number}.")
+            return status
+        print(*describe_pruning(status, number), sep="\n", flush=True)
+        if yes:
+            status = await orders.prune(operator, number)
+            print(f"Pruned. The oldest version of the trunk is now {status.pruned:,}.")
+        else:
+            print(f"Nothing has changed. To prune, add: --snapshot {number} --yes")
+        return status
 
     folder = RunFolder(root)
-    status = orders.give(folder, Operator.newest)
-    number = orders.snapshot_to_prune_to(status, snapshot)
-    if status.snapshots[number].oldest_read <= status.pruned:
-        print(f"There is nothing to prune before snapshot {number}.")
-        return
-    print(*describe_pruning(status, number), sep="\n", flush=True)
-    if yes:
-        status = orders.give(folder, orders.prune, number)
-        print(f"Pruned. The oldest version of the trunk is now {status.pruned:,}.")
+    if folder.is_on_one_machine and Logbook.load(folder).is_over:
+        asyncio.run(prune_finished_run(folder, say_and_prune))
     else:
-        print(f"Nothing has changed. To prune, add: --snapshot {number} --yes")
+        orders.give(folder, say_and_prune)
 
 
 def _how_to_start(folder: RunFolder) -> str:

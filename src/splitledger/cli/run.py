@@ -63,9 +63,11 @@ def drill(
 
 async def _train(job_file: Path, root: Path, console: str | None) -> None:
     from splitledger.cluster.launcher import launch
+    from splitledger.cluster.machine import usable_cores
     from splitledger.console.terminal.progress import show_progress
     from splitledger.console.web.server import serve
     from splitledger.console.web.watch import keep_watch
+    from splitledger.operations.estimates import on_one_machine
 
     # Preparing the folder never awaits, and can take minutes, so only an exception can stop it.
     # Once nodes run, a signal cancels this task instead, which stops them in good order.
@@ -80,6 +82,8 @@ async def _train(job_file: Path, root: Path, console: str | None) -> None:
             return
         verb = "Resuming" if len(cluster.logbook.stretches) > 1 else "Starting"
         print(f"{verb} run {cluster.logbook.run} in {root}: {_describe(cluster.job)}", flush=True)
+        if verb == "Starting":
+            print(*on_one_machine(cluster.job, root, usable_cores()), sep="\n", flush=True)
         serving = [serve(cluster.folder, console)] if console else []
         await race(cluster.finish(), show_progress(cluster), keep_watch(cluster.folder), *serving)
 

@@ -11,8 +11,9 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterator
 from pathlib import Path
+from typing import Any, NoReturn, TypeVar
 
 from splitledger.cluster.drill import Drill
 from splitledger.cluster.links import Links
@@ -25,14 +26,20 @@ from splitledger.cluster.progress import Progress
 from splitledger.concurrency import Signal, every, first_cause, race, stop
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Job
+from splitledger.config.timing import LOOK_S
 from splitledger.errors import FatalError
 from splitledger.operations.operator import Operator
 from splitledger.operations.recovery import recover_ledger
 from splitledger.process import waiting_for
 from splitledger.protocol.generations import AWAITED_RECOVERY
 from splitledger.protocol.messages import Status
+from splitledger.protocol.rounds import checkpoint_of
+from splitledger.storage import room
+from splitledger.storage.blobs import blob_at, blob_folder
 
 log = logging.getLogger(__name__)
+
+T = TypeVar("T")
 
 _RECOVERY_NOTICE_S = 5.0  # a node that has just started may not have heard of a recovery yet
 _START_S = 120.0  # for every trunk server to answer
@@ -56,11 +63,40 @@ async def recover_run(folder: RunFolder, without: list[str]) -> Status | None:
         return await cluster.recover(without)
 
 
+async def prune_finished_run(
+    folder: RunFolder, prune: Callable[[Operator], Awaitable[Status]]
+) -> None:
+    """Starts the servers and the ledger again, for as long as it takes them to delete."""
+
+    async def prune_and_wait() -> None:
+        first = checkpoint_of((status := await prune(cluster.operator)).pruned)
+        servers = [name for name in cluster.job.servers if name not in status.retired]
+        living = [name for name in servers if not cluster.nodes[name].is_gone]
+        while any(_has_sums_through(first, folder.state(name)) for name in living):
+            await asyncio.sleep(LOOK_S)
+
+    with _set_up(folder.job_file, folder, node_command, is_starting=True) as cluster:
+        try:
+            await cluster.with_the_core(asyncio.wait_for(prune_and_wait(), _START_S))
+        except TimeoutError:
+            raise FatalError(
+                f"The servers have not pruned in {_START_S:g} s. Their logs in "
+                f"{folder.log('trunk-0').parent} say why, and the command can be given again."
+            ) from None
+
+
+def _has_sums_through(version: int, state: Path) -> bool:
+    blobs = filter(None, map(blob_at, blob_folder(state).glob("sum.*")))
+    return any(int(blob.label) <= version for blob in blobs)
+
+
 @contextlib.contextmanager
-def _set_up(job_file: Path, folder: RunFolder, command: Command) -> Iterator["Cluster"]:
+def _set_up(
+    job_file: Path, folder: RunFolder, command: Command, is_starting: bool = False
+) -> Iterator["Cluster"]:
     allow_many_sockets()
     with prepared(job_file, folder) as (job, logbook), Links(job, folder) as links:
-        if not logbook.is_over:
+        if is_starting or not logbook.is_over:
             write_node_files(job, logbook.run, folder, links)
         with contextlib.closing(Operator(folder.node(OPERATOR))) as operator:
             yield Cluster(job, folder, logbook, links, operator, command)
@@ -112,6 +148,7 @@ class Cluster:
             self._start_new_nodes(),
             self._note_pauses(),
             self._stop_if_beyond_repair(),
+            room.keep_watching(self.folder.root),
         ]
         try:
             async with asyncio.TaskGroup() as group:
@@ -190,15 +227,19 @@ class Cluster:
                     )
             before = said
 
-    async def recover(self, without: list[str]) -> Status | None:
-        """Runs the trunk servers and the members alone, until they have a ledger."""
+    async def with_the_core(self, work: Coroutine[Any, Any, T]) -> T:
+        """Runs the trunk servers and the members alone, until this work is done."""
         self._links.start_relays()
         core = (self.nodes[name].run() for name in (*self.job.servers, *self.job.members))
 
-        async def keep_running() -> None:
+        async def keep_running() -> NoReturn:
             await every([*core, self._links.watch_relays(), self._tell_relays_of_members()])
+            raise AssertionError("the relays are watched for ever")
 
-        status = await race(keep_running(), recover_ledger(self.folder, without, _START_S))
+        return await race(keep_running(), work)
+
+    async def recover(self, without: list[str]) -> Status | None:
+        status = await self.with_the_core(recover_ledger(self.folder, without, _START_S))
         self.logbook.seen = None
         self.logbook.save(self.folder)
         return status

@@ -31,7 +31,7 @@ from splitledger.learning.network.user_code import code_digest, copy_code, folde
 from splitledger.ledger.member.etcd import find_etcd
 from splitledger.operations.provision import node_config, write_node_file
 from splitledger.protocol.lease import lease_for
-from splitledger.storage.files import exclusive
+from splitledger.storage.files import exclusive, make_folder
 
 log = logging.getLogger(__name__)
 
@@ -112,9 +112,11 @@ def _check_job(job: Job, job_file: Path) -> None:
     find_etcd()
     check_data(job)
     # Last, as these wait for PyTorch to load.
+    from splitledger.operations.estimates import check_history
     from splitledger.trunk.process import check_budget
 
     check_budget(job, job_file)
+    check_history(job, job_file)
     _check_links(job, job_file)
 
 
@@ -219,6 +221,9 @@ def write_node_files(job: Job, run: str, folder: RunFolder, links: Links) -> Non
         )
         if role == "trunk" and not job.pace:
             config = replace(config, credits=min(2 * config.threads, _credits(job)))
+        if job.disks.mirror and role == "hospital":
+            make_folder(folder.mirror)
+            config = replace(config, mirror=str(RunFolder(Path("..")).mirror))
         if job.scans and role == "hospital":
             config = replace(config, scans=job.scans.of(name))
         write_node_file(folder, config, job, is_trial=True)

@@ -7,6 +7,7 @@
     nodes/NAME/               each node's state folder
     history/hospital-N.jsonl  what a hospital submitted and was told
     egress/hospital-N.log     all that left it
+    mirror/                   the hospitals' mirrors, if the job asks `run` for them
     scans/hospital-N/         its scans and labels, unless its node file names another place
     cache/hospital-N/         the same scans decoded, which may be removed at any time
     logs/NAME.log             what each node printed
@@ -71,6 +72,10 @@ class RunFolder:
     @property
     def page(self) -> Path:
         return self.root / "console.html"
+
+    @property
+    def mirror(self) -> Path:
+        return self.root / "mirror"
 
     @property
     def authorities(self) -> Path:

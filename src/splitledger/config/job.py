@@ -63,6 +63,16 @@ class Start(Section, frozen=True, kw_only=True):
     snapshot: Annotated[int, Meta(ge=0)] | None = None  # by default the last complete one
 
 
+class Disks(Section, frozen=True, kw_only=True):
+    mirror: bool = False  # for `run`. Elsewhere each hospital names its mirror in its node file.
+    history_mib: Count | None = None  # of sums and checkpoints, on any one trunk server
+    prune_unmirrored: bool = False  # a hospital with no mirror may then not lose its state disk
+
+    def __post_init__(self) -> None:
+        if self.prune_unmirrored and not self.history_mib:
+            raise ValueError("`prune_unmirrored` needs `history_mib`. Set that, or remove this.")
+
+
 class Pace(Section, frozen=True, kw_only=True):
     target: str
     link_mbit_s: Positive | None = None
@@ -93,6 +103,7 @@ class Job(Section, frozen=True, kw_only=True):
     privacy: Privacy = Privacy()
     training: Training = Training()
     timing: Timing = Timing()
+    disks: Disks = Disks()
     pace: tuple[Pace, ...] = ()
     event: tuple[Event, ...] = ()
     written_in: str | None = None  # the folder of a `run`, at the time that it wrote this file

@@ -37,6 +37,7 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     listen_peer: Address | None = None  # ledger members only
     history: str | None = None  # hospitals only
     egress: str | None = None  # hospitals only: the record of all that leaves
+    mirror: str | None = None  # hospitals only: a folder on another disk, for its checkpoints
     admitted: tuple[int, ...] = ()  # the studies of the hospitals that the job did not begin with
     proxy: str | None = None  # through which trunk servers are dialled, by HTTP CONNECT
     threads: Annotated[int, Meta(ge=1)] = 2  # how many passes are computed at once
@@ -85,14 +86,15 @@ def load_node(path: Path) -> NodeConfig:
     node = read_toml(path, NodeConfig)
     paths = {
         field: str((path.parent / value).resolve())
-        for field in ("job", "credentials", "state", "history", "egress")
+        for field in ("job", "credentials", "state", "history", "egress", "mirror")
         if (value := getattr(node, field)) is not None
     }
-    if "history" in paths and Path(paths["history"]).is_relative_to(paths["state"]):
-        raise BadInputError(
-            f"{path}: `history` is inside `state`, and would be lost with it. "
-            "Name a file outside that folder."
-        )
+    for field, what in ("history", "file"), ("mirror", "folder"):
+        if field in paths and Path(paths[field]).is_relative_to(paths["state"]):
+            raise BadInputError(
+                f"{path}: `{field}` is inside `state`, and would be lost with it. "
+                f"Name a {what} outside that folder."
+            )
     scans = node.scans and node.scans.cached_in(Path("../cache", node.name)).within(path.parent)
     return msgspec.structs.replace(node, scans=scans, **paths)
 

@@ -15,6 +15,10 @@ RETRY_SOON_S = 0.05  # on a step's path
 RETRY_S = 0.1
 LOOK_S = 0.5  # at what changes seldom
 
+# A disk that is filling.
+ROOM_EVERY_S = 10.0
+ROOM_NOTICE_S = 7200.0  # a node warns this long before it expects its disk to be full
+
 # Connections.
 KEEPALIVE_S = 0.25  # both ends of a conversation show that they are alive this often
 SERVER_SILENCE_S = 30.0  # whoever answered is patient: leases and the budget do the hurrying
@@ -46,6 +50,8 @@ HERE_S = 1.5  # and counts as being at that server for this long
 AVOID_S = 3.0  # it avoids a server that has failed it until the others have noticed too
 ANSWER_S = 1.0  # for an entry to be read back, or a server to catch up with its caller
 METRICS_EVERY_S = 10.0
+MIRROR_EVERY_S = 4.0  # about this much of its training is computed again after a lost disk
+PROGRESS_EVERY_S = 5.0  # of a rebuild
 
 # The coordinator and the other servers.
 HEARTBEAT_S = 0.25  # each hears from the other at least this often

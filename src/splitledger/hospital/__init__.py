@@ -4,6 +4,7 @@
 * Steps that keep failing: `refusals.py` says why, and `overruns.py` deals with a short lease.
 * All that leaves: `boundary.py` checks it, and `egress.py` records it.
 * What it knows: `state.py`, which `store.py` keeps on disk and `rebuilding.py` computes again.
+  `mirror.py` keeps a second copy, and tells the servers what they may prune.
 * Beside steps: `home.py` fetches news and proposes entries; `snapshots.py`; `scoring.py`.
 * For its own people: `history.py` and `diary.py` say what happened, `gauges.py` how it is doing.
   `progress.py` takes the history through a loss of power.

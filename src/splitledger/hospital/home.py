@@ -14,7 +14,7 @@ from splitledger.config.timing import ANSWER_S, NO_NEWS_S, RETRY_SOON_S, timing
 from splitledger.errors import FatalError
 from splitledger.hospital.boundary import Boundary, Parcel
 from splitledger.hospital.servers import Servers
-from splitledger.protocol.entries import Join, Part, Refuse, Score
+from splitledger.protocol.entries import Join, Part, Refuse, Score, Waive
 from splitledger.protocol.messages import Follow, News
 from splitledger.protocol.models import NonFiniteError
 from splitledger.protocol.ports import DeclinedError, LinkError
@@ -71,17 +71,26 @@ class HomeServer:
         what = "the ledger to take its score"
         await self.insist(what, lambda server: self._boundary.propose(server, score))
 
+    async def waive(self, waive: Waive) -> None:
+        what = "the ledger to take an entry"
+        await self.insist(what, lambda server: self._boundary.propose(server, waive))
+
     async def infer(self, version: int, activations: Parcel) -> bytes:
         what = "the trunk, to score its held-out studies"
         return await self.insist(
             what, lambda server: self._boundary.infer(server, version, activations)
         )
 
-    async def insist(self, what: str, request: Callable[[str], Awaitable[T]]) -> T:
-        """Calls `request` with the home's name. Meanwhile the hospital waits for `what`."""
+    async def insist(
+        self, what: str, request: Callable[[str], Awaitable[T]], turn: int | None = None
+    ) -> T:
+        """Calls `request` with the home's name, or with that of the server whose `turn` it is.
+
+        Meanwhile the hospital waits for `what`.
+        """
         with self._waits.on(what):
             while True:
-                server = self._servers.home
+                server = self._servers.home if turn is None else self._servers.in_turn(turn)
                 try:
                     return await request(server)
                 except LinkError as error:
@@ -103,7 +112,7 @@ def _stop_if_hopeless(server: str, error: LinkError) -> None:
         case DeclinedError(reason="pruned"):
             raise PrunedError(
                 "This hospital cannot rebuild its weights, as the run's history has been pruned. "
-                "Restore a copy of its state folder made since the snapshot that was pruned to, "
+                "Restore a copy of its mirror or of its state folder from after the pruned steps, "
                 "or have the operator retire it."
             )
         case DeclinedError(reason="forked"):

@@ -24,6 +24,7 @@ from splitledger.hospital.attempt import Attempt, Attempts
 from splitledger.hospital.boundary import Boundary
 from splitledger.hospital.history import History
 from splitledger.hospital.home import FencedError, HomeServer, PrunedError
+from splitledger.hospital.mirror import Mirror
 from splitledger.hospital.overruns import Overruns
 from splitledger.hospital.rebuilding import Rebuilder
 from splitledger.hospital.refusals import Refusals
@@ -51,7 +52,7 @@ from splitledger.protocol.lease import LeaseGauge
 from splitledger.protocol.messages import Follow, Item
 from splitledger.protocol.models import HospitalModel
 from splitledger.protocol.points import reach
-from splitledger.protocol.ports import Diary, Egress, Network, Parts, Records, Workers
+from splitledger.protocol.ports import Diary, Egress, MirrorFiles, Network, Parts, Records, Workers
 from splitledger.protocol.steps import Step, StepId
 
 log = logging.getLogger(__name__)
@@ -70,6 +71,7 @@ class HospitalPorts:
     chance: random.Random
     # Is told which batches are saved, once that is certain and before a step is submitted.
     accept_studies: Callable[[Batches], None] = lambda saved: None
+    mirror: MirrorFiles | None = None
 
 
 class Hospital:
@@ -114,6 +116,9 @@ class Hospital:
         self._gauge = LeaseGauge(job.lease_s)
         self._overruns = Overruns(job, model, workers, state, boundary, home, waits)
         self._parts = OwnParts(name, ports.parts, store, home, changed, waits)
+        self._mirror = Mirror(
+            name, run, job, ports.mirror, ports.records, store, home, changed, waits
+        )
         self._scorer = Scorer(
             name, job, policy, model, workers, state, store.signer, home, ports.diary, changed
         )
@@ -123,7 +128,8 @@ class Hospital:
         self._require_own_key(self.state.key)
         self._require_own_count(self.state.studies)
         await self._history.resume(self.state.cursor(self._name))  # even if it has finished
-        await race(self._train_or_report(), self._history.keep_writing())
+        await race(self._train_or_report(), self._history.keep_writing(), self._mirror.run())
+        await self._mirror.finish()
 
     async def _train_or_report(self) -> None:
         try:
@@ -156,7 +162,7 @@ class Hospital:
             await self._join(self.state.incarnation)
         self._ports.accept_studies(self.state.batches)
         with self._overruns:
-            await race(self._submit(), self._parts.keep_filing())
+            await race(self._submit(), self._parts.keep_filing(), self._mirror.keep_waiving())
 
     # Joining.
 
@@ -176,7 +182,7 @@ class Hospital:
         # A checkpoint from before its first `Join` may have been made with another count.
         self.state.batches.total = self._job.steps_of(self._name)
         self.state.incarnation, self.state.sequence = joined.incarnation, 0
-        self._has_joined = joined.nonce == self._nonce
+        self._has_joined = self._mirror.has_joined = joined.nonce == self._nonce
 
     def _require_own_key(self, logged: bytes) -> None:
         """Or the log would ignore all that it signs."""
@@ -258,7 +264,10 @@ class Hospital:
             state.addresses, self._trunk_version = news.addresses, news.version
             self._ports.network.learn(news.addresses)
             self._servers.heard(news.ready, news.together)
+            self._rebuilder.facts = news.length
             await self._hear(news.items)
+            if self._store.is_checkpoint_due:  # for the mirror, of a hospital that is idle
+                await self._checkpoint()
             if not news.more:
                 self._is_caught_up = True
                 self._rebuilder.end()
@@ -361,7 +370,11 @@ class Hospital:
         lost = (each for each in later if not self._store.gradient(each))
         if not (self._rebuilder.is_under_way or self._has_joined):
             await self._report_ahead()  # a rebuild is long, and may turn out to be impossible
-        gradient, _ = await self._rebuilder.recompute(save, lost)
+        try:
+            gradient, _ = await self._rebuilder.recompute(save, lost)
+        except PrunedError:
+            await self._mirror.consult()
+            raise
         if self._store.digest(gradient) != save.private_digest:
             raise FatalError(
                 f"Step {save.step.id.text(self._run)} (batch {save.step.batch}) no longer gives "

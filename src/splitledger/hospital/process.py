@@ -23,6 +23,7 @@ from splitledger.learning.network.user_code import code_digest
 from splitledger.learning.terms import own_terms
 from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in
 from splitledger.storage.files import PartFiles
+from splitledger.storage.mirror import MirrorFolder
 from splitledger.storage.ownership import own_records
 from splitledger.storage.records import SqliteRecords, salvage
 from splitledger.transport.network import TlsNetwork
@@ -44,6 +45,8 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
     log.info("its site's %s", policy)
     if job.privacy.label_epsilon is None:
         log.warning("this job does not protect labels: a trunk server could infer them")
+    if job.disks.prune_unmirrored and not config.mirror:
+        log.warning("has no mirror, and this job prunes history: it cannot survive a lost disk")
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
     secret, voucher = credentials.secret(), credentials.voucher(config.run)
     check_in_child(job, len(findings_of(job, config.name)), config.name)
@@ -75,6 +78,9 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
             ports = HospitalPorts(
                 network, records, parts, diary, egress, passes, updates, waits, chance
             )
+            if config.mirror:
+                mirror = MirrorFolder(Path(config.mirror), config.run, config.name)
+                ports = dataclasses.replace(ports, mirror=mirror)
             if fingerprint:
                 ports = dataclasses.replace(ports, accept_studies=fingerprint.accept)
             hospital = Hospital(

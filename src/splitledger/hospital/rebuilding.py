@@ -2,16 +2,21 @@
 
 A step read weights that were up to `in_flight` of the hospital's own steps old. So while one is
 being recomputed, those after it whose weights are there already can be on their way too.
+
+They upload one after another, so that one goes up while another comes down. Each goes to the server
+whose turn it is for that checkpoint of the trunk. So no two servers make the same old version.
 """
 
 import asyncio
 import contextlib
+import datetime
 from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from splitledger.concurrency import Waits, stop
+from splitledger.concurrency import Waits, now_s, stop
 from splitledger.config.job import Job
+from splitledger.config.timing import PROGRESS_EVERY_S
 from splitledger.hospital.boundary import Boundary, begin_pass
 from splitledger.hospital.home import HomeServer
 from splitledger.hospital.state import HospitalState
@@ -19,6 +24,9 @@ from splitledger.protocol.entries import Save
 from splitledger.protocol.messages import ActivationGradient, Recompute
 from splitledger.protocol.models import HospitalModel, NonFiniteError
 from splitledger.protocol.ports import Workers
+from splitledger.protocol.rounds import CHECKPOINT_ROUNDS
+
+_REBUILT = "its weights to be rebuilt from the log"
 
 
 class Recomputed(NamedTuple):
@@ -39,13 +47,20 @@ class Rebuilder(contextlib.AbstractAsyncContextManager["Rebuilder"]):
     def __post_init__(self) -> None:
         self._begun: dict[Save, asyncio.Task[Recomputed]] = {}
         self._wait = contextlib.ExitStack()
+        self._uplink = asyncio.Lock()
         self.is_under_way = False
+        self.facts = 0  # in its whole feed, nearly all of which are its steps
+        self._progress = _REBUILT
+        self._began_s = self._told_s = 0.0
+        self._first_heard = 0
 
     async def recompute(self, save: Save, later: Iterable[Save]) -> Recomputed:
         """`save` is the next to be applied, and `later` are those to be asked for after it."""
         if not self.is_under_way:  # one wait for all steps, as each is too short to be reported
-            self._wait.enter_context(self._waits.on("its weights to be rebuilt from the log"))
-            self.is_under_way = True
+            self._wait.enter_context(self._waits.on(lambda: self._progress))
+            self.is_under_way, self._progress = True, _REBUILT
+            self._began_s, self._told_s, self._first_heard = now_s(), now_s(), self._state.heard
+        self._note_progress()
         self._begin(save)
         for each in later:
             if len(self._begun) >= self._job.in_flight or not self._state.can_compute(each):
@@ -62,6 +77,17 @@ class Rebuilder(contextlib.AbstractAsyncContextManager["Rebuilder"]):
         await stop(*self._begun.values())
         self._begun.clear()
 
+    def _note_progress(self) -> None:
+        heard = self._state.heard
+        if now_s() - self._told_s >= PROGRESS_EVERY_S and self._first_heard < heard < self.facts:
+            per_s = (heard - self._first_heard) / (now_s() - self._began_s)
+            left = datetime.timedelta(seconds=round((self.facts - heard) / per_s))
+            self._told_s, self._progress = (
+                now_s(),
+                f"{_REBUILT}: {heard / self.facts:.0%} done at {per_s:.1f} steps a second, "
+                f"about {left} left",
+            )
+
     def _begin(self, save: Save) -> None:
         if save not in self._begun:
             state = self._state.state_after(save.private_version)
@@ -76,13 +102,15 @@ class Rebuilder(contextlib.AbstractAsyncContextManager["Rebuilder"]):
             own, activations = await run(begin_pass, self._model, state, step.batch)
             async with self._boundary.exchange(server, studies) as exchange:
                 await exchange.ask(Recompute(save.version, studies, backward=True))
-                await exchange.upload(activations)
+                async with self._uplink:
+                    await exchange.upload(activations)
                 feature_gradient = await run(own.turn, await exchange.features())
                 activation_gradient = await exchange.turn_back(feature_gradient)
             return Recomputed(await run(own.finish, activation_gradient), exchange.said)
 
         try:
-            return await self._home.insist("the trunk, to rebuild its weights", through)
+            turn = save.version // CHECKPOINT_ROUNDS
+            return await self._home.insist("the trunk, to rebuild its weights", through, turn)
         except NonFiniteError:
             # It was finite at the time, so this matches no digest.
             return Recomputed(b"", ActivationGradient(0, b""))

@@ -55,6 +55,11 @@ class Servers:
             return wanted
         return self._any()
 
+    def in_turn(self, turn: int) -> str:
+        """The same server for the same number, for as long as the same ones are trusted."""
+        servers = sorted(self._apart() or self._trusted()) or [self.home]
+        return servers[turn % len(servers)]
+
     def _any(self) -> str:
         return self._chance.choice(self._apart() or self._trusted() or self._failed_longest_ago())
 

@@ -39,6 +39,7 @@ class Store:
             self.state = self._before(MOST_SNAPSHOTS)
         self._checkpointed = self.state.heard
         self._is_rewound = False
+        self.is_checkpoint_wanted = False  # sooner than usual, for the mirror
         self.last_marker = -1  # the snapshot whose marker it last put on the disk
 
     def digest(self, data: bytes) -> bytes:
@@ -89,8 +90,8 @@ class Store:
 
     @property
     def is_checkpoint_due(self) -> bool:
-        is_due = self.state.heard - self._checkpointed >= CHECKPOINT_FACTS
-        return is_due and not self._is_rewound
+        most = 1 if self.is_checkpoint_wanted else CHECKPOINT_FACTS
+        return self.state.heard - self._checkpointed >= most and not self._is_rewound
 
     async def checkpoint(self, snapshot: int | None = None) -> None:
         """The one at a snapshot's marker is kept. Once history is pruned, replay begins there."""
@@ -102,6 +103,7 @@ class Store:
         stored = encode(state)
         rows = [(*key, stored) for key in keys]
         await self._records.write(rows, drop_below=None if self._is_rewound else decided)
+        self.is_checkpoint_wanted = False
         if snapshot is not None:
             self.last_marker = snapshot
 

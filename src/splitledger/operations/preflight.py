@@ -32,12 +32,12 @@ from splitledger.operations.probe import Probed, probe
 from splitledger.protocol.lease import is_tight, lease_for
 from splitledger.protocol.models import ModelError, NonFiniteError
 from splitledger.storage.files import exclusive, make_folder, write_durably
+from splitledger.storage.room import LEAST_FREE_BYTES
 from splitledger.transport.trust import Trust
 
 _SLOW_SYNC_S = 0.05
 _WAITING_S = 0.2  # of a step: for its credit, the round trips, the disks and the ledger
 _MOST_IN_FLIGHT = 8  # that has been shown to cost no accuracy
-_LEAST_FREE_BYTES = 2 << 30
 
 Verdict = Literal["ok", "warning", "failed", "skipped"]
 
@@ -96,12 +96,14 @@ class _Machine:
             "ports": _Check(self._ports, ("trunk", "ledger")),
             "etcd": _Check(lambda: str(find_etcd()), ("ledger",)),
             "disk": _Check(self._disk, nodes),
+            "mirror": _Check(self._mirror, hospital),
             "policy": _Check(self._policy, hospital),
             "data": _Check(self._data, hospital, ("policy",)),
             "network": _Check(self._network, computing, ("policy",)),
             "export": _Check(self._export, hospital, ("network",)),
             "numerics": _Check(self._numerics, computing, ("connections", "network")),
             "link": _Check(self._link, hospital, ("connections", "network")),
+            "room": _Check(self._room, computing, ("disk", "network")),
             "compute": _Check(self._compute, computing, ("data", "network")),
             "lease": _Check(self._lease, computing, ("link", "compute")),
             "in_flight": _Check(self._in_flight, hospital, ("link", "compute")),
@@ -174,11 +176,31 @@ class _Machine:
             raise DoubtError(f"{state} is in use by another process. Stop that before you start.")
         if (kind := _file_system(state)).startswith(("tmpfs", "ramfs", "nfs", "cifs", "smb")):
             raise DoubtError(f"{state} is on {kind}. Set `state` to a folder on a local disk.")
-        if free_bytes < _LEAST_FREE_BYTES:
+        if free_bytes < LEAST_FREE_BYTES:
             raise DoubtError(f"{words}. A node waits while its disk is full: make room.")
         if sync_s > _SLOW_SYNC_S:
             raise DoubtError(f"{words}. Every step waits for that: put `state` on an SSD.")
         return words
+
+    def _mirror(self) -> str:
+        disks, state = self._job.disks, Path(self._config.state)
+        if not self._config.mirror:
+            fix = "Set `mirror` in its node file to a folder on another disk."
+            if disks.prune_unmirrored:
+                raise DoubtError(f"This job prunes what a rebuild of a lost disk needs. {fix}")
+            if disks.history_mib:
+                raise DoubtError(f"The servers can prune only what is mirrored. {fix}")
+            return "none: after a lost disk, all of its steps are computed again"
+        mirror = Path(self._config.mirror)
+        try:
+            sync_s = _time_sync(mirror)
+        except OSError as error:
+            raise BadInputError(
+                f"{mirror}: {error.strerror}. Make that folder, or set `mirror` to another."
+            ) from None
+        if state.exists() and mirror.stat().st_dev == state.stat().st_dev:
+            raise DoubtError(f"{mirror} is on the same disk as `state`. Put it on another.")
+        return f"{mirror}, where 1 MiB is synced in {sync_s * 1e3:.1f} ms"
 
     def _policy(self) -> str:
         code = code_digest(self._job.network)
@@ -220,6 +242,29 @@ class _Machine:
             check_budget(self._job, Path(self._config.job))
         cut_format = network_of(self._job, self._findings).cut_format
         return f"{self._job.network.build}, whose activations travel as {cut_format}"
+
+    def _room(self) -> str:
+        from splitledger.operations.estimates import Estimate, check_history, spelt
+
+        job, name, state = self._job, self._config.name, Path(self._config.state)
+        check_history(job, Path(self._config.job))
+        estimate = Estimate(job)
+        if role_of(name) == "trunk":
+            disk_bytes, memory_bytes = estimate.server_disk_bytes, estimate.server_memory_bytes
+            fix = "Make room, or bound the history with `disks.history_mib` in the job."
+        else:
+            disk_bytes = estimate.hospital_disk_bytes(name)
+            memory_bytes, fix = estimate.hospital_memory_bytes, "Make room."
+        words = (
+            f"it will take about {spelt(disk_bytes)} of disk and {spelt(memory_bytes)} of memory"
+        )
+        if disk_bytes > (free_bytes := shutil.disk_usage(state).free):
+            raise DoubtError(f"{words}, but {state} has only {spelt(free_bytes)} free. {fix}")
+        if memory_bytes > (total_bytes := psutil.virtual_memory().total):
+            raise DoubtError(
+                f"{words}, but this machine has {spelt(total_bytes)}. Use a larger one."
+            )
+        return words
 
     def _export(self) -> str:
         from splitledger.results.export import export_warning

@@ -34,7 +34,7 @@ from splitledger.protocol.machines import FEWEST_MACHINES, Machines
 log = logging.getLogger(__name__)
 
 _CODE = RunFolder(Path()).code.name
-_PLACES = ("credentials", "state", "history", "egress")  # a site may move these out of its kit
+_PLACES = ("credentials", "state", "history", "egress", "mirror")  # which a site may choose
 
 
 def provision(alliance_file: Path, folder: RunFolder, is_trial: bool) -> list[str]:

@@ -6,10 +6,12 @@ Only the rules in `state.py` change an account.
 import msgspec
 
 from splitledger.protocol.entries import Evaluation, Save, Score
+from splitledger.protocol.rounds import checkpoint_of
 
 # A hospital counts its own studies. The job's figure sets the learning rates, and the count sets
 # how long the run lasts, so a hospital may not claim more than so many times that figure.
 MOST_TIMES_PLANNED = 4
+_MOST_NEEDS = 8
 
 
 class Batches(msgspec.Struct):
@@ -48,6 +50,8 @@ class Account(msgspec.Struct):
     score: Score | None = None
     evaluation: Evaluation | None = None
     key: bytes = b""  # with which it signs, from its first `Join` on
+    # Checkpoints of the trunk, each with how many steps it must waive before that one may go.
+    needs: dict[int, int] = {}
 
     @property
     def studies(self) -> int:
@@ -57,6 +61,20 @@ class Account(msgspec.Struct):
         """Decides the step at the cursor: nothing can count for its ID again."""
         self.prepared.pop(self.sequence, None)
         self.sequence += 1
+
+    def note_need(self, version: int) -> None:
+        """A rebuild would need this version until the step that was last saved is waived.
+
+        It is kept for one step more, or pruning could overtake every step of a slow hospital.
+        """
+        checkpoint = checkpoint_of(version)
+        if len(self.needs) >= _MOST_NEEDS:  # to need an older one instead is safe
+            older = (each for each in self.needs if each <= checkpoint)
+            checkpoint = max(older, default=checkpoint)
+        self.needs[checkpoint] = min(self.batches.saved + 1, self.batches.total)
+
+    def waive(self, steps: int) -> None:
+        self.needs = {version: until for version, until in self.needs.items() if until > steps}
 
 
 def recount_problem(has: int, joined_with: int) -> str:

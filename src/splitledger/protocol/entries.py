@@ -239,6 +239,14 @@ def in_thousandths(value: float) -> int:
     return round(max(-_MOST_THOUSANDTHS, min(_MOST_THOUSANDTHS, 1000 * value)))
 
 
+class Waive(Tagged, frozen=True):
+    """A hospital will never ask to compute its first steps again, so their history may go."""
+
+    hospital: str
+    steps: Number
+    signature: Signature = UNSIGNED
+
+
 class Retire(Tagged, frozen=True):
     """A hospital or a trunk server is gone for good."""
 
@@ -284,15 +292,20 @@ class Resume(Tagged, frozen=True):
 
 
 class Prune(Tagged, frozen=True):
-    """Give up the versions of the trunk that no step saved since this snapshot has read."""
+    """Give up old versions of the trunk.
 
-    snapshot: Number
+    An operator names a snapshot, and keeps only what the steps saved since then have read. The
+    coordinator names the oldest version to keep, and that counts only if no hospital needs more.
+    """
+
+    snapshot: Number | None
+    version: Number = 0
 
 
 # What only an operator may propose.
 Order = Mark | Retire | Admit | Add | Drain | Pause | Resume | Prune
 # What a hospital may propose, of itself.
-Proposal = Join | Refuse | Part | Score | Evaluation
+Proposal = Join | Refuse | Part | Score | Evaluation | Waive
 Entry = (
     Begin
     | Join
@@ -304,6 +317,7 @@ Entry = (
     | Part
     | Score
     | Evaluation
+    | Waive
     | Enlist
     | Leave
     | Elect

@@ -152,6 +152,7 @@ class News(Tagged, frozen=True):
     addresses: dict[str, Address] = {}  # of the servers that were added to the run
     version: Number = 0  # of the trunk, the newest
     together: list[list[str]] = []  # the servers of each machine that has several
+    length: Number = 0  # of the whole feed, for a rebuild to tell how far it has come
 
 
 class AskSnapshots(Tagged, frozen=True):

@@ -178,6 +178,19 @@ class Parts(Protocol):
         """Durable on return, and all or nothing. It waits out a full or failing disk."""
 
 
+class MirrorFiles(Protocol):
+    """A hospital's second place for its checkpoints. Any call may raise `OSError`, or hang."""
+
+    async def names(self) -> list[str]: ...
+
+    async def read(self, name: str) -> bytes: ...
+
+    async def write(self, name: str, data: bytes) -> None:
+        """Durable on return, and all or nothing."""
+
+    async def remove(self, name: str) -> None: ...
+
+
 class Workers(Protocol):
     async def run(self, function: Callable[[*Args], R], *args: *Args) -> R:
         """Computes off the event loop. Cancelled, it returns only once its memory is free."""

@@ -1,7 +1,16 @@
 """Who may ask what of a trunk server. A caller's name, and so its role, is in its certificate."""
 
 from splitledger.config.node import role_of
-from splitledger.protocol.entries import Evaluation, Join, Order, Part, Proposal, Refuse, Score
+from splitledger.protocol.entries import (
+    Evaluation,
+    Join,
+    Order,
+    Part,
+    Proposal,
+    Refuse,
+    Score,
+    Waive,
+)
 from splitledger.protocol.messages import (
     AddUp,
     Ask,
@@ -46,7 +55,7 @@ def may_open(name: str, opening: Message) -> bool:
 def may_propose(name: str, entry: Proposal | Order) -> bool:
     """A hospital speaks only for itself, and only an operator gives orders."""
     match entry:
-        case Join() | Score() | Evaluation():
+        case Join() | Score() | Evaluation() | Waive():
             return name == entry.hospital
         case Refuse():
             return name == entry.step.id.hospital

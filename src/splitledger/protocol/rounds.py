@@ -17,6 +17,16 @@ def checkpoint_of(version: int) -> int:
     return version - version % CHECKPOINT_ROUNDS
 
 
+def history_bytes(rounds: int, weights_bytes: int, state_bytes: int) -> int:
+    """One replica of the sums of so many rounds, and of the checkpoints among them."""
+    return rounds * weights_bytes + (rounds // CHECKPOINT_ROUNDS + 1) * state_bytes
+
+
+def rounds_within(size_bytes: int, weights_bytes: int, state_bytes: int) -> int:
+    """How many rounds' history fits."""
+    return int((size_bytes - state_bytes) / (weights_bytes + state_bytes / CHECKPOINT_ROUNDS))
+
+
 def step_weight(staleness: int, bound: int) -> float:
     """A late step is still saved, and its hospital applies it in full; the trunk heeds it less."""
     if staleness <= bound:

@@ -64,6 +64,7 @@ from splitledger.protocol.entries import (
     Saved,
     Score,
     Seal,
+    Waive,
     decode_entry,
 )
 from splitledger.protocol.roster import Place, Roster
@@ -142,6 +143,8 @@ class State(msgspec.Struct):
                 return self._record_score(entry)
             case Evaluation():
                 return self._record_evaluation(entry)
+            case Waive():
+                return self._waive(entry)
             case Retire():
                 return self._retire(entry.node)
             case Admit():
@@ -174,11 +177,13 @@ class State(msgspec.Struct):
             return self._refuse(Refuse(save.step, "lease-expired"))
         if not self._can_apply(save):
             return self._refuse(Refuse(save.step, "forbidden"))
-        if save.version < self.pruned:
-            return self._refuse(Refuse(save.step, "pruned"))
         account = self.accounts[save.step.id.hospital]
+        if save.version < self.pruned:
+            account.note_need(self.pruned)  # so that its next try is not overtaken as well
+            return self._refuse(Refuse(save.step, "pruned"))
         account.move_on()
         account.batches.add(save.step.batch)
+        account.note_need(save.version)
         progress = self.saved / (self.saved + self.steps_left)
         saved = Saved(save, self.saved, self._weigh(save, account), progress)
         self.saved += 1
@@ -343,16 +348,6 @@ class State(msgspec.Struct):
         snapshot.parts[part.party] = part.digest
         return [Filed(part, snapshot.version)]
 
-    def _prune(self, prune: Prune) -> list[Fact]:
-        """A party that has yet to file its part of a snapshot may need old versions to make it."""
-        through = self.snapshots[: prune.snapshot + 1]
-        if len(through) <= prune.snapshot or not all(each.complete for each in through):
-            return []
-        if through[-1].oldest_read <= self.pruned:
-            return []
-        self.pruned = through[-1].oldest_read
-        return [Rearranged(prune)]
-
     @property
     def is_trained(self) -> bool:
         """Nothing is left to train, and the final snapshot has been marked."""
@@ -361,6 +356,38 @@ class State(msgspec.Struct):
     @property
     def finished(self) -> bool:
         return self.is_trained and self.snapshots[-1].complete
+
+    # Pruning.
+
+    def _waive(self, waive: Waive) -> list[Fact]:
+        if self.is_from(waive.hospital, waive):
+            self.accounts[waive.hospital].waive(waive.steps)
+        return []
+
+    def oldest_needed(self) -> dict[str, int]:
+        """For each hospital that could ask for one, the oldest version of the trunk."""
+        active = (name for name in self.accounts if name not in self.retired)
+        return {name: min(needs) for name in active if (needs := self.accounts[name].needs)}
+
+    @property
+    def prunable(self) -> int:
+        """No version before this is needed by a hospital, or for the trunk's part of a snapshot."""
+        unfiled = (each.version for each in self.snapshots if not each.trunk_blob)
+        versions = (version for version in unfiled if version is not None)
+        return min([self.version, *versions, *self.oldest_needed().values()])
+
+    def _prune(self, prune: Prune) -> list[Fact]:
+        """A party that has yet to file its part of a snapshot may need old versions to make it."""
+        if prune.snapshot is None:
+            oldest = prune.version if prune.version <= self.prunable else 0
+        else:
+            through = self.snapshots[: prune.snapshot + 1]
+            is_complete = len(through) > prune.snapshot and all(each.complete for each in through)
+            oldest = through[-1].oldest_read if is_complete else 0
+        if oldest <= self.pruned:
+            return []
+        self.pruned = oldest
+        return [Rearranged(prune)]
 
     # The run, and who is in it.
 

@@ -85,11 +85,6 @@ class OverTheWire:
                         "This hospital has been retired, so the trunk no longer serves it. "
                         "Ask the operator for the trunk, and give it to `export --trunk`."
                     ) from None
-                if error.reason == "pruned":
-                    raise FatalError(
-                        f"The trunk of snapshot {chosen.number} is pruned, and no longer served. "
-                        "Use a later snapshot, or `export` this one."
-                    ) from None
                 raise
 
         return await self._insist(infer)

@@ -28,6 +28,7 @@ from splitledger.protocol.ports import (
 from splitledger.protocol.rights import may_open, may_propose
 from splitledger.protocol.scheduler import bearable
 from splitledger.trunk.aggregation.aggregator import Aggregator
+from splitledger.trunk.aggregation.pruning import Pruning
 from splitledger.trunk.aggregation.snapshots import Snapshots
 from splitledger.trunk.aggregation.sums import Sums
 from splitledger.trunk.aggregation.versions import Versions
@@ -109,6 +110,7 @@ class TrunkServer:
             job.round_steps, archive, reader, peers, replicas, versions, sums
         )
         self._snapshots = Snapshots(archive, reader, replicas, versions, parts)
+        self._pruning = Pruning(job.disks.history_mib, state, reader, versions, waits)
 
         # Steps.
         pass_bytes = model.held_bytes(job.batch_size)
@@ -189,6 +191,7 @@ class TrunkServer:
             coordinator.run(),
             aggregator.run(),
             self._snapshots.keep_filing(),
+            self._pruning.run(),
             reader.keep_trimming(),
             attendance.retire_the_absent(
                 self._job.retire_after_s,

@@ -29,17 +29,19 @@ Recomputed = tuple[int, dict[str, bytes]]  # how many steps, and the digest of e
 def recompute(
     folder: RunFolder, log: Log, feed: Feed, notes: list[str], on_step: OnStep
 ) -> Recomputed:
-    """From the seed or, if that history is pruned, from the first marker that it can."""
+    """From the seed or, if that history is pruned, from the oldest weights that it can."""
     name = feed.config.name
     seed = HospitalState(Batches(log.job.steps_of(name)), [feed.model.initial_state()], b"")
-    for start in itertools.chain([seed], disks.read_markers(folder.state(name))):
+    checkpoint = disks.read_hospital_state(folder.state(name))
+    last = [checkpoint] if isinstance(checkpoint, HospitalState) else []
+    for start in itertools.chain([seed], disks.read_markers(folder.state(name)), last):
         with contextlib.suppress(PrunedError):
             trusted, made = start.applied, feed.run(_train(log, feed, start, on_step))
             if trusted:
                 words = f"history is pruned: its weights after {trusted} steps are taken on trust"
                 notes.append(words)
             return made
-    raise FatalError("History is pruned beyond every snapshot on this hospital's disk.")
+    raise FatalError("History is pruned beyond all that is on this hospital's disk.")
 
 
 async def _train(log: Log, feed: Feed, state: HospitalState, on_step: OnStep) -> Recomputed:

@@ -32,6 +32,7 @@ class TrunkServers(contextlib.ExitStack):
         # `read_log` fills these.
         self.statuses: dict[str, Status] = {}  # of the servers that answer
         self.holders: dict[Blob, list[str]] = collections.defaultdict(list)
+        self.pruned = 0  # the oldest version, as of after they listed what they hold
 
     def read_log(self, findings: Findings) -> Log:
         """As far as it is final, with its hash chain made afresh and held to each server's."""
@@ -91,6 +92,8 @@ class TrunkServers(contextlib.ExitStack):
             _, listed = await self._ask(server, Inventory(), Content)
             for blob in msgspec.msgpack.decode(listed, type=list[Blob]):
                 self.holders[blob].append(server)
+            status, _ = await self._ask(server, Inspect(), Status)
+            self.pruned = max(self.pruned, status.pruned)
 
     async def _ask(
         self, server: str, question: messages.Message, answer: type[M]

@@ -32,7 +32,9 @@ def check_blobs(folder: RunFolder, log: Log, findings: Findings) -> None:
             elif found is not None and path.exists():  # a live server may have dropped it meanwhile
                 findings.problems.append(f"{path} does not have the digest in its name")
 
-    check_replicas(log, holders, servers, findings)
+    may_prune = log.job.disks.history_mib and not log.is_settled
+    pruned = (read_facts(folder) if may_prune else log).state.pruned
+    check_replicas(log, pruned, holders, servers, findings)
     _check_gradients(folder, log, servers, findings)
     for blob in filter(None, (closed.round.state_blob for closed in log.facts(Closed))):
         state = disks.find_blob(folder, servers, blob)
@@ -58,10 +60,13 @@ def _check_gradients(folder: RunFolder, log: Log, servers: list[str], findings: 
 
 
 def check_replicas(
-    log: Log, holders: dict[Blob, list[str]], servers: list[str], findings: Findings
+    log: Log, pruned: int, holders: dict[Blob, list[str]], servers: list[str], findings: Findings
 ) -> None:
-    """Each sum, checkpoint and snapshot that is kept must have three copies among the `servers`."""
-    first = checkpoint_of(log.state.pruned)
+    """Each sum, checkpoint and snapshot that is kept must have three copies among the `servers`.
+
+    In a live run `pruned` may be later than the log, and must be read after the `holders`.
+    """
+    first = checkpoint_of(max(pruned, log.state.pruned))
     rounds = [each.round for each in log.facts(Closed) if each.round.version >= first]
     needed = {each.sum_blob: "the sum of round" for each in rounds if each.version > first}
     states = (each.state_blob for each in rounds)

@@ -29,7 +29,8 @@ def verify(folder: RunFolder, is_history_lost: bool = False) -> tuple[Log, Findi
             check_checkpoint(folder, log, node, disk.checkpoint, findings)
         check_parts(folder, log, node, findings)
     if servers := source.servers:
-        check_replicas(log, servers.holders, log.remaining([*servers.statuses]), findings)
+        answering = log.remaining([*servers.statuses])
+        check_replicas(log, servers.pruned, servers.holders, answering, findings)
     elif not source.is_kit:
         check_archives(folder, log, findings)
         check_blobs(folder, log, findings)

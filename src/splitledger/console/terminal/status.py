@@ -81,9 +81,8 @@ def describe_pruning(status: Status, number: int) -> Iterator[str]:
     if exposed := [name for name in hospitals if name in snapshot.parts]:
         yield (
             f"- These could no longer rebuild from an empty disk: {', '.join(exposed)}. "
-            "Each should first copy its state folder. Any copy made since the snapshot will do."
+            "Each needs a mirror, or a copy of its state folder, from after the snapshot."
         )
-    yield f"- No scan could be scored by a version of the trunk before {snapshot.oldest_read:,}."
     yield (
         "- Replay from kits would begin at the snapshot, taking the weights there on trust. "
         "Replay of a folder with every hospital's studies and secret would still begin at the seed."

@@ -216,7 +216,7 @@ def _describe(fact: Fact) -> str | None:
             return f"{hospital} was admitted"
         case Paused(paused=paused):
             return "the run was paused" if paused else "the run was resumed"
-        case Rearranged(entry=Prune(snapshot=number)):
+        case Rearranged(entry=Prune(snapshot=int(number))):
             return f"history was pruned to snapshot {number}"
         case Rearranged(entry=Elect(server=server)):
             return f"{server} was elected coordinator"

@@ -122,9 +122,10 @@ class BuiltNetwork:
         self.head = Part("head", network.parts["head"])
         self.parts = (self.bottom, self.trunk, self.head)
 
-        activations, _ = self._try(self.bottom, self.made_up_scans(_TRIAL_STUDIES), "`input_shape`")
+        scans = self.made_up_scans(_TRIAL_STUDIES)
+        activations, in_bottom = self._try(self.bottom, scans, "`input_shape`")
         features, kept = self._try(self.trunk, as_received(activations), "the bottom's output")
-        logits, _ = self._try(self.head, as_received(features), "the trunk's output")
+        logits, in_head = self._try(self.head, as_received(features), "the trunk's output")
         self.logit_shape = tuple(logits.shape[1:])
         # Not the setting's, if that is made up and the head is of a fixed size.
         self.findings = findings if self.fits(findings) else self.logit_shape[0]
@@ -136,7 +137,10 @@ class BuiltNetwork:
         self.cut = replace(self.wire.cut, feature_bytes=4 * math.prod(self.feature_shape))
         # Beside what autograd keeps, a layer's backward pass holds a gradient in and one out.
         self._inner_bytes = math.ceil((sum(kept) + 2 * max(kept, default=0)) / _TRIAL_STUDIES)
-        self._weight_bytes = sum(weight.nbytes for weight in self.trunk.initial.values())
+        # What a hospital holds of one study during a step, with the activations' gradient.
+        self.hospital_study_bytes = (sum(in_bottom + in_head) + 2 * activations.nbytes) // len(
+            scans
+        )
 
     def fits(self, findings: int) -> bool:
         return self.logit_shape == self.task.logit_shape(findings, self.input_shape)
@@ -145,7 +149,7 @@ class BuiltNetwork:
         # The activations and their gradient are both alive in the last layer's backward pass.
         study_bytes = 2 * 4 * math.prod(self.activation_shape) + self._inner_bytes
         study_bytes += self.wire.copied_bytes
-        return studies * study_bytes + _WEIGHT_COPIES * self._weight_bytes
+        return studies * study_bytes + _WEIGHT_COPIES * self.trunk.weights_bytes
 
     def bottom_of(self, job: Job, secret: bytes) -> Part:
         return self.bottom if job.privacy.common_start else self.secret_bottom(secret)

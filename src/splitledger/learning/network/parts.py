@@ -46,6 +46,7 @@ class Part:
         buffers = dict(module.named_buffers(name))
         weights = parameters | {each: buffers[each] for each in self.momenta}
         self.initial = {each: weight.detach() for each, weight in weights.items()}
+        self.weights_bytes = sum(weight.nbytes for weight in self.initial.values())
         self.has_skips = isinstance(module, Piece) and module.has_skips
         self.is_random = True  # until a pass has shown otherwise
         self.overwrites_input = False  # as a first layer with `inplace=True` does

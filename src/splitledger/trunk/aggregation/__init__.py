@@ -4,4 +4,5 @@ sums.py        adds up the gradients, on the servers where they lie
 aggregator.py  takes the optimiser's step and proposes `Round`, on the coordinator
 versions.py    spreads the new weights, and makes old ones again
 snapshots.py   the trunk's part of a snapshot
+pruning.py     keeps the sums and checkpoints within a size, on the coordinator
 """

@@ -11,7 +11,7 @@ import contextlib
 import logging
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import NamedTuple, NoReturn
+from typing import NamedTuple
 
 from splitledger.concurrency import Signal, Waits, race
 from splitledger.errors import FatalError
@@ -54,6 +54,7 @@ class Versions:
         self._initial = self._model.initial_state()
         self.newest = Served(0, 0, self._model.served(self._initial))
         self.weights_bytes = len(self.newest.weights)
+        self.state_bytes = len(self._initial)  # which grows, as the optimiser begins to keep things
         self._patience_s = patience_s(FAN_OUT * self.weights_bytes)  # for one level of the tree
         self._offers: dict[int, bytes] = {}  # weights that the log has yet to vouch for
         self._to_spread: dict[str, tuple[Version, bytes]] = {}  # the latest, for each child
@@ -144,20 +145,31 @@ class Versions:
     def remember(self, version: int, state: bytes) -> None:
         self._states.pop(version, None)
         self._states[version] = state
+        self.state_bytes = max(self.state_bytes, len(state))
         if len(self._states) > _STATES_KEPT:
             del self._states[next(iter(self._states))]
 
     async def served_at(self, version: int) -> Served:
         if version == self.newest.version:
             return self.newest
-        if version < self._log.state.pruned:
-            raise DeclinedError("pruned")
-        state = await race(self.state_at(version), self._until_pruned(version))
+        if version < self._state.pruned:
+            state = await self._of_a_snapshot(version)
+        else:
+            state = await race(self.state_at(version), self._until_pruned(version))
         weights = await self._workers.run(self._model.served, state)
         return Served(version, self._log.closed(version).round.steps if version else 0, weights)
 
-    async def _until_pruned(self, version: int) -> NoReturn:
-        await self._log.until(lambda: version < self._log.state.pruned)
+    async def _until_pruned(self, version: int) -> bytes:
+        await self._log.until(lambda: version < self._state.pruned)
+        return await self._of_a_snapshot(version)
+
+    async def _of_a_snapshot(self, version: int) -> bytes:
+        """These are the only versions that outlast pruning."""
+        for snapshot in self._state.snapshots:
+            if snapshot.version == version and (blob := snapshot.trunk_blob):
+                state = self._states.get(version) or await self._replicas.until_fetched(blob)
+                self.remember(version, state)
+                return state
         raise DeclinedError("pruned")
 
     async def state_at(self, version: int) -> bytes:

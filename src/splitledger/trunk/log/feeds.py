@@ -46,6 +46,7 @@ class Feeds:
             addresses=archive.state.roster.addresses,
             version=archive.state.version,
             together=archive.state.roster.machines.shared(),
+            length=lengths[hospital],
         )
 
     async def snapshots(self, hospital: str) -> Snapshots:

@@ -96,7 +96,8 @@ class Repair:
     async def _find_duties(self) -> None:
         if (outlook := self._outlook()) != self._shared_by:
             self._shared_by = outlook
-            self._looked_through, self._duties, self._logged = 0, {}, set()
+            self._duties, self._logged = {}, set()
+            self._looked_through = max(0, outlook.first_kept - 1)
         for version in range(self._looked_through + 1, self._state.version + 1):
             entry = self._archive.closed(version).round
             if version > outlook.first_kept:

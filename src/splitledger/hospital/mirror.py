@@ -1,0 +1,171 @@
+"""A second copy of a hospital's checkpoint, in another place inside the hospital.
+
+Every few seconds the checkpoint, and the markers of its snapshots, are copied from the state disk
+to the mirror. A hospital that starts with less on its state disk than its mirror has copies them
+back, and starts again from there. Training never waits for the mirror.
+
+Each copy is sealed with the hospital's secret, so one that is damaged or another's is passed over.
+A checkpoint's name says how many facts it has heard, and it is deleted only once a later one is
+durable. So no process, however far behind, can take the mirror back.
+
+If the job bounds the servers' history, the hospital then *waives* the steps that the mirror has: it
+tells the log that it will never ask to compute them again. That lets the servers prune.
+"""
+
+import asyncio
+import contextlib
+import logging
+import re
+from dataclasses import dataclass
+
+import msgspec
+
+from splitledger.concurrency import Signal, Waits
+from splitledger.config.job import Job
+from splitledger.config.timing import MIRROR_EVERY_S, NO_NEWS_S
+from splitledger.errors import StartAgainError
+from splitledger.hospital.home import HomeServer
+from splitledger.hospital.state import HospitalState
+from splitledger.hospital.store import Store
+from splitledger.protocol.entries import Waive, encode
+from splitledger.protocol.ports import MirrorFiles, Records, Row
+
+log = logging.getLogger(__name__)
+
+_CHECKPOINT = re.compile(r"checkpoint-([0-9]{1,18})(\.draft)?")
+_SEAL_BYTES = 16
+
+
+@dataclass
+class Mirror:
+    _hospital: str
+    _run: str
+    _job: Job
+    _files: MirrorFiles | None  # None if the hospital has no mirror
+    _records: Records
+    _store: Store
+    _home: HomeServer
+    _changed: Signal
+    _waits: Waits
+
+    def __post_init__(self) -> None:
+        self.has_joined = False  # from then on, only a process that is fenced can be behind
+        self._mirrored = self._waived = 0  # steps
+        self._written: set[str] = set()  # by this process, and so known to be durable
+        self._copying = asyncio.Lock()
+        self._is_failing = False
+
+    async def run(self) -> None:
+        store = self._store
+        while self._files:
+            with self._waits.on("its mirror to answer"):
+                while not await self._synchronise():
+                    await asyncio.sleep(MIRROR_EVERY_S)
+            await asyncio.sleep(MIRROR_EVERY_S)
+            store.is_checkpoint_wanted = True
+            await self._changed.until(lambda: not store.is_checkpoint_wanted, 2 * NO_NEWS_S)
+        await asyncio.Event().wait()
+
+    async def keep_waiving(self) -> None:
+        """Without a mirror only if the job says so, as the state disk is then the only copy."""
+        disks = self._job.disks
+        while True:
+            await asyncio.sleep(MIRROR_EVERY_S)
+            is_unmirrored = disks.prune_unmirrored and not self._files
+            steps = self._store.state.applied if is_unmirrored else self._mirrored
+            if disks.history_mib and steps > self._waived:
+                await self._home.waive(self._store.signer.signed(Waive(self._hospital, steps)))
+                self._waived = steps
+
+    async def consult(self) -> None:
+        """For when the servers cannot help. It returns only if the mirror cannot either."""
+        with self._waits.on("its mirror, as the servers have pruned the history that it needs"):
+            while self._files and not await self._synchronise():
+                await asyncio.sleep(MIRROR_EVERY_S)
+
+    async def finish(self) -> None:
+        """One last copy, so that the mirror has the final snapshot."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(2 * MIRROR_EVERY_S):
+                await self._synchronise()
+
+    async def _synchronise(self) -> bool:
+        """Returns whether the mirror could be reached."""
+        if not (files := self._files):
+            return False
+        async with self._copying:
+            own = self._records.read("checkpoint", 0)
+            try:
+                names = await files.names()
+                lacking = [] if self.has_joined else await self._lacking(files, names, own)
+                if own and not lacking:
+                    await self._copy(files, names, own)
+            except OSError as error:
+                if not self._is_failing:
+                    log.warning("cannot use its mirror, and will keep trying: %s", error)
+                self._is_failing = True
+                return False
+        self._is_failing = False
+        if lacking:
+            await self._records.write(lacking)
+            raise StartAgainError("it has copied from its mirror what its state folder lacked")
+        return True
+
+    async def _lacking(self, files: MirrorFiles, names: list[str], own: bytes | None) -> list[Row]:
+        """The records that the mirror has and the state disk has not."""
+        rows: list[Row] = []
+        state = _decode(own) if own else None
+        for heard, name in sorted(_checkpoints(names), reverse=True):
+            if heard > (state.heard if state else 0) and (data := await self._read(files, name)):
+                state = _decode(data)
+                state.scored = False  # the scores were on the state disk too
+                rows.append(("checkpoint", 0, encode(state)))
+        for snapshot in state.parts if state else ():
+            name = f"marker-{snapshot}"
+            is_lacking = name in names and not self._store.marker(snapshot)
+            if is_lacking and (data := await self._read(files, name)):
+                rows.append(("markers", snapshot, data))
+        return rows
+
+    async def _copy(self, files: MirrorFiles, names: list[str], own: bytes) -> None:
+        """Markers go first, since a checkpoint that is past one cannot make its part again."""
+        state = _decode(own)
+        newest = f"checkpoint-{state.heard}"
+        written, self._written = self._written & set(names), set()  # after an error, all again
+        if newest in written and not await self._read(files, newest):
+            written.clear()
+        for snapshot in state.parts:
+            name = f"marker-{snapshot}"
+            if name not in written and (marker := self._store.marker(snapshot)):
+                await self._write(files, name, encode(marker))
+                written.add(name)
+        if newest not in written:
+            await self._write(files, newest, own)
+        self._written = written | {newest}
+        self._mirrored = state.applied
+        for heard, name in _checkpoints(names):
+            if heard < state.heard:
+                await files.remove(name)
+
+    async def _write(self, files: MirrorFiles, name: str, data: bytes) -> None:
+        await files.write(name, self._seal(name, data) + data)
+
+    async def _read(self, files: MirrorFiles, name: str) -> bytes | None:
+        sealed = await files.read(name)
+        seal, data = sealed[:_SEAL_BYTES], sealed[_SEAL_BYTES:]
+        if seal == self._seal(name, data):
+            return data
+        log.warning("passes over %s in its mirror, which is damaged or not its own", name)
+        return None
+
+    def _seal(self, name: str, data: bytes) -> bytes:
+        return self._store.digest(encode(("mirror", self._run, self._hospital, name, data)))
+
+
+def _checkpoints(names: list[str]) -> list[tuple[int, str]]:
+    """Each with the number of facts that it has heard."""
+    return [(int(found[1]), found[0]) for found in map(_CHECKPOINT.fullmatch, names) if found]
+
+
+def _decode(stored: bytes) -> HospitalState:
+    return msgspec.msgpack.decode(stored, type=HospitalState)

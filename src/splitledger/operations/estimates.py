@@ -1,0 +1,168 @@
+"""How much disk, memory and time a job will take, worked out before it trains.
+
+The sizes follow from the network's weights and from what a trial pass keeps. A node's memory is
+measured in this process, which starts as a node does, and what training holds is added to that.
+journal/disks.md compares the figures with what happened.
+"""
+
+import datetime
+import functools
+import math
+import resource
+import shutil
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import psutil
+
+from splitledger.config.job import Job
+from splitledger.errors import BadInputError
+from splitledger.hospital.store import CHECKPOINT_FACTS
+from splitledger.learning.network.building import network_of
+from splitledger.learning.network.parts import Part
+from splitledger.learning.stopwatch import time_trunk
+from splitledger.learning.terms import own_terms
+from splitledger.protocol.budget import bytes_for_passes
+from splitledger.protocol.rounds import CHECKPOINT_ROUNDS, history_bytes, rounds_within
+from splitledger.trunk.replicas.placement import REPLICAS
+
+MEMBER_DISK_BYTES = 128 << 20  # which etcd reserves at once
+_LOG_STEP_BYTES = 400
+_RECORDS_STEP_BYTES = 1000  # at a hospital: its history, its egress record and its losses
+_JOURNAL_BYTES = 4 << 20  # SQLite's
+_ROUND_STATES = 6  # that a coordinator has in memory: a few versions, and the one that it makes
+_ROUND_SUMS = 16  # and as many arrays of the weights' size, to add up, store and serve
+
+
+@dataclass
+class Estimate:
+    """Each figure is the most that one node of that kind takes at any time."""
+
+    _job: Job
+
+    def __post_init__(self) -> None:
+        self._network = network = network_of(self._job)
+        self._weights_bytes = network.trunk.weights_bytes
+        self._state_bytes = self._state_bytes_of(network.trunk)
+        self._open_steps = self._job.in_flight * len(self._job.hospitals)
+
+    @property
+    def least_history_mib(self) -> int:
+        """History goes one checkpoint at a time, and hospitals take a while to mirror."""
+        rounds = 3 * CHECKPOINT_ROUNDS
+        return math.ceil(history_bytes(rounds, self._weights_bytes, self._state_bytes) / 2**20)
+
+    @property
+    def server_disk_bytes(self) -> int:
+        job, sizes = self._job, (self._weights_bytes, self._state_bytes)
+        rounds = job.total_steps // job.round_steps
+        if job.disks.history_mib:  # if the hospitals let it be pruned
+            fitting = rounds_within(job.disks.history_mib << 20, *sizes)
+            rounds = min(rounds, fitting // 2 + CHECKPOINT_ROUNDS)
+        gradients = 2 * job.round_steps + self._open_steps
+        replicated = history_bytes(rounds, *sizes) + gradients * self._weights_bytes
+        log_bytes = job.total_steps * _LOG_STEP_BYTES + _JOURNAL_BYTES
+        share = min(1, REPLICAS / job.trunk_servers)
+        return round(share * replicated) + self._state_bytes + log_bytes  # and the final snapshot
+
+    @property
+    def server_memory_bytes(self) -> int:
+        job = self._job
+        pass_bytes = self._network.held_bytes(job.batch_size)
+        limit_bytes = bytes_for_passes(job.trunk_memory_mib << 20, pass_bytes, self._weights_bytes)
+        passes = min(limit_bytes // pass_bytes, math.ceil(self._open_steps / job.trunk_servers))
+        rounds_bytes = _ROUND_STATES * self._state_bytes + _ROUND_SUMS * self._weights_bytes
+        return self._memory_with(passes * pass_bytes + rounds_bytes)
+
+    def hospital_disk_bytes(self, hospital: str) -> int:
+        """Without its scans and their cache."""
+        own = self._network.bottom, self._network.head
+        gradients_bytes = CHECKPOINT_FACTS * sum(part.weights_bytes for part in own)
+        states = 3 * self._job.in_flight + 1  # a checkpoint, its journal, and the final snapshot
+        steps_bytes = self._job.steps_of(hospital) * _RECORDS_STEP_BYTES
+        return states * self._own_state_bytes + gradients_bytes + steps_bytes + _JOURNAL_BYTES
+
+    @property
+    def hospital_memory_bytes(self) -> int:
+        job = self._job
+        step_bytes = job.batch_size * self._network.hospital_study_bytes + 3 * self._own_state_bytes
+        return self._memory_with(job.in_flight * step_bytes)
+
+    def _memory_with(self, training_bytes: int) -> int:
+        """Training uses again what a node has freed after its start."""
+        started_bytes, peak_bytes = self._start
+        return max(peak_bytes, started_bytes + training_bytes)
+
+    @functools.cached_property
+    def _start(self) -> tuple[int, int]:
+        """This process's memory once it has done what a node does first, and its peak."""
+        own_terms(self._job)
+        peak_kib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+        return psutil.Process().memory_info().rss, peak_kib << 10
+
+    @property
+    def _own_state_bytes(self) -> int:
+        return sum(map(self._state_bytes_of, (self._network.bottom, self._network.head)))
+
+    def _state_bytes_of(self, part: Part) -> int:
+        """Its weights, what the optimiser keeps for each, and in the trunk their lead."""
+        keeps_two = self._job.training.optimiser == "adam" or part.name in self._network.optimisers
+        return (2 + keeps_two + (part.name == "trunk")) * part.weights_bytes
+
+    def least_time(self, cores: int) -> datetime.timedelta:
+        """With every node on this machine. It times a pass, and leaves out all but arithmetic."""
+        job, bottom = self._job, self._network.bottom
+        trunk_s = time_trunk(job).trunk_s
+        scans, began_s = self._network.made_up_scans(job.batch_size), time.monotonic()
+        bottom.infer(bottom.initial, scans)
+        step_s = trunk_s + 3 * (time.monotonic() - began_s)  # going backward takes twice as long
+        most_steps = max(map(job.steps_of, job.hospitals))
+        least_s = step_s * max(job.total_steps / cores, most_steps / job.in_flight)
+        for pace in job.pace:
+            step_mbit = job.batch_size * self._network.cut.activation_bytes * 8e-6
+            if pace.link_mbit_s and not self._network.cut_format.startswith("sparse"):
+                steps = max(map(job.steps_of, job.targets(pace.target)))
+                least_s = max(least_s, steps * step_mbit / pace.link_mbit_s)
+        return datetime.timedelta(seconds=math.ceil(least_s))
+
+
+def check_history(job: Job, path: Path) -> None:
+    if job.disks.history_mib and job.disks.history_mib < (least := Estimate(job).least_history_mib):
+        raise BadInputError(
+            f"{path}: `disks.history_mib` is {job.disks.history_mib}, too small for this trunk's "
+            f"sums and checkpoints. Raise it to {least} or more."
+        )
+
+
+def on_one_machine(job: Job, root: Path, cores: int) -> Iterator[str]:
+    """What `run` says before it trains."""
+    estimate, servers = Estimate(job), len(job.servers)
+    own_disks = list(map(estimate.hospital_disk_bytes, job.hospitals))
+    disk_bytes = servers * estimate.server_disk_bytes + sum(own_disks) + 4 * MEMBER_DISK_BYTES
+    memory_bytes = servers * estimate.server_memory_bytes
+    memory_bytes += len(job.hospitals) * estimate.hospital_memory_bytes
+    yield (
+        f"A trunk server will take up to about {spelt(estimate.server_disk_bytes)} of disk and "
+        f"{spelt(estimate.server_memory_bytes)} of memory, and a hospital {spelt(max(own_disks))} "
+        f"and {spelt(estimate.hospital_memory_bytes)}. "
+        f"Training will take {estimate.least_time(cores)} or more."
+    )
+    if disk_bytes > (free_bytes := shutil.disk_usage(root).free):
+        yield (
+            f"The run needs about {spelt(disk_bytes)} of disk, but only {spelt(free_bytes)} are "
+            "free. Make room, or set `mirror = true` and `history_mib` under `[disks]`."
+        )
+    if memory_bytes > (available_bytes := psutil.virtual_memory().available):
+        yield (
+            f"The nodes may need up to {spelt(memory_bytes)} of memory, but only "
+            f"{spelt(available_bytes)} are available. Use fewer servers, or lower `in_flight`."
+        )
+    if job.disks.history_mib and not (job.disks.mirror or job.disks.prune_unmirrored):
+        yield "No history can be pruned without mirrors. Set `mirror = true` under `[disks]`."
+
+
+def spelt(size_bytes: int) -> str:
+    is_large = size_bytes >= 1 << 30
+    return f"{size_bytes / 2**30:,.1f} GiB" if is_large else f"{size_bytes / 2**20:,.0f} MiB"

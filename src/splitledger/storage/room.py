@@ -1,0 +1,43 @@
+"""Warns of a disk that is filling, early enough for a person to make room."""
+
+import asyncio
+import collections
+import contextlib
+import logging
+import math
+import shutil
+from pathlib import Path
+
+from splitledger.concurrency import now_s
+from splitledger.config.timing import ROOM_EVERY_S, ROOM_NOTICE_S
+
+log = logging.getLogger(__name__)
+
+LEAST_FREE_BYTES = 2 << 30
+_READINGS = 30  # over which the rate is taken, as pruning makes the room come and go
+
+
+async def keep_watching(folder: Path) -> None:
+    readings = collections.deque[tuple[float, int]](maxlen=_READINGS)  # when, and the bytes free
+    warned_s = -math.inf
+    while True:
+        await asyncio.sleep(ROOM_EVERY_S)
+        with contextlib.suppress(OSError):
+            free_bytes = (await asyncio.to_thread(shutil.disk_usage, folder)).free
+            readings.append((now_s(), free_bytes))
+            since_s, had_bytes = readings[0]
+            is_falling = len(readings) == _READINGS and had_bytes > free_bytes
+            used_bytes = had_bytes - free_bytes
+            left_s = free_bytes * (now_s() - since_s) / used_bytes if is_falling else math.inf
+            is_short = free_bytes < LEAST_FREE_BYTES or left_s < ROOM_NOTICE_S
+            if is_short and now_s() - warned_s > _READINGS * ROOM_EVERY_S:
+                warned_s = now_s()
+                log.warning(_warning(folder, free_bytes, left_s))
+
+
+def _warning(folder: Path, free_bytes: int, left_s: float) -> str:
+    lasts = f", which will last about {left_s / 60:,.0f} minutes" if left_s < math.inf else ""
+    return (
+        f"The disk of {folder} has {free_bytes / 2**30:,.1f} GiB free{lasts}. A full disk loses "
+        "nothing, but its node waits. Make room, or have the servers' history pruned."
+    )

@@ -1,0 +1,61 @@
+"""Keeps the rounds' sums and checkpoints within the job's `disks.history_mib`, on the coordinator.
+
+It keeps about half of what would fit, which leaves the other half for the rounds that close while
+hospitals catch up with their mirrors. It only proposes: `State.prunable` says what may go. No step
+ever waits for room, since one absent hospital would then hold up all the others.
+"""
+
+import asyncio
+import logging
+from dataclasses import dataclass
+
+from splitledger.concurrency import Waits
+from splitledger.config.timing import LOOK_S
+from splitledger.protocol.entries import Prune
+from splitledger.protocol.rounds import checkpoint_of, rounds_within
+from splitledger.protocol.state import State
+from splitledger.trunk.aggregation.versions import Versions
+from splitledger.trunk.log.reader import LogReader
+
+log = logging.getLogger(__name__)
+
+
+@dataclass
+class Pruning:
+    _history_mib: int | None
+    _state: State
+    _reader: LogReader
+    _versions: Versions
+    _waits: Waits
+
+    async def run(self) -> None:
+        while self._history_mib:
+            await self._prune()
+            if late := self._in_the_way():
+                words = (
+                    f"{', '.join(late[:3])} to mirror old steps, since history has outgrown "
+                    "`disks.history_mib`. Training goes on. Start the hospital, give it a mirror "
+                    "or retire it"
+                )
+                log.warning("cannot prune, and waits for %s", words)
+                with self._waits.on(words):
+                    while self._in_the_way():
+                        await self._prune()
+        await asyncio.Event().wait()
+
+    @property
+    def _most_rounds(self) -> int:
+        size_bytes, versions = (self._history_mib or 0) << 20, self._versions
+        return max(0, rounds_within(size_bytes, versions.weights_bytes, versions.state_bytes))
+
+    async def _prune(self) -> None:
+        await asyncio.sleep(LOOK_S)
+        state = self._state
+        version = checkpoint_of(min(state.version - self._most_rounds // 2, state.prunable))
+        if version > state.pruned:
+            await self._reader.propose(Prune(None, version))
+
+    def _in_the_way(self) -> list[str]:
+        oldest = self._state.version - self._most_rounds
+        needs = self._state.oldest_needed() if self._state.pruned < oldest else {}
+        return [hospital for hospital, version in needs.items() if version < oldest]

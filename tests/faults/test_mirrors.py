@@ -1,0 +1,77 @@
+"""Hospitals that mirror their checkpoints, and servers whose history is bounded."""
+
+import asyncio
+import shutil
+from pathlib import Path
+
+from splitledger.cluster.launcher import launch
+from splitledger.config.folder import RunFolder
+from splitledger.protocol.rounds import checkpoint_of
+from tests.clusters import Run, splitledger, train, wait_until, write_job
+
+SITE = "hospital-0"
+# Small steps, and a round for each, so that there is soon history to prune.
+QUICK = "batch_size = 2\nstudies = [400, 200]\ntraining.round_steps = 1"
+
+
+def sums_in(folder: RunFolder) -> set[int]:
+    return {int(path.name.split(".")[1]) for path in folder.root.glob("nodes/*/blobs/sum.*")}
+
+
+def test_a_lost_disk_after_pruning_waits_for_the_mirror_and_goes_on_from_it(tmp_path: Path) -> None:
+    job = write_job(tmp_path, QUICK, "disks = {mirror = true, history_mib = 80}")
+    folder = RunFolder(tmp_path / "run")
+    run, unmounted = Run(folder), tmp_path / "unmounted"
+
+    async def lose_the_disk() -> None:
+        async with launch(job, folder.root) as cluster, asyncio.timeout(400):
+            await cluster.until_saved(5)
+            await cluster.operator.snapshot()
+            await cluster.operator.until(lambda status: status.pruned >= 32)
+            async with cluster.nodes[SITE].down():
+                shutil.rmtree(folder.state(SITE))
+                folder.mirror.rename(unmounted)
+            await asyncio.to_thread(wait_until, lambda: "have pruned" in run.said_by(SITE))
+            unmounted.rename(folder.mirror)
+            await cluster.finish()
+
+    asyncio.run(lose_the_disk())
+    assert "copied from its mirror" in run.said_by(SITE)
+    assert min(sums_in(folder)) > 32
+    run.assert_promises_kept()  # which covers its part of the snapshot from before the pruning
+
+
+def test_a_damaged_mirror_and_another_hospitals_cost_only_time(tmp_path: Path) -> None:
+    job = write_job(tmp_path, "batch_size = 2\nstudies = [200, 200]\ndisks.mirror = true")
+    folder = RunFolder(tmp_path / "run")
+
+    def checkpoints(hospital: str) -> list[Path]:
+        found = folder.mirror.glob(f"*.{hospital}/checkpoint-*")
+        return [path for path in found if not path.suffix]
+
+    async def spoil() -> None:
+        async with launch(job, folder.root) as cluster, asyncio.timeout(400):
+            await asyncio.to_thread(wait_until, lambda: checkpoints(SITE))
+            await asyncio.to_thread(wait_until, lambda: checkpoints("hospital-1"))
+            async with cluster.nodes[SITE].down(), cluster.nodes["hospital-1"].down():
+                shutil.rmtree(folder.state(SITE))
+                for own in checkpoints(SITE):
+                    own.write_bytes(own.read_bytes()[:-1])
+                shutil.copy(checkpoints("hospital-1")[0], own.with_name("checkpoint-999"))
+            await cluster.finish()
+
+    asyncio.run(spoil())
+    said = Run(folder).said_by(SITE)
+    assert "passes over checkpoint-999" in said and "copied from its mirror" not in said
+    Run(folder).assert_promises_kept()
+
+
+def test_only_an_operator_prunes_what_is_not_mirrored_also_once_finished(tmp_path: Path) -> None:
+    run = train(tmp_path, QUICK, "disks.history_mib = 80")
+    assert "cannot prune" in "".join(map(run.said_by, run.folder.job().servers))
+    assert "Nothing has changed" in splitledger("prune", run.folder.root).stdout
+    assert 1 in sums_in(run.folder)
+    said = splitledger("prune", run.folder.root, "--yes").stdout
+    oldest = int(said.rpartition("is now ")[2].rstrip(".\n"))
+    assert min(sums_in(run.folder)) == checkpoint_of(oldest) + 1 > 128
+    run.assert_promises_kept()

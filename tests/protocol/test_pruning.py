@@ -1,0 +1,55 @@
+"""What the coordinator may prune by itself. Here every version of the trunk is a checkpoint."""
+
+import pytest
+
+from splitledger.protocol import rounds
+from splitledger.protocol.entries import TRUNK, Mark, Part, Prune, Refused, Retire, Waive
+from splitledger.protocol.state import State
+from tests.protocol.scripts import DIGEST, A, B, close, kinds, land, save, step
+
+
+@pytest.fixture(autouse=True)
+def three_rounds(state: State, monkeypatch: pytest.MonkeyPatch) -> None:
+    """A's steps read versions 0, 1 and 2, and version 3 is the newest."""
+    monkeypatch.setattr(rounds, "CHECKPOINT_ROUNDS", 1)
+    for number in range(3):
+        land(state, save(step(number), number, version=number), close(number + 1, number + 1))
+
+
+def test_nothing_goes_that_is_not_waived(state: State) -> None:
+    assert kinds(state, Prune(None, 1)) == []
+    land(state, Waive(A, 2))
+    assert kinds(state, Prune(None, 2)) == []
+    assert (kinds(state, Prune(None, 1), Prune(None, 1)), state.pruned) == (["Rearranged"], 1)
+
+
+def test_only_the_hospital_itself_can_waive(state: State) -> None:
+    land(state, Waive(A, 4, signature=b"x" * 64), Waive(B, 4), Prune(None, 1))
+    assert state.pruned == 0
+
+
+def test_a_step_that_is_saved_while_the_entry_is_on_its_way_stops_it(state: State) -> None:
+    land(state, Waive(A, 3))
+    assert state.prunable == 2
+    assert kinds(state, save(step(0, hospital=B)), Prune(None, 2)) == ["Saved"]
+
+
+def test_a_hospital_that_was_overtaken_once_holds_pruning_back(state: State) -> None:
+    land(state, Waive(A, 2), Prune(None, 1))
+    assert land(state, save(late := step(0, hospital=B))) == [Refused(late, "pruned")]
+    land(state, Waive(A, 3), Prune(None, 2))
+    assert state.pruned == 1
+
+
+def test_a_hospital_that_has_finished_or_is_retired_holds_nothing_back(state: State) -> None:
+    land(state, save(step(3), 3, version=2), Waive(A, 4), save(step(0, hospital=B)))
+    assert state.prunable == 0
+    land(state, Retire(B))
+    assert state.prunable == 3
+
+
+def test_the_trunk_of_a_snapshot_is_filed_before_its_version_goes(state: State) -> None:
+    land(state, Mark(0), save(step(3), 3, version=3), close(4, 4), Waive(A, 4))
+    assert kinds(state, Prune(None, 4)) == []
+    land(state, Part(0, TRUNK, 0, DIGEST), Prune(None, 4))
+    assert state.pruned == 4
