@@ -393,8 +393,8 @@ async def test_the_ledger_is_trimmed_well_behind_three_disks_and_only_by_a_ready
     assert await trims_after(T0, T1, T2, durable=2 * TRIM_ENTRIES) == []
     await server.follows_the_ledger()
     assert await trims_after(T0, T1, T2, durable=2 * TRIM_ENTRIES) == []  # which it has not read
-    for _ in range(3 * TRIM_ENTRIES):
-        await server.reader.append(None)
+    server.ledger.entries.extend([NO_OP] * 3 * TRIM_ENTRIES)
+    await server.reader.propose(None)
     assert await trims_after(T0, T1, durable=2 * TRIM_ENTRIES) == []
     server.ledger.trim.side_effect = [LedgerUnavailableError, None]
     assert await trims_after(T0, T1, T2, durable=2 * TRIM_ENTRIES) == [TRIM_ENTRIES] * 2
