@@ -38,7 +38,7 @@ def read(pids: list[int], probes: Path) -> Spent:
                 spent["thread", role, ENDED, mode] += seconds
             for thread in (home / "task").iterdir():
                 name, times = _times(thread)
-                is_main = thread.name == str(process.pid) and name not in ("etcd", "passes")
+                is_main = thread.name == str(process.pid) and name not in ("etcd", "passes", "rounds")
                 for mode, seconds in times.items():
                     spent["thread", role, MAIN if is_main else name, mode] += seconds
                     spent["thread", role, ENDED, mode] -= seconds
@@ -92,6 +92,8 @@ def by_stage(spent: Spent) -> dict[str, float]:
 def _role(command: list[str]) -> str:
     if command and Path(command[0]).name == "etcd":
         return "ledger"
+    if "splitledger.trunk.nursery" in command:
+        return "trunk"
     return next((word for word in command if word in ("hospital", "trunk", "ledger")), "launcher")
 
 

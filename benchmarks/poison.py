@@ -16,7 +16,7 @@ import numpy as np
 
 from benchmarks.staleness import Simulation, Site, Timing
 from splitledger.config.job import load_job
-from splitledger.learning.tensors import split
+from splitledger.learning.adding import split
 from splitledger.protocol.rounds import norm_bound, norm_weight, usual_norm
 
 

@@ -9,7 +9,6 @@ import signal
 import threading
 from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -30,23 +29,10 @@ _PR_SET_PDEATHSIG = 1
 
 class ThreadWorkers:
     def __init__(self, threads: int, name: str, niceness: int = 0) -> None:
-        self._new_pool = partial(ThreadPoolExecutor, threads, name, _yield_by, (niceness,))
-        self._pool = self._new_pool()
+        self._pool = ThreadPoolExecutor(threads, name, _yield_by, (niceness,))
 
     async def run(self, function: Callable[[*Args], R], *args: *Args) -> R:
-        pool = self._pool
-        try:
-            return await to_the_end(pool.submit(function, *args))
-        except Exception as error:
-            if spoils_thread(error) and pool is self._pool:
-                self._pool = self._new_pool()
-                pool.shutdown(wait=False)  # its threads end once they have done what is queued
-            raise
-
-
-def spoils_thread(error: Exception) -> bool:
-    """A thread in which oneDNN has once lacked the memory for a kernel never makes one again."""
-    return is_passing(error) or is_passing(error.__cause__)
+        return await to_the_end(self._pool.submit(function, *args))
 
 
 def _yield_by(niceness: int) -> None:

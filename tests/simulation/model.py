@@ -124,6 +124,9 @@ class TrunkHashes:
     def __init__(self, overflows: Overflows) -> None:
         self._overflows = overflows
 
+    def room(self, size_bytes: int) -> None:
+        return None
+
     def held_bytes(self, studies: int) -> int:
         """A full batch takes 1 MiB, so that the job's budget is a count of passes."""
         return studies << 15

@@ -5,19 +5,34 @@ from typing import TypeVar
 from splitledger.audit.log import Log
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
+from splitledger.config.numerics import PORTABLE
 from splitledger.data.opening import counted, open_unchanged
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
+from splitledger.learning.terms import own_terms
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.models import HospitalModel, Scores, TrunkModel
+from splitledger.protocol.steps import digest
+from splitledger.trunk.forks import ForkedTrunk
 
 H = TypeVar("H", bound=BottomAndHead)
 
 
-def open_trunk(folder: RunFolder, log: Log) -> Trunk:
-    """Every server has the weights that the run started from, if those were not the seed's."""
+def open_trunk(folder: RunFolder, log: Log) -> TrunkModel:
+    """With the run's numerics. Raises `FatalError` if this machine would give other bits."""
+    # Every server has the weights that the run started from, if those were not the seed's.
     server = (log.remaining(log.job.servers) or log.job.servers)[0]
-    return Trunk(log.job, Credentials(folder.credentials(server)).starting_weights())
+    start = Credentials(folder.credentials(server)).starting_weights()
+    trunk: TrunkModel
+    if log.job.numerics == PORTABLE:
+        trunk = Trunk(log.job, start)
+        own = own_terms(log.job, digest(trunk.initial_state()))
+    else:
+        trunk = forked = ForkedTrunk(log.job, start)
+        own = forked.terms()
+    if log.state.terms:
+        log.state.terms.require(own)
+    return trunk
 
 
 def open_hospital(kind: type[H], job: Job, name: str, credentials: Credentials) -> H:

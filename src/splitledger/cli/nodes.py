@@ -67,11 +67,10 @@ def trunk(kit: Kit, form: Format = "text") -> None:
     with _started("trunk", kit, form) as config:
         numerics.pin()
         keep_heap_small()
-        with _lasting_objects():
-            from splitledger.trunk.process import run_server
+        from splitledger.trunk.process import run_server
 
         with asyncio.Runner(loop_factory=WakefulLoop) as runner:  # for the leases
-            runner.run(run_server(config))
+            runner.run(run_server(config, form))
 
 
 @app.command(rich_help_panel=_PANEL)

@@ -23,7 +23,7 @@ from splitledger.cluster.new_nodes import grown, set_up
 from splitledger.cluster.preparation import prepared, write_node_files
 from splitledger.cluster.processes import Command, NodeProcess, node_command
 from splitledger.cluster.progress import Progress
-from splitledger.concurrency import Signal, every, first_cause, race, stop
+from splitledger.concurrency import Signal, every, first_cause, now_s, race, stop
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Job
 from splitledger.config.timing import LOOK_S
@@ -42,6 +42,7 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 _RECOVERY_NOTICE_S = 5.0  # a node that has just started may not have heard of a recovery yet
+_THOROUGH_EVERY_S = 10  # a server's forks are slow to measure, and keep the memory that they had
 _START_S = 120.0  # for every trunk server to answer
 
 
@@ -259,8 +260,8 @@ class Cluster:
         """Saves as it goes, so that little is forgotten if the launcher is killed."""
         while True:
             await asyncio.sleep(1)
-            for node in self.nodes.values():
-                node.measure()
+            for place, node in enumerate(self.nodes.values()):
+                node.measure(is_thorough=(int(now_s()) + place) % _THOROUGH_EVERY_S == 0)
             stretch.end = time.time()
             try:
                 self.logbook.save(self.folder)

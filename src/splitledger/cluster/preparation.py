@@ -112,10 +112,11 @@ def _check_job(job: Job, job_file: Path) -> None:
     find_etcd()
     check_data(job)
     # Last, as these wait for PyTorch to load.
+    from splitledger.learning.trunk import Trunk
     from splitledger.operations.estimates import check_history
     from splitledger.trunk.process import check_budget
 
-    check_budget(job, job_file)
+    check_budget(job, job_file, Trunk(job))
     check_history(job, job_file)
     _check_links(job, job_file)
 
@@ -220,7 +221,8 @@ def write_node_files(job: Job, run: str, folder: RunFolder, links: Links) -> Non
             threads=_threads(job, role),
         )
         if role == "trunk" and not job.pace:
-            config = replace(config, credits=min(2 * config.threads, _credits(job)))
+            usual = 2 * job.numerics.passes_at_once(config.threads)
+            config = replace(config, credits=min(usual, _credits(job)))
         if job.disks.mirror and role == "hospital":
             make_folder(folder.mirror)
             config = replace(config, mirror=str(RunFolder(Path("..")).mirror))
@@ -235,7 +237,7 @@ def _credits(job: Job) -> int:
 
 
 def _threads(job: Job, role: str) -> int:
-    """Two, so that a long pass holds up no other. Past four, only for a server of many sites."""
-    like_nodes = len(job.servers if role == "trunk" else job.hospitals)
-    most = max(4, len(job.hospitals) // like_nodes)
-    return max(2, min(most, usable_cores() // like_nodes))
+    """Its share of the cores, but two so that a long pass holds up no other."""
+    if role == "trunk":
+        return max(2, usable_cores() // len(job.servers))
+    return max(2, min(4, usable_cores() // len(job.hospitals)))

@@ -53,6 +53,7 @@ class NodeProcess:
         self.is_struck = False  # we have killed the present process
         self._downs = self._pauses = 0
         self._earlier_cpu_s = 0.0
+        self._forks_bytes = 0  # of a trunk server, when last looked at
 
     @property
     def is_paused(self) -> bool:
@@ -116,21 +117,26 @@ class NodeProcess:
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(self.pid, number)
 
-    def measure(self) -> None:
+    def measure(self, is_thorough: bool = False) -> None:
         """Notes what it has used so far. The kernel forgets that when the process ends."""
         if self.pid is None:
             return
-        usage, has_child = self.usage, role_of(self.name) == "ledger"
+        usage, role = self.usage, role_of(self.name)
         with contextlib.suppress(psutil.Error, OSError):
-            pids = group_of(self.pid) if has_child else [self.pid]
+            pids = [self.pid] if role == "hospital" else group_of(self.pid)
             cpu_s = sum(sum(psutil.Process(pid).cpu_times()[:4]) for pid in pids)
             usage.cpu_s = max(usage.cpu_s, self._earlier_cpu_s + cpu_s)
-            usage.peak_rss_bytes = max(usage.peak_rss_bytes, sum(map(_peak_rss_bytes, pids)))
+            if role == "trunk" and is_thorough:
+                self._forks_bytes = _forks_bytes(self.pid)
+            peak_bytes = sum(map(_peak_rss_bytes, pids if role == "ledger" else [self.pid]))
+            usage.peak_rss_bytes = max(usage.peak_rss_bytes, peak_bytes + self._forks_bytes)
 
     def measure_idle(self) -> None:
         if self.pid is not None:
             with contextlib.suppress(psutil.Error):
-                self.usage.idle_rss_bytes = psutil.Process(self.pid).memory_info().rss
+                server = psutil.Process(self.pid)
+                sizes = [each.memory_info().rss for each in (server, *server.children())]
+                self.usage.idle_rss_bytes = sum(sizes)
 
     async def _live(self) -> int:
         """Runs one process, and returns its exit status once nothing of its group is left."""
@@ -149,7 +155,7 @@ class NodeProcess:
             while process.poll() is None:
                 await asyncio.sleep(0.02 if self.is_struck else 0.1)
         finally:
-            self.measure()
+            self.measure(is_thorough=True)
             await self._insist(signal.SIGKILL, "ZX")
             process.wait()
             self.pid = None
@@ -215,6 +221,15 @@ def _states(pid: int) -> list[str]:
             with contextlib.suppress(OSError, IndexError):
                 states.append((thread / "stat").read_text().rpartition(") ")[2][0])
     return states
+
+
+def _forks_bytes(server: int) -> int:
+    """Its nursery's memory, and what each fork has to itself. This takes milliseconds for each."""
+    total_bytes = 0
+    for nursery in psutil.Process(server).children():
+        total_bytes += nursery.memory_info().rss
+        total_bytes += sum(fork.memory_full_info().uss for fork in nursery.children())
+    return total_bytes
 
 
 def _peak_rss_bytes(pid: int) -> int:

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from splitledger.config import training
 from splitledger.config.files import Section, read_toml
 from splitledger.config.network import NetworkChoice
+from splitledger.config.numerics import Numerics
 from splitledger.config.scans import Scans
 from splitledger.config.timing import USUAL_LEASE_S, Timing
 from splitledger.config.training import Training
@@ -26,7 +27,7 @@ MEMBERS = ("ledger-0", "ledger-1", "ledger-2", "ledger-3")
 
 _DECIDING = (
     *("studies", "seed", "epochs", "batch_size", "in_flight", "trunk_servers"),
-    *("start", "network", "data", "privacy", "training"),
+    *("start", "network", "data", "privacy", "training", "numerics"),
 )
 
 Count = Annotated[int, Meta(ge=1, le=10**9)]
@@ -102,6 +103,7 @@ class Job(Section, frozen=True, kw_only=True):
     scans: Scans | None = None  # for one machine: a hospital has its own, in its node file
     privacy: Privacy = Privacy()
     training: Training = Training()
+    numerics: Numerics = Numerics()
     timing: Timing = Timing()
     disks: Disks = Disks()
     pace: tuple[Pace, ...] = ()

@@ -57,8 +57,6 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
             log.warning(warning)
     model = BottomAndHead(job, config.name, secret, studies, credentials.starting_weights())
     terms = own_terms(job)
-    passes = ThreadWorkers(config.threads, "passes", PASS_NICENESS)
-    updates = ThreadWorkers(1, "updates")
 
     async def train(waits: Waits) -> None:
         async with own_records(state, f"{config.name} of run {config.run}", waits) as records:
@@ -69,6 +67,9 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
             await train_on(records, waits)
 
     async def train_on(records: SqliteRecords, waits: Waits) -> None:
+        # New at each start: a thread in which oneDNN once lacked memory never makes a kernel again.
+        passes = ThreadWorkers(config.threads, "passes", PASS_NICENESS)
+        updates = ThreadWorkers(1, "updates")
         with (
             closing(TlsNetwork(credentials, config.servers, proxy=config.proxy)) as network,
             closing(DiaryFiles(state, config.history_path, waits)) as diary,

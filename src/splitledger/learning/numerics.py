@@ -1,29 +1,53 @@
-"""The numeric profile: what makes the same pass give the same bits on every machine.
+"""The numeric profile: what makes the same pass give the same bits again.
 
 PyTorch picks its kernels by processor and splits its sums by thread count, and both change the last
-bits. `pin` takes those choices away. No library promises that this is enough, so each node also
-proves it with a fingerprint: see `terms.py`.
+bits. `pin` takes those choices away. *Portable* kernels give the same bits on every processor with
+AVX2. A job may let its trunk have *native* ones, which do so only on processors of one kind. No
+library promises any of this, so each node also proves it with a fingerprint: see `terms.py`.
+
+The libraries read their settings once. So a process has one profile for life, and a trunk that has
+another is computed in other processes: see `trunk/forks.py`.
 """
 
 import os
 import sys
 
 from splitledger.allocator import keep_freed_memory
+from splitledger.config.numerics import Kernels
 
-_ENVIRONMENT = {
-    "ONEDNN_MAX_CPU_ISA": "AVX2",
-    "ATEN_CPU_CAPABILITY": "avx2",
-    "MKL_CBWR": "COMPATIBLE",
+_THREADS = {
     # Unlike `torch.set_num_threads`, these hold in every thread from its first instruction.
     "OMP_NUM_THREADS": "1",
     "MKL_NUM_THREADS": "1",
     "OPENBLAS_NUM_THREADS": "1",
+    # A pass that asks for more threads gets as many as it asks for, however few cores there are.
+    "OMP_DYNAMIC": "false",
+    "MKL_DYNAMIC": "false",
+    "OMP_THREAD_LIMIT": "1024",
+    "GOMP_SPINCOUNT": "10000",  # a thread that waits for another soon gives its core up
 }
+_PORTABLE = {"ONEDNN_MAX_CPU_ISA": "AVX2", "ATEN_CPU_CAPABILITY": "avx2", "MKL_CBWR": "COMPATIBLE"}
+_NATIVE = {"MKL_CBWR": "AUTO"}  # its best kernels, but the same ones at every call
 
 
-def pin() -> None:
+def pin(kernels: Kernels = "portable") -> None:
     """Fixes this process's numerics. Call it before torch is imported and before threads start."""
-    if "torch" in sys.modules and not _ENVIRONMENT.items() <= os.environ.items():
+    settings = _THREADS | (_PORTABLE if kernels == "portable" else _NATIVE)
+    if "torch" in sys.modules and not settings.items() <= os.environ.items():
         raise RuntimeError("The numerics must be pinned before torch is imported.")
-    os.environ.update(_ENVIRONMENT)
+    for name in _PORTABLE.keys() - settings.keys():
+        os.environ.pop(name, None)
+    os.environ.update(settings)
     keep_freed_memory()
+
+
+def share_passes(threads: int) -> None:
+    """From now on each operation is divided among so many threads. It must not fork afterwards."""
+    import torch
+
+    if threads > 1:
+        torch.set_num_threads(threads)
+        # Some operations would add in the order in which their threads arrive. The public switch
+        # for that imports the compiler, which takes seconds.
+        torch._C._set_deterministic_algorithms(True, warn_only=True)
+        torch._C._set_deterministic_fill_uninitialized_memory(False)

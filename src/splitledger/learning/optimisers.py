@@ -22,13 +22,13 @@ from torch.overrides import TorchFunctionMode
 
 from splitledger.config.training import Optimiser
 from splitledger.errors import BadInputError
+from splitledger.learning.adding import KEPT
 from splitledger.learning.network.definition import OptimiserFactory, PartName
 from splitledger.learning.network.parts import Part
 from splitledger.learning.tensors import Tensors, decode, encode
 
-_KEPT = "optimiser."
-_UPDATES = f"{_KEPT}updates"
-_SKIPPED = f"{_KEPT}skipped"  # how many of the updates changed nothing
+_UPDATES = f"{KEPT}updates"
+_SKIPPED = f"{KEPT}skipped"  # how many of the updates changed nothing
 _SQUARE_MOMENTUM = 0.999
 _VECTOR_SHARE = 0.15  # of Muon's learning rate, for the biases and gains that it leaves to Adam
 _NEWTON_SCHULZ = (3.4445, -4.7750, 2.0315)  # Keller Jordan's quintic
@@ -79,7 +79,7 @@ def skipped_in(state: Tensors) -> int:
 
 
 def weights_of(state: Tensors) -> Tensors:
-    return {name: tensor for name, tensor in state.items() if not name.startswith(_KEPT)}
+    return {name: tensor for name, tensor in state.items() if not name.startswith(KEPT)}
 
 
 def first_state(drawn: Tensors, start: bytes | None) -> bytes:
@@ -92,7 +92,7 @@ def first_state(drawn: Tensors, start: bytes | None) -> bytes:
 
 def kept(state: Tensors, what: str, name: str) -> Tensor:
     """What the optimiser keeps beside the weight `name`. It starts as zeros."""
-    key = f"{_KEPT}{what}.{name}"
+    key = f"{KEPT}{what}.{name}"
     if key not in state:
         state[key] = torch.zeros_like(state[name])
     return state[key]
@@ -166,7 +166,7 @@ def step_with(factory: OptimiserFactory, state: Tensors, gradients: Tensors, sha
     for group in optimiser.param_groups:
         group["lr"] = group["lr"] * share
     for key, tensor in state.items():
-        what, _, name = key.removeprefix(_KEPT).partition(".")
+        what, _, name = key.removeprefix(KEPT).partition(".")
         if name in parameters and what != "lead":
             optimiser.state[parameters[name]][what] = tensor
     for name, parameter in parameters.items():
@@ -177,7 +177,7 @@ def step_with(factory: OptimiserFactory, state: Tensors, gradients: Tensors, sha
         for what, value in optimiser.state[parameter].items():
             if not isinstance(value, Tensor):
                 raise TypeError(f"it keeps `{what}`, which is not a tensor")
-            state[f"{_KEPT}{what}.{name}"] = value
+            state[f"{KEPT}{what}.{name}"] = value
 
 
 class _ExactRoots(TorchFunctionMode):

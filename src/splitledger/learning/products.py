@@ -18,7 +18,7 @@ _FEWEST_MULTIPLICATIONS = 1 << 19  # MKL has finished less before oneDNN has beg
 @functools.cache  # which also keeps the library, and so its kernels, alive
 def reroute_products() -> torch.library.Library:
     library = torch.library.Library("aten", "IMPL")  # type: ignore[no-untyped-call]
-    if os.environ.get("MKL_CBWR") == "COMPATIBLE":
+    if "MKL_CBWR" in os.environ:
         with warnings.catch_warnings(action="ignore"):  # that a kernel is being replaced
             library.impl("mm", _mm, "CPU")  # type: ignore[no-untyped-call]
             library.impl("addmm", _addmm, "CPU")  # type: ignore[no-untyped-call]

@@ -7,7 +7,6 @@ from typing import Any
 import numpy as np
 import safetensors.numpy
 import torch
-from numpy.typing import NDArray
 from torch import Tensor
 
 from splitledger.protocol.models import Buffer, NonFiniteError
@@ -30,12 +29,6 @@ def decode_unaligned(encoded: bytes) -> Tensors:
     """A copy less, for tensors that meet only one plain operation on each value."""
     arrays = safetensors.numpy.load(encoded)
     return {name: torch.from_numpy(arrays[name]) for name in sorted(arrays)}
-
-
-def split(encoded: bytes) -> tuple[bytes, NDArray[np.float32]]:
-    """The header, and all values as one array: for tensors that are all treated alike."""
-    header_bytes = 8 + int.from_bytes(encoded[:8], "little")
-    return encoded[:header_bytes], np.frombuffer(encoded, np.float32, offset=header_bytes)
 
 
 def to_wire(tensor: Tensor) -> memoryview:

@@ -2,19 +2,25 @@
 
 The log's first entry records those of the run, and a node whose own differ does not take part. The
 numerics are compared by a *fingerprint*: a digest of one step and one round on made-up studies.
+
+A trunk with other numerics than the hospitals' has a fingerprint of its own, which only servers and
+a replay must match. Two processors can agree for many steps and then part, so no sample is proof.
+That fingerprint therefore names all that the libraries choose native kernels by. It also trains for
+longer, and on a full batch, as kernels and their division among threads are chosen by shape.
 """
 
 import functools
 from importlib.metadata import version
 
 import numpy as np
+import torch
 from blake3 import blake3
 
 from splitledger.config.job import Data, Job
 from splitledger.config.network import NetworkChoice
 from splitledger.learning import draws
 from splitledger.learning.hospital import BottomAndHead
-from splitledger.learning.network.building import BuiltNetwork, network_of
+from splitledger.learning.network.building import BuiltNetwork, blamed, network_of
 from splitledger.learning.network.user_code import code_digest
 from splitledger.learning.studies import Batch, Indices, Studies
 from splitledger.learning.trunk import Trunk
@@ -22,6 +28,8 @@ from splitledger.protocol.entries import Begin
 from splitledger.protocol.models import RoundFacts
 
 _STUDIES = 4
+_TRUNK_ROUNDS, _ROUND_STEPS = 4, 4
+_INSTRUCTIONS = ("avx", "amx", "fma")  # how the names of those that compute begin
 
 
 def own_terms(job: Job, trunk_digest: bytes = b"") -> Begin:
@@ -33,6 +41,45 @@ def fingerprint(network: NetworkChoice, findings: tuple[str, ...] = ()) -> str:
     release = version("torch").partition("+")[0]
     bits = blake3(_train_once(network, findings)).hexdigest(8)
     return f"torch-{release}/avx2/1-thread/channels-last/{bits}"
+
+
+def trunk_fingerprint(job: Job, trunk: Trunk) -> str:
+    """This process and `trunk` must have the job's numerics."""
+    release, numerics = version("torch").partition("+")[0], job.numerics
+    processor = "any processor with AVX2" if numerics.trunk == "portable" else _processor()
+    profile = f"PyTorch {release}'s {numerics.trunk} kernels in {numerics.threads_a_pass} thread(s)"
+    problem = f'the trunk fails with `numerics.trunk = "{numerics.trunk}"`'
+    with blamed(job.network, problem, "Choose other numerics."):
+        return f"{profile} on {processor} (fingerprint {_train_trunk(job, trunk)})"
+
+
+def _processor() -> str:
+    """Its make, its widest vectors, a digest of all its kinds of vector, and a core's caches."""
+    has = torch.cpu.get_capabilities()
+    make = str(has["cpu_name"]).partition(" ")[0]
+    kinds = " ".join(sorted(name for name in has if name.startswith(_INSTRUCTIONS) and has[name]))
+    vectors = f"{torch.backends.cpu.get_cpu_capability()}-{blake3(kinds.encode()).hexdigest(2)}"
+    caches = " and ".join(str(has[f"{level}_cache_size"] >> 10) for level in ("l1d", "l2"))
+    return f"{make} with {vectors} and caches of {caches} KiB"
+
+
+def _train_trunk(job: Job, trunk: Trunk) -> str:
+    """The digest of all that comes out of some rounds. The first step has a full batch."""
+    network, bits = network_of(job), blake3()
+    state = trunk.initial_state()
+    for number in range(1, _TRUNK_ROUNDS + 1):
+        served, total = trunk.served(state), None
+        for step in range(_ROUND_STEPS):
+            studies = job.batch_size if (number, step) == (1, 0) else 2
+            made_up = draws.uniform((studies, *network.activation_shape), "probe", number, step)
+            inner = trunk.forward(served, network.wire.pack(torch.from_numpy(made_up)))
+            pulled = draws.uniform((len(inner.features) // 4,), "probe gradient", number, step)
+            activation_gradient, gradient = inner.backward((pulled - 0.5).tobytes())
+            bits.update(inner.features).update(activation_gradient)
+            total = trunk.add(total, [(1.0, gradient)])
+        assert total is not None
+        state = trunk.advance(state, total, RoundFacts(number, _ROUND_STEPS, 0.7, 3.0, 0.5))
+    return bits.update(state).hexdigest(8)
 
 
 def _train_once(network: NetworkChoice, findings: tuple[str, ...]) -> bytes:

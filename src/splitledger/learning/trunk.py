@@ -14,15 +14,16 @@ That depends on nothing but the round's inputs, so every server and every replay
 """
 
 import contextlib
+import functools
 import logging
 from collections.abc import Iterator
 
-import numpy as np
 import torch
 from blake3 import blake3
 
 from splitledger.config.job import Job
 from splitledger.learning import hyperparameters, optimisers
+from splitledger.learning.adding import Adding, ahead
 from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.tensors import (
     Tensors,
@@ -32,7 +33,6 @@ from splitledger.learning.tensors import (
     first_non_finite,
     from_wire,
     require_finite,
-    split,
     to_wire,
 )
 from splitledger.protocol.models import Buffer, ModelError, NonFiniteError, RoundFacts, TrunkPass
@@ -53,11 +53,15 @@ def _users_code() -> Iterator[None]:
         raise ModelError(f"{type(error).__name__}: {str(error)[:200]}") from error
 
 
-class Trunk:
+class Trunk(Adding):
     """Implements `TrunkModel`. Any number of threads may share it."""
 
-    def __init__(self, job: Job, start: bytes | None = None) -> None:
-        """`start` is a part of another run's snapshot, to take the first weights from."""
+    def __init__(self, job: Job, start: bytes | None = None, in_bfloat16: bool = False) -> None:
+        """`start` is a part of another run's snapshot, to take the first weights from.
+
+        It computes with this process's numerics. `trunk/forks.py` has one with the job's.
+        """
+        self._precision = functools.partial(torch.autocast, "cpu", torch.bfloat16, in_bfloat16)
         self._start = start
         self._job = job
         self._network = network_of(job)
@@ -68,30 +72,24 @@ class Trunk:
     def held_bytes(self, studies: int) -> int:
         return self._network.held_bytes(studies)
 
+    def room(self, size_bytes: int) -> None:
+        return None
+
     def initial_state(self) -> bytes:
         return optimisers.first_state(self._network.trunk.initial, self._start)
 
-    def served(self, state: bytes) -> bytes:
-        return encode(_ahead(decode_unaligned(state)))
-
     @_users_code()
     def forward(self, served: bytes, activations: Buffer) -> TrunkPass:
-        return _Pass(self._network, self._weights(served), activations, self._centring)
+        with self._precision():
+            return _Pass(self._network, self._weights(served), activations, self._centring)
 
     @_users_code()
     def infer(self, served: bytes, activations: Buffer) -> bytes:
         received = self._network.wire.unpack(activations)
-        features = self._network.trunk.infer(self._weights(served), received)
+        with self._precision():
+            features = self._network.trunk.infer(self._weights(served), received).float()
         require_finite("the activations or the trunk's features are", [features])
         return bytes(to_wire(features))
-
-    def add(self, total: bytes | None, gradients: list[tuple[float, bytes]]) -> bytes:
-        header, first = split(total or gradients[0][1])
-        sums = first.copy() if total else np.zeros_like(first)
-        for weight, gradient in gradients:
-            _, terms = split(gradient)
-            sums += terms if weight == 1 else terms * np.float32(weight)
-        return header + sums.data
 
     @_users_code()
     def advance(self, state: bytes, total: bytes, facts: RoundFacts) -> bytes:
@@ -111,9 +109,9 @@ class Trunk:
         if facts.weight > _LEAST_WEIGHT:
             measured = {name: sums[name] / facts.weight for name in trunk.momenta}
             trunk.blend_statistics(tensors, measured, facts.weight)
-        ahead = hyperparameters.rounds_ahead(self._job, facts)
+        rounds = hyperparameters.rounds_ahead(self._job, facts)
         for name, old in before.items():
-            torch.sub(tensors[name], old, out=optimisers.kept(tensors, "lead", name)).mul_(ahead)
+            torch.sub(tensors[name], old, out=optimisers.kept(tensors, "lead", name)).mul_(rounds)
 
     def _weights(self, served: bytes) -> Tensors:
         """Decoded once a version, and shared by its passes, which only read them."""
@@ -125,9 +123,8 @@ class Trunk:
 
 
 def _ahead(state: Tensors) -> Tensors:
-    """The weights that are served. It works on a copy, since `kept` adds what it does not find."""
-    weights, state = optimisers.weights_of(state), dict(state)
-    return {name: each + optimisers.kept(state, "lead", name) for name, each in weights.items()}
+    served = ahead({name: each.numpy() for name, each in state.items()})
+    return {name: torch.from_numpy(each) for name, each in served.items()}
 
 
 class _Pass:
@@ -139,6 +136,7 @@ class _Pass:
         # They are hashed as unpacked, so that leaving out their zeros changes no draw.
         key = blake3(to_wire(received)).digest() if network.trunk.is_random else b""
         forward = network.trunk.train(weights, received, key)
+        forward.output = forward.output.float()
         # Every activation reaches every feature of its study, so 16 MiB need not be searched.
         require_finite("the activations or the trunk's features are", [forward.output])
         self._held = [(received, forward, network.wire.bitmaps_in(activations))]

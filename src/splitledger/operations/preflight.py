@@ -19,6 +19,7 @@ from pathlib import Path
 from typing import Literal, NamedTuple
 
 import psutil
+from msgspec.structs import replace
 
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig, role_of, split_address
@@ -235,11 +236,12 @@ class _Machine:
     def _network(self) -> str:
         from splitledger.crashes import check_in_child
         from splitledger.learning.network.building import network_of
+        from splitledger.learning.trunk import Trunk
         from splitledger.trunk.process import check_budget
 
         check_in_child(self._job, self._findings, self._config.name)
         if role_of(self._config.name) == "trunk":
-            check_budget(self._job, Path(self._config.job))
+            check_budget(self._job, Path(self._config.job), Trunk(self._job))
         cut_format = network_of(self._job, self._findings).cut_format
         return f"{self._job.network.build}, whose activations travel as {cut_format}"
 
@@ -275,13 +277,18 @@ class _Machine:
 
     def _numerics(self) -> str:
         from splitledger.learning.terms import own_terms
+        from splitledger.trunk.forks import ForkedTrunk
 
-        own = own_terms(self._job)
+        if role_of(self._config.name) == "trunk":
+            own = replace(ForkedTrunk(self._job).terms(), trunk=b"")  # which a probe is not told
+        else:
+            own = own_terms(self._job)
+        numerics = own.trunk_numerics or own.numerics
         for terms in self._probed.terms.values():
             terms.require(own)
         if not self._probed.terms:
-            raise DoubtError(f"{own.numerics}. No server answers to compare that with.")
-        return f"{own.numerics}, as at the servers"
+            raise DoubtError(f"{numerics}. No server answers to compare that with.")
+        return f"{numerics}, as at the servers"
 
     def _link(self) -> str:
         from splitledger.learning.network.building import network_of

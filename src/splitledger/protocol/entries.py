@@ -52,6 +52,7 @@ class Begin(Tagged, frozen=True):
     metric: str = "score"  # the name of the number in a `Score`, which the network's task gives
     hosts: dict[str, str] = {}  # of the trunk servers: see `machines.py`
     fewest_machines: int = 1  # below which no drain or retirement may bring them
+    trunk_numerics: str = ""  # unless they are the hospitals', which `numerics` are
 
     def require(self, own: "Begin") -> None:
         if own.release != self.release:
@@ -89,6 +90,13 @@ class Begin(Tagged, frozen=True):
                 )
             raise FatalError(
                 f"The run's numerics are {self.numerics}, but this node's are {own.numerics}. {fix}"
+            )
+        if own.trunk_numerics not in ("", self.trunk_numerics):
+            raise FatalError(
+                f"The run's trunk needs {self.trunk_numerics}. This machine has "
+                f"{own.trunk_numerics}, so it would not compute the same bits. Use a machine like "
+                "the run's trunk servers, or start a new run from a snapshot with `[numerics] "
+                'trunk = "portable"`.'
             )
 
 

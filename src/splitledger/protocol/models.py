@@ -159,6 +159,9 @@ class TrunkModel(Protocol):
     def held_bytes(self, studies: int) -> int:
         """The most memory that one pass takes at any moment, its receive buffer included."""
 
+    def room(self, size_bytes: int) -> memoryview | None:
+        """Where it would best find one pass's activations, if it cares. This does not block."""
+
     def initial_state(self) -> bytes: ...
 
     def served(self, state: bytes) -> bytes: ...

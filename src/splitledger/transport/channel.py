@@ -177,10 +177,10 @@ class TlsChannel:
             raise DeclinedError(message.reason)
         return message
 
-    async def receive_payload(self, size: int | None = None) -> memoryview:
+    async def receive_payload(self, size: int | None = None, into: memoryview | None = None) -> memoryview:
         if size is not None and size != self._unread_bytes:
             raise LinkError(f"{self.peer} sent {self._unread_bytes} bytes, not {size}")
-        payload = _aligned_buffer(self._unread_bytes)
+        payload = into or _aligned_buffer(self._unread_bytes)
         try:
             await self._read_into(payload)
         except OSError as error:

@@ -1,222 +1,225 @@
-"""Computes a large server's passes in forked processes, each with an interpreter of its own.
+"""Has the trunk computed in other processes. The server's own has neither PyTorch nor user's code.
 
-PyTorch hands over Python's lock for every tensor, some hundreds of times a pass, and with more than
-a few threads those hand-overs are all that a process does (journal/workers.md). So here a thread
-only passes the work on and waits. The activations, and then their gradient, lie in a *slot* of
-memory that one fork shares with the server. A pass goes backward in the fork that went forward.
+Each pass has a *fork* to itself, from the upload until its gradient is sent. So no pass waits
+for another's interpreter, and a crash or a lack of memory costs that one step. The activations, and
+then their gradient, lie in a *slot* of memory that the fork shares with the server. A fork that has
+finished waits for the next pass. Rounds have forks of their own.
 
-A fork that ends, or runs short of memory, fails the passes that it holds, and another takes its
-place. A server with threads and locks cannot safely fork, so all forks come from the *nursery*: a
-process that was forked at the start and does nothing else.
+All forks come from the *nursery* (`nursery.py`), a program that has the trunk's numeric profile and
+has built the network. A call here only passes the work on, and blocks until it is done.
 """
 
 import collections
 import contextlib
+import functools
 import logging
 import mmap
 import os
 import select
 import signal
 import socket
-import threading
+import subprocess
+import sys
 import weakref
 from collections.abc import Callable
-from pathlib import Path
-from typing import NoReturn, TypeVar
 
-import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from splitledger.config.job import Job
-from splitledger.learning.trunk import Trunk
-from splitledger.process import PASS_NICENESS, dying_with_us, spoils_thread
-from splitledger.protocol.models import Buffer, ModelError, NonFiniteError, TrunkPass
+from splitledger.config.numerics import PORTABLE
+from splitledger.errors import BadInputError, FatalError
+from splitledger.learning.adding import Adding
+from splitledger.monitoring.logs import LogFormat
+from splitledger.process import dying_with_us
+from splitledger.protocol.entries import Begin
+from splitledger.protocol.models import (
+    Buffer,
+    Cut,
+    ModelError,
+    NonFiniteError,
+    RoundFacts,
+    TrunkPass,
+)
+from splitledger.protocol.steps import digest
+from splitledger.trunk.nursery import Answer, Built, Order, Setup, receive, send
 
 log = logging.getLogger(__name__)
 
-MOST_THREADS = 4  # that can share an interpreter to any profit
-_SLOTS = 4  # of each fork. With none free, a pass is computed by the server itself
-_CLOSED = -1  # a closed socket's number
-_ERRORS = {error.__name__: error for error in (ModelError, NonFiniteError)}
-
-T = TypeVar("T")
+_FORK_BYTES = 12 << 20  # that a fork takes, whatever it computes
+_ERRORS = {each.__name__: each for each in (ModelError, NonFiniteError, BadInputError, FatalError)}
 
 
-class _Order(msgspec.Struct, array_like=True):
-    start: int  # of the slot
-    size_bytes: int
-    is_forward: bool
-    data: bytes  # the features' gradient, or the weights unless they are the fork's last
-    ended: list[int]  # slots whose passes are over, whether or not they went backward
+class ForkedTrunk(Adding):
+    """Implements `TrunkModel`, with the job's numerics. Its first use waits for the nursery."""
 
-
-class _Answer(msgspec.Struct, array_like=True):
-    data: bytes  # the features, the trunk's gradient, or what went wrong
-    gradient_norm: float = 0.0
-    size_bytes: int = 0  # of the activations' gradient, which a sparse cut makes shorter
-    error: str = ""
-    is_spoilt: bool = False  # the fork can compute no more
-
-
-class _Fork:
-    def __init__(self, nursery: socket.socket, size_bytes: int) -> None:
-        """Its memory is new, since a fork that was given up may still be writing to its own."""
-        line, theirs = socket.socketpair()
-        with theirs, os.fdopen(os.memfd_create("slots"), "r+b") as file:
-            file.truncate(size_bytes)
-            self.memory = memoryview(mmap.mmap(file.fileno(), size_bytes))
-            socket.send_fds(nursery, [b"."], [theirs.fileno(), file.fileno()])
-        # The last to be freed is the next to be used, so the others' pages are never touched.
-        self.free = list(range(0, size_bytes, size_bytes // _SLOTS))
-        self._ended: collections.deque[int] = collections.deque()
-        self.line, self._lock, self._served = line, threading.Lock(), b""
-
-    def release(self, start: int) -> None:
-        """Any thread may come here at any moment, so it takes no lock."""
-        self._ended.append(start)
-        self.free.append(start)
-
-    def ask(self, start: int, size_bytes: int, is_forward: bool, data: bytes) -> _Answer:
-        with self._lock:
-            if is_forward:
-                data, self._served = b"" if data is self._served else data, data
-            ended = [self._ended.popleft() for _ in range(len(self._ended))]
-            try:
-                _send(self.line, _Order(start, size_bytes, is_forward, data, ended))
-                answer = _receive(self.line, _Answer)
-            except (OSError, MemoryError) as error:
-                words = f"a process that computes passes is lost: {error!r}"
-                answer = _Answer(words.encode(), error=ModelError.__name__, is_spoilt=True)
-            if answer.is_spoilt:
-                self.line.close()  # or the next pass could be given this one's answer
-        if answer.error:
-            raise _ERRORS[answer.error](answer.data.decode())
-        return answer
-
-
-class ForkedTrunk(Trunk):
-    """Make it before any thread starts or any folder is locked."""
-
-    def __init__(self, job: Job, start: bytes | None, forks: int) -> None:
-        super().__init__(job, start)
-        pages = -(-job.batch_size * self.cut.activation_bytes // mmap.PAGESIZE)
-        self._slot_bytes = pages * mmap.PAGESIZE
-        self._choosing = threading.Lock()
+    def __init__(
+        self, job: Job, start: bytes | None = None, log_as: tuple[str, LogFormat] | None = None
+    ) -> None:
+        """The calling thread must outlive it."""
+        self._job = job
+        self._idle: dict[str, list[_Fork]] = collections.defaultdict(list)
         self._nursery, theirs = socket.socketpair()
         with theirs:
-            _run_in_child("nursery", self._nursery, lambda: self._rear(theirs))
-        self._forks = [self._fork() for _ in range(forks)]
+            process = subprocess.Popen(
+                [sys.executable, "-P", "-m", Setup.__module__, str(theirs.fileno())],
+                env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)},
+                pass_fds=[theirs.fileno()],
+                preexec_fn=dying_with_us(),
+            )
+        self.close = weakref.finalize(self, _end, process, self._nursery)
+        with contextlib.suppress(ConnectionError):  # which `_built` will find too
+            send(self._nursery, Setup(job, log_as), start or b"")
+
+    @property
+    def cut(self) -> Cut:
+        return self._built[0].cut
+
+    def terms(self) -> Begin:
+        """Those on which this machine would serve: see `learning/terms.py`."""
+        if self._job.numerics == PORTABLE:
+            terms = self._built[0].terms
+            assert terms is not None
+            return replace(terms, trunk=digest(self.initial_state()))
+        # The log records the hospitals' fingerprint too, and that needs their kernels.
+        with contextlib.closing(ForkedTrunk(replace(self._job, numerics=PORTABLE))) as portable:
+            with contextlib.closing(self._fork("rounds")) as fork:
+                fingerprint = fork.ask(Order("fingerprint"))[1].decode()
+            own = {"job": self._job.identity(), "trunk": digest(self.initial_state())}
+            return replace(portable.terms(), trunk_numerics=fingerprint, **own)
+
+    def held_bytes(self, studies: int) -> int:
+        """A fork keeps the memory of its largest pass, so a short batch counts as a full one.
+
+        The fork itself counts too, unless the budget would then have no room for a single pass.
+        """
+        pass_bytes = self._built[0].pass_bytes
+        return max(pass_bytes, min(pass_bytes + _FORK_BYTES, self._job.trunk_memory_mib << 20))
+
+    def room(self, size_bytes: int) -> memoryview | None:
+        with contextlib.suppress(ModelError):  # which `forward` will meet again
+            return self._slot(size_bytes).data
+        return None
+
+    def initial_state(self) -> bytes:
+        return self._built[1]
 
     def forward(self, served: bytes, activations: Buffer) -> TrunkPass:
-        with self._choosing:
-            self._replace_the_lost()
-            fork = max(self._forks, key=lambda each: len(each.free))
-            start = fork.free.pop() if fork.free and len(activations) <= self._slot_bytes else None
-        if start is None:
-            return super().forward(served, activations)
-        slot = np.frombuffer(fork.memory, np.uint8, len(activations), start)
-        weakref.finalize(slot, fork.release, start)
-        slot[:] = np.frombuffer(activations, np.uint8)
-        return _ForkedPass(fork, start, slot.data, served)
+        return _ForkedPass(self._in_slot(activations), served)
 
-    def _replace_the_lost(self) -> None:
-        lines, ended = [fork.line.fileno() for fork in self._forks], select.poll()
-        for line in set(lines) - {_CLOSED}:
-            ended.register(line, select.POLLHUP)
-        lost = {_CLOSED, *dict(ended.poll(0))}
-        for place, line in enumerate(lines):
-            if line in lost:
-                log.warning("replaces a process that computed its passes")
-                self._forks[place] = self._fork()
+    def infer(self, served: bytes, activations: Buffer) -> bytes:
+        slot = self._in_slot(activations)
+        return slot.fork.read("infer", served, len(slot))
 
-    def _fork(self) -> _Fork:
+    def advance(self, state: bytes, total: bytes, facts: RoundFacts) -> bytes:
+        fork = self._take("rounds")
         try:
-            return _Fork(self._nursery, _SLOTS * self._slot_bytes)
+            return fork.ask(Order("advance", facts=facts), state, total)[1]
+        finally:
+            self._idle["rounds"].append(fork)
+
+    @functools.cached_property
+    def _built(self) -> tuple[Built, bytes]:
+        try:
+            built, [state] = receive(self._nursery, Built | Answer)
+        except ConnectionError:
+            raise MemoryError("the process that builds the network was ended") from None
+        if isinstance(built, Answer):
+            raise _error_in(built, state)
+        return built, state
+
+    def _slot(self, size_bytes: int) -> "_Slot":
+        """Its fork is idle again once no view of it is left."""
+        fork = self._take("passes")
+        slot = _Slot((size_bytes,), np.uint8, fork.memory)
+        slot.fork = fork
+        weakref.finalize(slot, self._idle["passes"].append, fork)
+        return slot
+
+    def _in_slot(self, activations: Buffer) -> "_Slot":
+        if not isinstance(slot := memoryview(activations).obj, _Slot):
+            (slot := self._slot(len(activations))).data[:] = activations
+        return slot
+
+    def _take(self, work: str) -> "_Fork":
+        """The last to have finished, whose caches are warm. Any thread may come here at once."""
+        with contextlib.suppress(IndexError):
+            while (fork := self._idle[work].pop()).has_ended():
+                log.warning("replaces a process that computed its %s", work)
+                fork.close()
+            return fork
+        try:
+            return self._fork(work)
+        except OSError as error:
+            raise ModelError(f"no process can be made to compute it: {error!r}") from error
+
+    def _fork(self, work: str) -> "_Fork":
+        try:
+            return _Fork(self._nursery, work, self._job.batch_size * self.cut.activation_bytes)
         except ConnectionError:
             log.error("its nursery of forks has been killed, so it ends, to be started again")
             signal.raise_signal(signal.SIGKILL)  # an exit status would ask for a person
             raise
 
-    def _rear(self, orders: socket.socket) -> None:
-        """Makes a fork for each line and memory that the server sends."""
-        os.nice(PASS_NICENESS)
-        signal.signal(signal.SIGINT, signal.SIG_IGN)
-        signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # so that the kernel reaps the forks
-        while files := socket.recv_fds(orders, 1, 2)[1]:
-            with contextlib.suppress(OSError):  # the server will find the line closed, and ask anew
-                _run_in_child("passes", orders, lambda: self._serve(*files))
-            for file in files:
-                os.close(file)
 
-    def _serve(self, line_file: int, memory_file: int) -> NoReturn:
-        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-        line, memory = socket.socket(fileno=line_file), memoryview(mmap.mmap(memory_file, 0))
-        passes: dict[int, TrunkPass] = {}
-        served = b""
-        while True:
-            order = _receive(line, _Order)
-            for start in order.ended:
-                passes.pop(start, None)
-            slot = memory[order.start : order.start + order.size_bytes]
-            try:
-                if order.is_forward:
-                    served = order.data or served
-                    passes[order.start] = super().forward(served, slot)
-                    answer = _Answer(passes[order.start].features)
-                else:
-                    answer = _go_backward(passes.pop(order.start), order.data, slot)
-            except (ModelError, NonFiniteError) as error:
-                answer = _Answer(str(error).encode(errors="replace"), error=type(error).__name__)
-                answer.is_spoilt = spoils_thread(error)
-            _send(line, answer)
+class _Fork:
+    def __init__(self, nursery: socket.socket, work: str, slot_bytes: int) -> None:
+        """Its slot is new, since a fork that was given up may still be writing to its own."""
+        self._line, theirs = socket.socketpair()
+        self.close: Callable[[], object] = weakref.finalize(self, self._line.close)
+        with theirs, os.fdopen(os.memfd_create("slot"), "r+b") as file:
+            file.truncate(slot_bytes)
+            self.memory = memoryview(mmap.mmap(file.fileno(), slot_bytes))
+            socket.send_fds(nursery, [work.encode()], [theirs.fileno(), file.fileno()])
+        self._served = b""
+
+    def has_ended(self) -> bool:
+        if self._line.fileno() < 0:
+            return True
+        (line := select.poll()).register(self._line, select.POLLHUP)
+        return bool(line.poll(0))
+
+    def read(self, verb: str, served: bytes, size_bytes: int) -> bytes:
+        """The features of what is in its slot. It is sent the weights only if they are new."""
+        weights, self._served = b"" if served is self._served else served, served
+        return self.ask(Order(verb, size_bytes), weights)[1]
+
+    def ask(self, order: Order, *blobs: Buffer) -> tuple[Answer, bytes]:
+        try:
+            send(self._line, order, *blobs)
+            answer, [result] = receive(self._line, Answer)
+        except (OSError, MemoryError) as error:
+            self.close()  # or the next pass could be given this one's answer
+            raise ModelError(f"the process that computed it is lost: {error!r}") from error
+        if answer.is_passing:  # oneDNN never makes a kernel again, once it has lacked the memory
+            self.close()
+        if answer.error:
+            raise _error_in(answer, result)
+        return answer, result
+
+
+class _Slot(np.ndarray[tuple[int], np.dtype[np.uint8]]):
+    fork: _Fork
 
 
 class _ForkedPass:
-    """Its slot is free again once this and the gradient that it returns are both gone."""
-
-    def __init__(self, fork: _Fork, start: int, slot: memoryview, served: bytes) -> None:
-        self._fork, self._start, self._slot = fork, start, slot
-        self.features = fork.ask(start, len(slot), True, served).data
-        self.gradient_norm = 0.0
+    def __init__(self, slot: _Slot, served: bytes) -> None:
+        self._slot, self.gradient_norm = slot, 0.0
+        self.features = slot.fork.read("forward", served, len(slot))
 
     def backward(self, feature_gradient: Buffer) -> tuple[memoryview, bytes]:
-        answer = self._fork.ask(self._start, len(self._slot), False, bytes(feature_gradient))
+        answer, gradient = self._slot.fork.ask(Order("backward"), feature_gradient)
         self.gradient_norm = answer.gradient_norm
-        return self._slot[: answer.size_bytes], answer.data
+        return self._slot.data[: answer.size_bytes], gradient
 
 
-def _run_in_child(name: str, parents_own: socket.socket, work: Callable[[], object]) -> None:
-    die_with_us = dying_with_us()
-    if os.fork():
-        return
-    with contextlib.suppress(BaseException):
-        die_with_us()
-        parents_own.close()
-        with contextlib.suppress(OSError):
-            Path("/proc/self/comm").write_text(name)  # for `top`
-        work()
-    os._exit(1)
+def _error_in(answer: Answer, words: bytes) -> Exception:
+    error = _ERRORS[answer.error](words.decode())
+    error.__context__ = MemoryError() if answer.is_passing else None  # which a node outlasts
+    return error
 
 
-def _go_backward(trunk_pass: TrunkPass, feature_gradient: bytes, slot: memoryview) -> _Answer:
-    packed, gradient = trunk_pass.backward(np.frombuffer(feature_gradient, np.uint8).copy().data)
-    slot[: len(packed)] = packed
-    return _Answer(gradient, trunk_pass.gradient_norm, len(packed))
-
-
-def _send(line: socket.socket, message: _Order | _Answer) -> None:
-    body = msgspec.msgpack.encode(message)
-    line.sendall(len(body).to_bytes(8) + body)
-
-
-def _receive(line: socket.socket, kind: type[T]) -> T:
-    return msgspec.msgpack.decode(_read(line, int.from_bytes(_read(line, 8))), type=kind)
-
-
-def _read(line: socket.socket, size: int) -> bytes:
-    data = b""
-    while len(data) < size:
-        if not (more := line.recv(size - len(data), socket.MSG_WAITALL)):
-            raise ConnectionError("it has ended")
-        data += more
-    return data
+def _end(nursery: subprocess.Popen[bytes], line: socket.socket) -> None:
+    nursery.kill()
+    nursery.wait()
+    line.close()

@@ -11,30 +11,28 @@ from msgspec.structs import replace
 from splitledger.concurrency import Waits, race
 from splitledger.config.job import Job, load_job
 from splitledger.config.node import NodeConfig
-from splitledger.crashes import check_in_child
 from splitledger.errors import BadInputError, DrainedError
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials
-from splitledger.learning.terms import own_terms
-from splitledger.learning.trunk import Trunk
 from splitledger.ledger.client import EtcdLedger
+from splitledger.monitoring.logs import LogFormat
 from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in
 from splitledger.protocol.machines import FEWEST_MACHINES, Machines
-from splitledger.protocol.steps import digest
+from splitledger.protocol.models import TrunkModel
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles
 from splitledger.storage.ownership import own_records
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.upkeep import keep_up
-from splitledger.trunk.forks import MOST_THREADS, ForkedTrunk
+from splitledger.trunk.forks import ForkedTrunk
 from splitledger.trunk.server import ServerPorts, TrunkServer
 
 log = logging.getLogger(__name__)
 
 
-def check_budget(job: Job, path: Path) -> None:
+def check_budget(job: Job, path: Path, model: TrunkModel) -> None:
     """For a full batch, however small the sites are: a larger one may be admitted."""
-    needed_mib = math.ceil(Trunk(job).held_bytes(job.batch_size) / 2**20)
+    needed_mib = math.ceil(model.held_bytes(job.batch_size) / 2**20)
     if needed_mib > job.trunk_memory_mib:
         raise BadInputError(
             f"{path}: `trunk_memory_mib` is {job.trunk_memory_mib}, too small for one step. "
@@ -42,25 +40,22 @@ def check_budget(job: Job, path: Path) -> None:
         )
 
 
-async def run_server(config: NodeConfig) -> None:
+async def run_server(config: NodeConfig, form: LogFormat) -> None:
     job = load_job(Path(config.job))
-    check_in_child(job)
-    check_budget(job, Path(config.job))
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
-    start, is_large = credentials.starting_weights(), config.threads > MOST_THREADS
-    model = ForkedTrunk(job, start, config.threads) if is_large else Trunk(job, start)
+    model = ForkedTrunk(job, credentials.starting_weights(), (config.name, form))
     authority = Certificate.read(credentials.edge_authority).der
     terms = replace(
-        own_terms(job, digest(model.initial_state())),
+        model.terms(),
         authority=authority,
         hosts=Machines.at(config.servers).hosts,
         fewest_machines=1 if config.trial else FEWEST_MACHINES,
     )
+    check_budget(job, Path(config.job), model)
     members = [member.client for member in config.members.values()]
     random.shuffle(members)  # so that the servers spread over them
-    # A thread that waits for a busy fork must not keep work from an idle one.
-    threads = config.threads * (2 if is_large else 1)
-    passes = ThreadWorkers(threads, "passes", PASS_NICENESS)
+    at_once = job.numerics.passes_at_once(config.threads)
+    passes = ThreadWorkers(at_once, "passes", PASS_NICENESS)
     rounds = ThreadWorkers(2, "rounds")
     log.info("starting in run %s, on %s", config.run, config.listen)
 
@@ -79,7 +74,7 @@ async def run_server(config: NodeConfig) -> None:
             ports = ServerPorts(
                 network, ledger, records, blobs, parts, passes, rounds, waits, generation
             )
-            credits = config.credits or 2 * config.threads
+            credits = config.credits or 2 * at_once
             server = TrunkServer(config.name, config.run, job, terms, model, credits, ports)
             network.trust.has_left = lambda name: name in server.archive.state.retired
             later = revocations.until_later_than(*generation.rank)

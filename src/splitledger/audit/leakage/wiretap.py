@@ -32,10 +32,9 @@ from splitledger.learning.network.parts import Skips
 from splitledger.learning.network.user_code import code_digest
 from splitledger.learning.studies import Studies
 from splitledger.learning.tensors import decode
-from splitledger.learning.terms import own_terms
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.entries import Closed, Saved
-from splitledger.protocol.models import Buffer, HospitalPass
+from splitledger.protocol.models import Buffer, HospitalPass, TrunkModel
 from splitledger.protocol.steps import Blob, digest, private_digest
 
 
@@ -135,7 +134,6 @@ def overhear(folder: RunFolder, only: str | None, steps: int) -> list[Victim]:
         raise BadInputError(
             f"{folder.root}: holds no saved step to attack. To rehearse, name {folder.job_file}."
         )
-    log.state.terms.require(own_terms(log.job))
     followed = dict.fromkeys(saved.save.step.id.hospital for saved in chosen)
     victims = {
         name: open_hospital(Victim, log.job, name, Credentials(folder.credentials(name)))
@@ -172,7 +170,7 @@ def _recompute(
 
 
 def _versions(
-    folder: RunFolder, log: Log, trunk: Trunk, wanted: Iterable[int]
+    folder: RunFolder, log: Log, trunk: TrunkModel, wanted: Iterable[int]
 ) -> Iterator[tuple[int, bytes]]:
     """Each as it was served, made from the one before or from a checkpoint that is nearer."""
 

@@ -41,7 +41,8 @@ def replay(folder: RunFolder, workers: int, on_step: OnStep) -> Replayed:
         log, notes = source.log, source.findings.notes
         held = {node: list(claims.on_disk(source, node)) for node in source.nodes}
         if source.feed:
-            _require_terms(log)
+            if log.state.terms:
+                log.state.terms.require(own_terms(log.job))
             steps, digests = through_servers.recompute(folder, log, source.feed, notes, on_step)
         else:
             steps, digests = _recompute(source, workers, on_step)
@@ -65,11 +66,6 @@ def replay(folder: RunFolder, workers: int, on_step: OnStep) -> Replayed:
     if empty := [party for party, own in held.items() if not own]:
         notes.append(f"no weights to compare yet on the disks of {', '.join(empty)}")
     return result
-
-
-def _require_terms(log: Log, trunk_digest: bytes = b"") -> None:
-    if log.state.terms:
-        log.state.terms.require(own_terms(log.job, trunk_digest))
 
 
 def _plan(source: Source, gone: set[str]) -> Iterator[tasks.Task]:
@@ -109,11 +105,11 @@ def _recompute(source: Source, workers: int, on_step: OnStep) -> Recomputed:
         return value
 
     trunk = open_trunk(source.folder, source.log)
-    _require_terms(source.log, digest(trunk.initial_state()))
     models, secrets = _open_hospitals(source)
     plan = list(_plan(source, gone=set(source.log.job.hospitals) - models.keys()))
     performer, digests = tasks.Performer(trunk, models, secrets), dict[str, bytes]()
     done, total = 0, sum(map(steps_in, plan))
+    workers = source.log.job.numerics.passes_at_once(workers)
     workers = 2 if source.servers else min(workers, total + 1)  # one is idle while it fetches
     for task, reply in run_tasks(plan, recall, performer.perform, workers):
         digests.update(zip(task.makes, tasks.decode_digests(reply), strict=True))

@@ -215,7 +215,8 @@ class Passes:
         size_bytes = studies * cut.activation_bytes - announced.spared_bytes
         if not cut.may_weigh(studies, size_bytes):
             raise DeclinedError("forbidden")
-        activations = await granted.channel.receive_payload(size_bytes)
+        room = self._model.room(size_bytes)
+        activations = await granted.channel.receive_payload(size_bytes, into=room)
         if len(cut.split(activations)) != studies:
             raise DeclinedError("forbidden")
         reach("trunk.received")

@@ -1,0 +1,191 @@
+"""The program at the other end of `forks.py`, and the messages between the two.
+
+The nursery pins the trunk's numerics, checks and builds the network, and from then on only forks.
+It never has a second thread, so it can do that safely, and all its forks share its PyTorch. A fork
+obeys one order after another, until its line is closed.
+"""
+
+import contextlib
+import gc
+import mmap
+import os
+import signal
+import socket
+import sys
+import traceback
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, NoReturn
+
+import msgspec
+
+from splitledger.allocator import keep_heap_small
+from splitledger.config.job import Job
+from splitledger.config.numerics import PORTABLE
+from splitledger.errors import BadInputError, FatalError, is_passing
+from splitledger.learning import numerics
+from splitledger.monitoring.logs import LogFormat, start_logging
+from splitledger.process import PASS_NICENESS, dying_with_us
+from splitledger.protocol.entries import Begin
+from splitledger.protocol.models import (
+    Buffer,
+    Cut,
+    ModelError,
+    NonFiniteError,
+    RoundFacts,
+    TrunkPass,
+)
+
+if TYPE_CHECKING:
+    from splitledger.learning.trunk import Trunk
+
+
+class Setup(msgspec.Struct):
+    """Comes with the weights to start from, if those are not the seed's."""
+
+    job: Job
+    log_as: tuple[str, LogFormat] | None
+
+
+class Built(msgspec.Struct, tag=True):
+    """Comes with the initial state."""
+
+    cut: Cut
+    pass_bytes: int
+    terms: Begin | None  # if its numerics are the hospitals'
+
+
+class Order(msgspec.Struct):
+    verb: str
+    size_bytes: int = 0  # of the activations in the slot
+    facts: RoundFacts | None = None
+
+
+class Answer(msgspec.Struct, tag=True):
+    """Comes with the result, or with what went wrong."""
+
+    size_bytes: int = 0  # of the activations' gradient in the slot
+    gradient_norm: float = 0.0
+    error: str = ""
+    is_passing: bool = False
+
+
+def send(line: socket.socket, message: msgspec.Struct, *blobs: Buffer) -> None:
+    """The blobs follow as they are, so that no thread copies them while it holds Python's lock."""
+    head = msgspec.msgpack.encode((message, [memoryview(blob).nbytes for blob in blobs]))
+    for part in filter(None, (len(head).to_bytes(8) + head, *blobs)):
+        line.sendall(part)
+
+
+def receive(line: socket.socket, kind: Any) -> tuple[Any, list[bytes]]:
+    head = _read(line, int.from_bytes(_read(line, 8)))
+    message, sizes = msgspec.msgpack.decode(head, type=tuple[kind, list[int]])
+    return message, [_read(line, size) for size in sizes]
+
+
+def _read(line: socket.socket, size: int) -> bytes:
+    data = b""
+    while len(data) < size:
+        if not (more := line.recv(size - len(data), socket.MSG_WAITALL)):
+            raise ConnectionError("it has ended")
+        data += more
+    return data
+
+
+def _tell(line: socket.socket, error: Exception) -> None:
+    passes = is_passing(error) or is_passing(error.__cause__)
+    if not isinstance(error, ModelError | NonFiniteError | BadInputError | FatalError):
+        error = BadInputError(repr(error)) if passes else FatalError(traceback.format_exc())
+    words = str(error).encode(errors="replace")
+    send(line, Answer(error=type(error).__name__, is_passing=passes), words)
+
+
+def _rear(server: socket.socket) -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    setup, [start] = receive(server, Setup)
+    if setup.log_as:
+        start_logging(*setup.log_as)
+    try:
+        trunk, built = _build(setup.job, start or None)
+        send(server, built, trunk.initial_state())
+    except Exception as error:
+        return _tell(server, error)
+    signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # so that the kernel reaps the forks
+    while True:
+        work, files, _, _ = socket.recv_fds(server, 16, 2)
+        if not work:
+            return None
+        die_with_us = dying_with_us()
+        with contextlib.suppress(OSError):  # the server will find the line closed, and ask anew
+            if not os.fork():
+                with contextlib.suppress(BaseException):
+                    die_with_us()
+                    server.close()
+                    _Computer(setup.job, trunk, *files).serve(work.decode())
+                os._exit(1)
+        for file in files:
+            os.close(file)
+
+
+def _build(job: Job, start: bytes | None) -> tuple["Trunk", Built]:
+    numerics.pin(job.numerics.trunk)
+    keep_heap_small()
+    gc.disable()  # a fifth of the time that PyTorch takes to import is spent looking for garbage
+    from splitledger.crashes import check_in_child
+    from splitledger.learning.terms import own_terms
+    from splitledger.learning.trunk import Trunk
+
+    gc.freeze()
+    gc.enable()
+    check_in_child(job)
+    trunk = Trunk(job, start, in_bfloat16=job.numerics.trunk == "bfloat16")
+    terms = own_terms(job) if job.numerics == PORTABLE else None
+    gc.freeze()  # or a fork's collector would write to, and so copy, every page that it shares
+    return trunk, Built(trunk.cut, trunk.held_bytes(job.batch_size), terms)
+
+
+class _Computer:
+    """What a fork holds between orders."""
+
+    def __init__(self, job: Job, trunk: "Trunk", line_file: int, slot_file: int) -> None:
+        self._job, self._trunk = job, trunk
+        self._line = socket.socket(fileno=line_file)
+        self._slot = memoryview(mmap.mmap(slot_file, 0))
+        self._served = b""
+        self._pass: TrunkPass | None = None
+
+    def serve(self, work: str) -> NoReturn:
+        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+        with contextlib.suppress(OSError):
+            Path("/proc/self/comm").write_text(work)  # for `top`
+        os.nice(PASS_NICENESS if work == "passes" else 0)
+        numerics.share_passes(self._job.numerics.threads_a_pass)
+        while True:
+            order, blobs = receive(self._line, Order)
+            try:
+                send(self._line, *self._obey(order, *blobs))
+            except (ModelError, NonFiniteError, BadInputError) as error:
+                _tell(self._line, error)
+
+    def _obey(self, order: Order, *blobs: bytes) -> tuple[Answer, bytes]:
+        held, self._pass = self._pass, None
+        if order.verb == "backward" and held:
+            packed, gradient = held.backward(blobs[0])
+            self._slot[: len(packed)] = packed
+            return Answer(len(packed), held.gradient_norm), gradient
+        del held  # a pass that was refused on its way
+        if order.facts:
+            return Answer(), self._trunk.advance(blobs[0], blobs[1], order.facts)
+        if order.verb == "fingerprint":
+            from splitledger.learning.terms import trunk_fingerprint
+
+            return Answer(), trunk_fingerprint(self._job, self._trunk).encode()
+        self._served, activations = blobs[0] or self._served, self._slot[: order.size_bytes]
+        if order.verb == "infer":
+            return Answer(), self._trunk.infer(self._served, activations)
+        self._pass = self._trunk.forward(self._served, activations)
+        return Answer(), self._pass.features
+
+
+if __name__ == "__main__":
+    with contextlib.suppress(ConnectionError):
+        _rear(socket.socket(fileno=int(sys.argv[1])))
