@@ -38,7 +38,11 @@ def read(pids: list[int], probes: Path) -> Spent:
                 spent["thread", role, ENDED, mode] += seconds
             for thread in (home / "task").iterdir():
                 name, times = _times(thread)
-                is_main = thread.name == str(process.pid) and name not in ("etcd", "passes", "rounds")
+                is_main = thread.name == str(process.pid) and name not in (
+                    "etcd",
+                    "passes",
+                    "rounds",
+                )
                 for mode, seconds in times.items():
                     spent["thread", role, MAIN if is_main else name, mode] += seconds
                     spent["thread", role, ENDED, mode] -= seconds

@@ -55,7 +55,7 @@ def started(home: Path, studies: int, threads: int = 4) -> Iterator[Kits]:
 
 def workers_of(server: psutil.Process) -> list[psutil.Process]:
     """The processes that compute its passes."""
-    return [each for each in server.children(recursive=True) if each.name() == "passes"] or [server]
+    return [each for each in server.children(recursive=True) if each.name() == "passes"]
 
 
 def scores(kits: Kits, studies: int) -> bool:
@@ -76,12 +76,14 @@ def scores(kits: Kits, studies: int) -> bool:
     return False
 
 
-@pytest.mark.parametrize("threads", [4, 5], ids=["threads", "forks"])
-def test_a_server_takes_new_shapes_after_a_lack_of_memory(tmp_path: Path, threads: int) -> None:
-    with started(tmp_path, 640_000, threads) as kits:
+@pytest.mark.parametrize("is_whole", [True, False], ids=["every-process", "forks"])
+def test_a_server_takes_new_shapes_after_a_lack_of_memory(tmp_path: Path, is_whole: bool) -> None:
+    with started(tmp_path, 640_000) as kits:
         kits.processes["hospital-0"].kill()
         wait_until(lambda: scores(kits, 32))
-        with without_memory(*workers_of(psutil.Process(kits.processes["trunk-0"].pid))):
+        server = psutil.Process(kits.processes["trunk-0"].pid)
+        everyone = [server, *server.children(recursive=True)]
+        with without_memory(*(everyone if is_whole else workers_of(server))):
             assert [studies for studies in range(2, 8) if not scores(kits, studies)]
         wait_until(lambda: scores(kits, 32), within_s=60)
         assert [studies for studies in range(8, 28) if not scores(kits, studies)] == []
@@ -118,12 +120,15 @@ def test_starting_a_thread_without_memory_fails_and_does_not_hang() -> None:
 def test_a_server_replaces_its_killed_forks(tmp_path: Path) -> None:
     with started(tmp_path, 640_000, threads=5) as kits:
         server = kits.processes["trunk-0"]
-        for fork in (killed := workers_of(psutil.Process(server.pid))):
+        assert (killed := workers_of(psutil.Process(server.pid)))
+        for fork in killed:
             fork.kill()
         goal = kits.saved_by("hospital-0") + 50
         wait_until(lambda: server.poll() or kits.saved_by("hospital-0") >= goal, within_s=120)
         assert server.poll() is None, kits.said_by("trunk-0")
-        assert len(workers_of(psutil.Process(server.pid))) == len(killed) == 5
+        successors = workers_of(psutil.Process(server.pid))
+        assert not set(successors) & set(killed)
+        assert 0 < len(successors) <= kits.job.in_flight + 1  # and one that is still being freed
 
 
 def test_a_server_that_can_fork_no_more_ends_so_that_it_is_started_again(tmp_path: Path) -> None:

@@ -1,7 +1,6 @@
-"""A large server's passes, which other processes compute."""
+"""A server's trunk, which other processes compute."""
 
-import os
-import signal
+import contextlib
 from collections.abc import Iterator
 
 import numpy as np
@@ -9,32 +8,32 @@ import psutil
 import pytest
 
 from splitledger.config.job import Job
-from splitledger.config.network import NetworkChoice
-from splitledger.learning.network.building import network_of
 from splitledger.learning.trunk import Trunk
-from splitledger.protocol.models import ModelError, NonFiniteError
+from splitledger.protocol.models import ModelError, NonFiniteError, RoundFacts, TrunkModel
 from splitledger.trunk.forks import ForkedTrunk
-from tests.clusters import wait_until
 
 JOB = Job(studies=(32,))
 
 
-@pytest.fixture
-def forks() -> Iterator[tuple[ForkedTrunk, list[psutil.Process]]]:
+@contextlib.contextmanager
+def forked(job: Job) -> Iterator[tuple[ForkedTrunk, psutil.Process]]:
     others = set(psutil.Process().children())
-    trunk = ForkedTrunk(JOB, None, forks=2)
-    [nursery] = set(psutil.Process().children()) - others
-    wait_until(lambda: len(nursery.children()) == 2)
-    yield trunk, nursery.children()
-    nursery.kill()
-    nursery.wait()
+    with contextlib.closing(ForkedTrunk(job)) as trunk:
+        [nursery] = set(psutil.Process().children()) - others
+        yield trunk, nursery
+
+
+@pytest.fixture
+def forks() -> Iterator[tuple[ForkedTrunk, psutil.Process]]:
+    with forked(JOB) as made:
+        yield made
 
 
 def floats(size_bytes: int, seed: int) -> memoryview:
     return np.random.default_rng(seed).random(size_bytes // 4, np.float32).data.cast("B")
 
 
-def side_by_side(trunk: Trunk, count: int) -> list[tuple[bytes, bytes, bytes, float]]:
+def side_by_side(trunk: TrunkModel, count: int) -> list[tuple[bytes, bytes, bytes, float]]:
     """On two versions by turns. All go forward, then backward, and only then is any result read."""
     first = trunk.served(trunk.initial_state())
     versions = first, first[:-4] + np.float32(0.5).tobytes()
@@ -51,50 +50,40 @@ def side_by_side(trunk: Trunk, count: int) -> list[tuple[bytes, bytes, bytes, fl
     return [(features, bytes(view), *rest) for features, view, *rest in results]
 
 
-def test_they_give_the_same_bits_as_threads_also_when_the_slots_run_out(forks) -> None:
-    assert side_by_side(forks[0], 11) == side_by_side(Trunk(JOB), 11)
+def test_passes_scoring_and_rounds_have_the_same_bits_as_in_one_process(forks) -> None:
+    def everything(trunk: TrunkModel) -> list[object]:
+        passes = side_by_side(trunk, 11) + side_by_side(trunk, 5)
+        total = trunk.add(None, [(0.5, gradient) for _, _, gradient, _ in passes])
+        state = trunk.advance(trunk.initial_state(), total, RoundFacts(1, 16, 8.0, 3.0, 0.5))
+        scored = trunk.infer(trunk.served(state), floats(trunk.cut.activation_bytes, 0))
+        return [passes, state, scored]
+
+    assert everything(forks[0]) == everything(Trunk(JOB))
 
 
-def test_a_sparse_gradient_is_as_short_from_a_fork_as_from_a_thread() -> None:
-    job, others = (
-        Job(studies=(2,), network=NetworkChoice(cut="sparse")),
-        psutil.Process().children(),
-    )
-    trunks, network = [ForkedTrunk(job, None, forks=1), Trunk(job)], network_of(job)
-    [nursery] = set(psutil.Process().children()) - set(others)
-    sent = network.wire.pack(network.bottom.infer(network.bottom.initial, network.made_up_scans(2)))
-    passes = [each.forward(each.served(each.initial_state()), sent) for each in trunks]
-    forked, own = (each.backward(each.features) for each in passes)
-    nursery.kill()
-    nursery.wait()
-    assert forked == own and len(own[0]) < len(sent)
-
-
-def test_a_pass_that_fails_or_is_dropped_leaves_its_slot_and_a_lost_fork_is_told(forks) -> None:
-    trunk, processes = forks
+def test_a_pass_that_fails_or_is_dropped_leaves_its_fork_for_the_next(forks) -> None:
+    trunk, nursery = forks
     served, size_bytes = trunk.served(trunk.initial_state()), trunk.cut.activation_bytes
     for seed in range(10):
+        trunk.room(size_bytes)
         trunk.forward(served, floats(size_bytes, seed))
         with pytest.raises(NonFiniteError, match="activations"):
             trunk.forward(served, memoryview(bytearray(b"\xff" * size_bytes)))
-    held = trunk.forward(served, floats(size_bytes, 0))
-    for process in processes:
-        os.kill(process.pid, signal.SIGKILL)
-    with pytest.raises(ModelError, match="is lost"):  # without a slot it would not have been asked
-        held.backward(floats(len(held.features), 0))
+    assert len(nursery.children()) == 1
 
 
 def test_a_killed_fork_fails_only_its_own_pass_and_its_successor_has_the_same_bits(forks) -> None:
-    trunk, processes = forks
+    trunk, nursery = forks
     served, size_bytes = trunk.served(trunk.initial_state()), trunk.cut.activation_bytes
-    held = [trunk.forward(served, floats(size_bytes, seed)) for seed in range(2)]  # one in each
-    processes[0].kill()
-    failures = 0
-    for each in held:
+    held = [trunk.forward(served, floats(size_bytes, seed)) for seed in range(6)]
+    nursery.children()[0].kill()
+    failures = []
+    while held:
         try:
-            each.backward(floats(len(each.features), 0))
-        except ModelError:
-            failures += 1
-    assert failures == 1
+            held.pop().backward(floats(trunk.cut.feature_bytes, 0))
+        except ModelError as error:
+            failures.append(str(error))
+    assert len(failures) == 1
+    assert "is lost" in failures[0]
     assert side_by_side(trunk, 6) == side_by_side(Trunk(JOB), 6)
-    assert len(processes[1].parent().children()) == 2
+    assert len(nursery.children()) == 7  # one for each of those, and one for the pass after them

@@ -124,7 +124,9 @@ class End:
             raise DeclinedError(message.reason)
         return message
 
-    async def receive_payload(self, size: int | None = None, into: memoryview | None = None) -> memoryview:
+    async def receive_payload(
+        self, size: int | None = None, into: memoryview | None = None
+    ) -> memoryview:
         if size is not None and size != len(self._payload):
             raise LinkError(f"{self.peer} sent {len(self._payload)} bytes, not {size}")
         payload, self._payload = self._payload, b""

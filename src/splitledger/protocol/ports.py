@@ -97,7 +97,9 @@ class Channel(Protocol):
 
     async def receive_any(self) -> Message: ...
 
-    async def receive_payload(self, size: int | None = None, into: memoryview | None = None) -> memoryview:
+    async def receive_payload(
+        self, size: int | None = None, into: memoryview | None = None
+    ) -> memoryview:
         """The last message's payload, which must be of `size` unless the peer is trusted.
 
         It may be put `into` memory of that size, to spare the caller a copy.

@@ -177,7 +177,9 @@ class TlsChannel:
             raise DeclinedError(message.reason)
         return message
 
-    async def receive_payload(self, size: int | None = None, into: memoryview | None = None) -> memoryview:
+    async def receive_payload(
+        self, size: int | None = None, into: memoryview | None = None
+    ) -> memoryview:
         if size is not None and size != self._unread_bytes:
             raise LinkError(f"{self.peer} sent {self._unread_bytes} bytes, not {size}")
         payload = into or _aligned_buffer(self._unread_bytes)

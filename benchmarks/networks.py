@@ -1,0 +1,136 @@
+"""Studies a second with DenseNet-121 or a small ViT, on a running cluster or with PyTorch's DDP.
+
+    python -m benchmarks.networks densenet --trunk native --servers 8 [--replay]
+    python -m benchmarks.networks vit --trunk native --ddp
+
+Either has all the cores of this machine. DDP has a rank for every `--threads-a-pass` cores, AdamW,
+and the same batch at every step. The cluster is timed while all its hospitals have steps left.
+"""
+
+import argparse
+import importlib
+import json
+import multiprocessing
+import os
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from splitledger.allocator import preloading_tcmalloc
+
+NETWORKS = Path(__file__).parents[1] / "examples" / "networks"
+CUTS = {"densenet": 'cut_after = ["features.pool0", "class_layers.flatten"]', "vit": ""}
+BATCH, FINDINGS, HOSPITALS = 32, 14, 16
+CORES = len(os.sched_getaffinity(0))
+_DDP_WARM_STEPS, _DDP_TIMED_S = 2, 8.0
+
+
+def job_text(asked: argparse.Namespace) -> str:
+    """Rounds are as large as a long job's. `[numerics]` is left out if an old version can run it."""
+    numerics = f'[numerics]\ntrunk = "{asked.trunk}"\nthreads_a_pass = {asked.threads_a_pass}'
+    return f"""
+        studies = {[asked.steps // HOSPITALS * BATCH] * HOSPITALS}
+        lease_s = 120
+        trunk_servers = {asked.servers}
+        trunk_memory_mib = {3072 * CORES // asked.servers}
+        [network]
+        build = "{asked.network}:build"
+        path = "{NETWORKS}"
+        {CUTS[asked.network]}
+        [training]
+        round_steps = 24
+        [data]
+        held_out = 2
+        {"" if (asked.trunk, asked.threads_a_pass) == ("portable", 1) else numerics}
+    """
+
+
+def on_a_cluster(asked: argparse.Namespace, home: Path) -> dict[str, object]:
+    def splitledger(*arguments: object) -> None:
+        command = [sys.executable, "-P", "-m", "splitledger", *map(str, arguments)]
+        done = subprocess.run(command, capture_output=True, text=True)
+        if done.returncode:
+            sys.exit(done.stdout[-500:] + done.stderr[-500:])
+
+    (home / "job.toml").write_text(job_text(asked))
+    splitledger("run", home / "job.toml", "--dir", run := home / "run")
+    lines = (line for path in run.glob("history/*.jsonl") for line in path.read_text().splitlines())
+    saved_s = sorted(each["time"] for each in map(json.loads, lines) if each["event"] == "saved")
+    steady_s = saved_s[CORES - 1 : -CORES]
+    report = json.loads((run / "report.json").read_text())
+    if asked.replay:
+        splitledger("replay", run)
+    return {
+        "studies_per_s": round(BATCH * (len(steady_s) - 1) / (steady_s[-1] - steady_s[0])),
+        "whole": round(BATCH * report["steps_per_s"]),
+        "refused": report["refused_steps"],
+        "staleness": report["staleness_steps"]["p50"],
+        "held_mib": round(report["peak_held_mib"]),
+    } | ({"replay": "identical"} if asked.replay else {})
+
+
+def with_ddp(asked: argparse.Namespace, home: Path) -> dict[str, object]:
+    """With PyTorch's own choice of kernels, and with the allocator that our nodes have."""
+    if preloading := preloading_tcmalloc():
+        os.execve(sys.executable, sys.orig_argv, os.environ | preloading)
+    os.environ["OMP_NUM_THREADS"] = str(asked.threads_a_pass)
+    sys.path.append(str(NETWORKS))
+    importlib.import_module(asked.network)
+    fork = multiprocessing.get_context("fork")
+    count, result = CORES // asked.threads_a_pass, fork.Value("d")
+    ranks = [fork.Process(target=_rank, args=(asked, n, count, home, result)) for n in range(count)]
+    for action in ("start", "join"):
+        for rank in ranks:
+            getattr(rank, action)()
+    return {"studies_per_s": round(result.value)}
+
+
+def _rank(asked: argparse.Namespace, rank: int, count: int, home: Path, result) -> None:
+    import torch
+    from torch import distributed, nn
+
+    from splitledger import Setting
+
+    distributed.init_process_group("gloo", f"file://{home}/store", rank=rank, world_size=count)
+    network = sys.modules[asked.network].build(Setting(FINDINGS, (0,)))
+    whole = network.model or nn.Sequential(*network.parts.values())
+    model = nn.parallel.DistributedDataParallel(
+        whole.to(memory_format=torch.channels_last), gradient_as_bucket_view=True
+    )
+    optimiser = torch.optim.AdamW(model.parameters(), fused=True)
+    scans = torch.empty(BATCH, *network.input_shape, memory_format=torch.channels_last).normal_()
+    labels = torch.rand(BATCH, FINDINGS).round()
+    ends_s, is_over = [], torch.zeros(1)
+    while not is_over:
+        optimiser.zero_grad()
+        with torch.autocast("cpu", enabled=asked.trunk == "bfloat16"):
+            logits = model(scans)
+        nn.functional.binary_cross_entropy_with_logits(logits.float(), labels).backward()
+        optimiser.step()
+        ends_s.append(time.monotonic())
+        timed_s = ends_s[_DDP_WARM_STEPS - 1 :]
+        is_over[0] = len(timed_s) > 3 and timed_s[-1] - timed_s[0] > _DDP_TIMED_S
+        distributed.broadcast(is_over, 0)
+    result.value = count * BATCH * (len(timed_s) - 1) / (timed_s[-1] - timed_s[0])
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
+    parser.add_argument("network", choices=CUTS)
+    parser.add_argument("--trunk", choices=["portable", "native", "bfloat16"], default="native")
+    parser.add_argument("--threads-a-pass", type=int, default=1)
+    parser.add_argument("--servers", type=int, default=1)
+    parser.add_argument("--steps", type=int, default=8 * CORES)
+    parser.add_argument("--ddp", action="store_true")
+    parser.add_argument("--replay", action="store_true")
+    asked, began_s = parser.parse_args(), time.monotonic()
+    with tempfile.TemporaryDirectory() as home:
+        figures = (with_ddp if asked.ddp else on_a_cluster)(asked, Path(home))
+    figures["took_s"] = round(time.monotonic() - began_s)
+    print(*sys.argv[1:], ":", *(f"{name}={value}" for name, value in figures.items()), flush=True)
+
+
+if __name__ == "__main__":
+    main()
