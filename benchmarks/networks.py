@@ -28,7 +28,7 @@ _DDP_WARM_STEPS, _DDP_TIMED_S = 2, 8.0
 
 
 def job_text(asked: argparse.Namespace) -> str:
-    """Rounds are as large as a long job's. `[numerics]` is left out if an old version can run it."""
+    """Rounds are as large as a long job's. Without `[numerics]` an old version can run it too."""
     numerics = f'[numerics]\ntrunk = "{asked.trunk}"\nthreads_a_pass = {asked.threads_a_pass}'
     return f"""
         studies = {[asked.steps // HOSPITALS * BATCH] * HOSPITALS}

@@ -120,14 +120,13 @@ def test_starting_a_thread_without_memory_fails_and_does_not_hang() -> None:
 def test_a_server_replaces_its_killed_forks(tmp_path: Path) -> None:
     with started(tmp_path, 640_000, threads=5) as kits:
         server = kits.processes["trunk-0"]
-        assert (killed := workers_of(psutil.Process(server.pid)))
-        for fork in killed:
+        for fork in (killed := workers_of(psutil.Process(server.pid))):
             fork.kill()
         goal = kits.saved_by("hospital-0") + 50
         wait_until(lambda: server.poll() or kits.saved_by("hospital-0") >= goal, within_s=120)
         assert server.poll() is None, kits.said_by("trunk-0")
         successors = workers_of(psutil.Process(server.pid))
-        assert not set(successors) & set(killed)
+        assert killed and not set(successors) & set(killed)
         assert 0 < len(successors) <= kits.job.in_flight + 1  # and one that is still being freed
 
 

@@ -8,6 +8,8 @@ import psutil
 import pytest
 
 from splitledger.config.job import Job
+from splitledger.config.network import NetworkChoice
+from splitledger.learning.network.building import network_of
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.models import ModelError, NonFiniteError, RoundFacts, TrunkModel
 from splitledger.trunk.forks import ForkedTrunk
@@ -59,6 +61,18 @@ def test_passes_scoring_and_rounds_have_the_same_bits_as_in_one_process(forks) -
         return [passes, state, scored]
 
     assert everything(forks[0]) == everything(Trunk(JOB))
+
+
+def test_a_sparse_gradient_is_as_short_from_a_fork_as_from_a_thread() -> None:
+    job = Job(studies=(2,), network=NetworkChoice(cut="sparse"))
+    network = network_of(job)
+    sent = network.wire.pack(network.bottom.infer(network.bottom.initial, network.made_up_scans(2)))
+    with forked(job) as (trunk, _):
+        passes = [
+            each.forward(each.served(each.initial_state()), sent) for each in (trunk, Trunk(job))
+        ]
+        theirs, own = (each.backward(each.features) for each in passes)
+    assert theirs == own and len(own[0]) < len(sent)
 
 
 def test_a_pass_that_fails_or_is_dropped_leaves_its_fork_for_the_next(forks) -> None:

@@ -10,10 +10,12 @@ from splitledger.config.job import Job
 from splitledger.config.numerics import Numerics
 from splitledger.learning.terms import own_terms
 from splitledger.learning.trunk import Trunk
+from splitledger.protocol.models import TrunkModel
+from splitledger.protocol.steps import digest
 from splitledger.trunk.forks import ForkedTrunk
 from tests.alliance.kits import Kits
 from tests.clusters import splitledger, train
-from tests.learning.test_forks import side_by_side
+from tests.learning.test_forks import floats
 
 # It stands in for a machine of another kind, by what is in the environment.
 NETWORK = """
@@ -60,6 +62,12 @@ def job_lines(home: Path, numerics: str) -> str:
     return f"trunk_servers = 2\n{network}\n[data]\nheld_out = 32\n[numerics]\n{numerics}"
 
 
+def gradient_of(trunk: TrunkModel) -> bytes:
+    served = trunk.served(trunk.initial_state())
+    inner = trunk.forward(served, floats(32 * trunk.cut.activation_bytes, 0))
+    return digest(inner.backward(inner.features)[1])
+
+
 def test_a_shared_pass_has_the_same_bits_on_one_core_as_on_all() -> None:
     job, cores = Job(studies=(32,), numerics=Numerics(threads_a_pass=4)), os.sched_getaffinity(0)
     os.sched_setaffinity(0, [min(cores)])
@@ -68,7 +76,7 @@ def test_a_shared_pass_has_the_same_bits_on_one_core_as_on_all() -> None:
     finally:
         os.sched_setaffinity(0, cores)
     with contextlib.closing(on_one), contextlib.closing(ForkedTrunk(job)) as on_all:
-        assert side_by_side(on_one, 2) == side_by_side(on_all, 2) != side_by_side(Trunk(job), 2)
+        assert gradient_of(on_one) == gradient_of(on_all) != gradient_of(Trunk(job))
         assert on_one.terms() == on_all.terms()
 
 
@@ -79,7 +87,7 @@ def test_each_profile_has_its_own_bits_and_hospitals_may_join_any() -> None:
         with contextlib.closing(ForkedTrunk(job)) as trunk:
             (terms := trunk.terms()).require(own_terms(job))
             assert f"{kernels} kernels" in terms.trunk_numerics
-            gradients.add(side_by_side(trunk, 1)[0][2])
+            gradients.add(gradient_of(trunk))
     assert len(gradients) == 2
 
 

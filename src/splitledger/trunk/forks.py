@@ -137,8 +137,10 @@ class ForkedTrunk(Adding):
         return slot
 
     def _in_slot(self, activations: Buffer) -> "_Slot":
-        if not isinstance(slot := memoryview(activations).obj, _Slot):
-            (slot := self._slot(len(activations))).data[:] = activations
+        if isinstance(room := memoryview(activations).obj, _Slot):
+            return room
+        slot = self._slot(len(activations))
+        slot[:] = np.frombuffer(activations, np.uint8)
         return slot
 
     def _take(self, work: str) -> "_Fork":
