@@ -126,7 +126,8 @@ def main() -> None:
     parser.add_argument("--ddp", action="store_true")
     parser.add_argument("--replay", action="store_true")
     asked, began_s = parser.parse_args(), time.monotonic()
-    with tempfile.TemporaryDirectory() as home:
+    (build := NETWORKS.parents[1] / "build").mkdir(exist_ok=True)  # as /tmp may be in memory
+    with tempfile.TemporaryDirectory(dir=build) as home:
         figures = (with_ddp if asked.ddp else on_a_cluster)(asked, Path(home))
     figures["took_s"] = round(time.monotonic() - began_s)
     print(*sys.argv[1:], ":", *(f"{name}={value}" for name, value in figures.items()), flush=True)
