@@ -12,6 +12,7 @@ import importlib
 import json
 import multiprocessing
 import os
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -22,16 +23,17 @@ from splitledger.allocator import preloading_tcmalloc
 
 NETWORKS = Path(__file__).parents[1] / "examples" / "networks"
 CUTS = {"densenet": 'cut_after = ["features.pool0", "class_layers.flatten"]', "vit": ""}
-BATCH, FINDINGS, HOSPITALS = 32, 14, 16
+BATCH, FINDINGS, HOSPITALS = 32, 14, 8
 CORES = len(os.sched_getaffinity(0))
-_DDP_WARM_STEPS, _DDP_TIMED_S = 2, 8.0
+_DDP_WARM_STEPS, _DDP_TIMED_S = 1, 8.0
 
 
 def job_text(asked: argparse.Namespace) -> str:
     """Rounds are as large as a long job's. Without `[numerics]` an old version can run it too."""
     numerics = f'[numerics]\ntrunk = "{asked.trunk}"\nthreads_a_pass = {asked.threads_a_pass}'
     return f"""
-        studies = {[asked.steps // HOSPITALS * BATCH] * HOSPITALS}
+        studies = {[(asked.waves + 2) * CORES // HOSPITALS * BATCH] * HOSPITALS}
+        in_flight = 8
         lease_s = 120
         trunk_servers = {asked.servers}
         trunk_memory_mib = {3072 * CORES // asked.servers}
@@ -48,27 +50,36 @@ def job_text(asked: argparse.Namespace) -> str:
 
 
 def on_a_cluster(asked: argparse.Namespace, home: Path) -> dict[str, object]:
-    def splitledger(*arguments: object) -> None:
-        command = [sys.executable, "-P", "-m", "splitledger", *map(str, arguments)]
-        done = subprocess.run(command, capture_output=True, text=True)
-        if done.returncode:
-            sys.exit(done.stdout[-500:] + done.stderr[-500:])
-
+    """Steps end in waves of one a core. So it times from the first wave to the last, as wholes."""
     (home / "job.toml").write_text(job_text(asked))
-    splitledger("run", home / "job.toml", "--dir", run := home / "run")
-    lines = (line for path in run.glob("history/*.jsonl") for line in path.read_text().splitlines())
-    saved_s = sorted(each["time"] for each in map(json.loads, lines) if each["event"] == "saved")
-    steady_s = saved_s[CORES - 1 : -CORES]
-    report = json.loads((run / "report.json").read_text())
+    command, run = [sys.executable, "-P", "-m", "splitledger"], home / "run"
+    wanted = asked.waves * CORES
+    with (home / "said").open("w") as said:
+        running = [*command, "run", home / "job.toml", "--dir", run]
+        with subprocess.Popen(running, stdout=said, stderr=said) as training:
+            while len(saved_s := _times_of("saved", run)) < wanted and training.poll() is None:
+                time.sleep(0.5)
+            if not asked.replay:
+                training.terminate()
+    if len(saved_s) < wanted:
+        sys.exit((home / "said").read_text()[-500:])
+    first, last = saved_s[:CORES], saved_s[wanted - CORES : wanted]
+    span_s = statistics.fmean(last) - statistics.fmean(first)
+    log = subprocess.check_output([*command, "log", run, "--json"], text=True).splitlines()
+    stale = [each.get("staleness", 0) for each in map(json.loads, log)][-CORES:]
     if asked.replay:
-        splitledger("replay", run)
+        subprocess.run([*command, "replay", run], check=True, stdout=subprocess.DEVNULL)
     return {
-        "studies_per_s": round(BATCH * (len(steady_s) - 1) / (steady_s[-1] - steady_s[0])),
-        "whole": round(BATCH * report["steps_per_s"]),
-        "refused": report["refused_steps"],
-        "staleness": report["staleness_steps"]["p50"],
-        "held_mib": round(report["peak_held_mib"]),
+        "studies_per_s": round(BATCH * (wanted - CORES) / span_s),
+        "staleness": round(statistics.median(stale)),
+        "refused": len(_times_of("refused", run)),
     } | ({"replay": "identical"} if asked.replay else {})
+
+
+def _times_of(event: str, run: Path) -> list[float]:
+    texts = (path.read_text() for path in run.glob("history/*.jsonl"))
+    lines = (json.loads(line) for text in texts for line in text.split("\n")[:-1])
+    return sorted(line["time"] for line in lines if line["event"] == event)
 
 
 def with_ddp(asked: argparse.Namespace, home: Path) -> dict[str, object]:
@@ -122,7 +133,7 @@ def main() -> None:
     parser.add_argument("--trunk", choices=["portable", "native", "bfloat16"], default="native")
     parser.add_argument("--threads-a-pass", type=int, default=1)
     parser.add_argument("--servers", type=int, default=1)
-    parser.add_argument("--steps", type=int, default=8 * CORES)
+    parser.add_argument("--waves", type=int, default=4)
     parser.add_argument("--ddp", action="store_true")
     parser.add_argument("--replay", action="store_true")
     asked, began_s = parser.parse_args(), time.monotonic()

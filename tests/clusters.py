@@ -81,7 +81,8 @@ def without_descriptors(*pids: int) -> Iterator[None]:
         yield
     finally:
         for pid, limit in limits.items():
-            resource.prlimit(pid, resource.RLIMIT_NOFILE, limit)
+            with contextlib.suppress(ProcessLookupError):
+                resource.prlimit(pid, resource.RLIMIT_NOFILE, limit)
 
 
 def is_alive(process: psutil.Process) -> bool:

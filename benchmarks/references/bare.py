@@ -29,6 +29,7 @@ from splitledger.protocol.scheduler import FULL
 from splitledger.protocol.steps import Blob
 from splitledger.trunk import process as trunk_process
 from splitledger.trunk.aggregation.versions import FAN_OUT
+from splitledger.trunk.forks import ForkedTrunk
 from splitledger.trunk.passes.admission import Admission, Granted
 from splitledger.trunk.server import ServerPorts
 
@@ -85,7 +86,7 @@ class Server:
     archive = SimpleNamespace(state=SimpleNamespace(retired=()))  # asked when a call fails
 
     def __init__(self, *handed: object) -> None:
-        self._model, self._ports = _pick(handed, parties.Trunk), _pick(handed, ServerPorts)
+        self._model, self._ports = _pick(handed, ForkedTrunk), _pick(handed, ServerPorts)
         self._place = job.servers.index(config.name)
         self._rounds = parties.Rounds(self._model, job)
         self._version, self._served = 0, self._rounds.served
@@ -119,11 +120,13 @@ class Server:
     async def _pass(self, granted: Granted) -> None:
         run, channel = self._ports.passes.run, granted.channel
         await granted.send_grant()
-        activations = await granted.receive(messages.Activations, parties.CUT_BYTES)
+        await granted.receive(messages.Activations)
+        room = self._model.room(parties.CUT_BYTES)
+        activations = await channel.receive_payload(parties.CUT_BYTES, into=room)
         trunk_pass = await run(self._model.forward, self._served, activations)
-        del activations  # so that going backward frees them
         await channel.send(messages.Features(), trunk_pass.features)
-        pulled = await granted.receive(messages.FeatureGradient, len(trunk_pass.features))
+        await granted.receive(messages.FeatureGradient)
+        pulled = await channel.receive_payload(len(trunk_pass.features))
         answer, gradient = await run(trunk_pass.backward, pulled)
         self._sums.append((1, gradient))
         self._changed.notify()

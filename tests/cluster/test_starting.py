@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from pathlib import Path
 
+import psutil
 import pytest
 
 from splitledger.errors import is_passing
@@ -27,13 +28,18 @@ def test_the_ledger_comes_up_while_a_server_imports_pytorch(
 
 
 def test_nodes_outlast_a_want_of_descriptors_as_they_import(kits: Kits) -> None:
+    def family(name: str) -> list[int]:
+        """A trunk server has its nursery import PyTorch."""
+        node = psutil.Process(kits.processes[name].pid)
+        return [each.pid for each in (node, *(node.children() if name == "trunk-0" else ()))]
+
     def has_loaded(name: str, library: str) -> bool:
-        return library in Path(f"/proc/{kits.processes[name].pid}/maps").read_text()
+        return library in Path(f"/proc/{family(name)[-1]}/maps").read_text()
 
     for name, library in (("ledger-0", "_rust"), ("trunk-0", "libc10"), ("hospital-0", "libc10")):
         kits.start(name)
         wait_until(lambda: has_loaded(name, library))  # noqa: B023
-        with without_descriptors(kits.processes[name].pid):
+        with without_descriptors(*family(name)):
             wait_until(lambda: "Too many open files" in kits.said_by(name), 60)  # noqa: B023
     kits.start(*kits.job.members[1:])
     kits.until_more_saved("hospital-0")

@@ -4,12 +4,12 @@ import contextlib
 import os
 from pathlib import Path
 
+import psutil
 import pytest
 
 from splitledger.config.job import Job
 from splitledger.config.numerics import Numerics
 from splitledger.learning.terms import own_terms
-from splitledger.learning.trunk import Trunk
 from splitledger.protocol.models import TrunkModel
 from splitledger.protocol.steps import digest
 from splitledger.trunk.forks import ForkedTrunk
@@ -69,14 +69,17 @@ def gradient_of(trunk: TrunkModel) -> bytes:
 
 
 def test_a_shared_pass_has_the_same_bits_on_one_core_as_on_all() -> None:
-    job, cores = Job(studies=(32,), numerics=Numerics(threads_a_pass=4)), os.sched_getaffinity(0)
+    job = Job(studies=(32,), numerics=Numerics(trunk="native", threads_a_pass=4))
+    cores = os.sched_getaffinity(0)
     os.sched_setaffinity(0, [min(cores)])
     try:
         on_one = ForkedTrunk(job)
     finally:
         os.sched_setaffinity(0, cores)
     with contextlib.closing(on_one), contextlib.closing(ForkedTrunk(job)) as on_all:
-        assert gradient_of(on_one) == gradient_of(on_all) != gradient_of(Trunk(job))
+        assert gradient_of(on_one) == gradient_of(on_all)
+        forks = [each for each in psutil.Process().children(True) if each.name() == "passes"]
+        assert sum(fork.num_threads() >= 4 for fork in forks) == 2
         assert on_one.terms() == on_all.terms()
 
 

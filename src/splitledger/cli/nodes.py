@@ -70,7 +70,7 @@ def trunk(kit: Kit, form: Format = "text") -> None:
         from splitledger.trunk.process import run_server
 
         with asyncio.Runner(loop_factory=WakefulLoop) as runner:  # for the leases
-            runner.run(run_server(config, form))
+            runner.run(run_server(config))
 
 
 @app.command(rich_help_panel=_PANEL)

@@ -9,10 +9,12 @@ from typing import Literal
 LogFormat = Literal["text", "json"]
 
 _EXTRAS = ("step_id", "reason")  # what a call may name in `extra`
+started_as: list[tuple[str, LogFormat]] = []  # for a child process that is to log alike
 
 
 def start_logging(node: str, form: LogFormat) -> None:
     """JSON has the standard output to itself: Python and libraries print their own on the other."""
+    started_as[:] = [(node, form)]
     if form == "json":
         handler = logging.StreamHandler(sys.stdout)
         handler.setFormatter(_Json(node))

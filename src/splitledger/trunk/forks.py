@@ -30,7 +30,7 @@ from splitledger.config.job import Job
 from splitledger.config.numerics import PORTABLE
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning.adding import Adding
-from splitledger.monitoring.logs import LogFormat
+from splitledger.monitoring.logs import started_as
 from splitledger.process import dying_with_us
 from splitledger.protocol.entries import Begin
 from splitledger.protocol.models import (
@@ -53,9 +53,7 @@ _ERRORS = {each.__name__: each for each in (ModelError, NonFiniteError, BadInput
 class ForkedTrunk(Adding):
     """Implements `TrunkModel`, with the job's numerics. Its first use waits for the nursery."""
 
-    def __init__(
-        self, job: Job, start: bytes | None = None, log_as: tuple[str, LogFormat] | None = None
-    ) -> None:
+    def __init__(self, job: Job, start: bytes | None = None) -> None:
         """The calling thread must outlive it."""
         self._job = job
         self._idle: dict[str, list[_Fork]] = collections.defaultdict(list)
@@ -69,7 +67,7 @@ class ForkedTrunk(Adding):
             )
         self.close = weakref.finalize(self, _end, process, self._nursery)
         with contextlib.suppress(ConnectionError):  # which `_built` will find too
-            send(self._nursery, Setup(job, log_as), start or b"")
+            send(self._nursery, Setup(job, started_as), start or b"")
 
     @property
     def cut(self) -> Cut:
@@ -123,8 +121,10 @@ class ForkedTrunk(Adding):
         try:
             built, [state] = receive(self._nursery, Built | Answer)
         except ConnectionError:
+            self.close()
             raise MemoryError("the process that builds the network was ended") from None
         if isinstance(built, Answer):
+            self.close()
             raise _error_in(built, state)
         return built, state
 

@@ -43,7 +43,7 @@ class Setup(msgspec.Struct):
     """Comes with the weights to start from, if those are not the seed's."""
 
     job: Job
-    log_as: tuple[str, LogFormat] | None
+    log_as: list[tuple[str, LogFormat]]
 
 
 class Built(msgspec.Struct, tag=True):
@@ -102,8 +102,8 @@ def _tell(line: socket.socket, error: Exception) -> None:
 def _rear(server: socket.socket) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     setup, [start] = receive(server, Setup)
-    if setup.log_as:
-        start_logging(*setup.log_as)
+    for node, form in setup.log_as:
+        start_logging(node, form)
     try:
         trunk, built = _build(setup.job, start or None)
         send(server, built, trunk.initial_state())

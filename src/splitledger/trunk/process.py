@@ -15,7 +15,6 @@ from splitledger.errors import BadInputError, DrainedError
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials
 from splitledger.ledger.client import EtcdLedger
-from splitledger.monitoring.logs import LogFormat
 from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in
 from splitledger.protocol.machines import FEWEST_MACHINES, Machines
 from splitledger.protocol.models import TrunkModel
@@ -40,10 +39,10 @@ def check_budget(job: Job, path: Path, model: TrunkModel) -> None:
         )
 
 
-async def run_server(config: NodeConfig, form: LogFormat) -> None:
+async def run_server(config: NodeConfig) -> None:
     job = load_job(Path(config.job))
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
-    model = ForkedTrunk(job, credentials.starting_weights(), (config.name, form))
+    model = ForkedTrunk(job, credentials.starting_weights())
     authority = Certificate.read(credentials.edge_authority).der
     terms = replace(
         model.terms(),
