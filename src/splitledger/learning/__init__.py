@@ -9,6 +9,7 @@ implement `protocol/models.py`: pure functions from bytes to bytes. The rest ser
     the data        studies.py says what is needed; privacy.py adds noise, augmentation.py variety
     bytes           tensors.py for weights and gradients, wire.py for what crosses the cut
     the same bits   numerics.py pins the kernels, terms.py proves it, draws.py is all randomness
+    without torch   adding.py sums a round's gradients, and makes the weights that are served
     speed           products.py hands large matrix products to oneDNN; stopwatch.py times a step
     a crash         shortcuts.py keeps strided 1×1 convolutions away from a faulty kernel
 """

@@ -14,5 +14,5 @@ The rules that they carry out are in `protocol/`, which says when a step may sta
 safe. To follow one step, read `passes/serving.py`.
 
 All these touch the world only through `protocol/ports.py`. `process.py` supplies the real ports,
-`starting.py` answers until PyTorch is loaded, and `forks.py` computes a large server's passes.
+`forks.py` and `nursery.py` compute the trunk, in other processes than the server's own.
 """
