@@ -26,12 +26,14 @@ from splitledger.learning.stopwatch import time_trunk
 from splitledger.learning.terms import own_terms
 from splitledger.protocol.budget import bytes_for_passes
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS, history_bytes, rounds_within
+from splitledger.trunk.forks import FORK_BYTES
 from splitledger.trunk.replicas.placement import REPLICAS
 
 MEMBER_DISK_BYTES = 128 << 20  # which etcd reserves at once
 _LOG_STEP_BYTES = 400
 _RECORDS_STEP_BYTES = 1000  # at a hospital: its history, its egress record and its losses
 _JOURNAL_BYTES = 4 << 20  # SQLite's
+_SERVER_BYTES = 80 << 20  # a server's own process and its rounds' fork, beside its nursery
 _ROUND_STATES = 6  # that a coordinator has in memory: a few versions, and the one that it makes
 _ROUND_SUMS = 16  # and as many arrays of the weights' size, to add up, store and serve
 
@@ -70,11 +72,11 @@ class Estimate:
     @property
     def server_memory_bytes(self) -> int:
         job = self._job
-        pass_bytes = self._network.held_bytes(job.batch_size)
+        pass_bytes = self._network.held_bytes(job.batch_size) + FORK_BYTES
         limit_bytes = bytes_for_passes(job.trunk_memory_mib << 20, pass_bytes, self._weights_bytes)
         passes = min(limit_bytes // pass_bytes, math.ceil(self._open_steps / job.trunk_servers))
         rounds_bytes = _ROUND_STATES * self._state_bytes + _ROUND_SUMS * self._weights_bytes
-        return self._memory_with(passes * pass_bytes + rounds_bytes)
+        return self._memory_with(passes * pass_bytes + rounds_bytes) + _SERVER_BYTES
 
     def hospital_disk_bytes(self, hospital: str) -> int:
         """Without its scans and their cache."""

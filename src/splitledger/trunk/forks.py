@@ -46,7 +46,7 @@ from splitledger.trunk.nursery import Answer, Built, Order, Setup, receive, send
 
 log = logging.getLogger(__name__)
 
-_FORK_BYTES = 12 << 20  # that a fork takes, whatever it computes
+FORK_BYTES = 12 << 20  # that a fork takes, whatever it computes
 _ERRORS = {each.__name__: each for each in (ModelError, NonFiniteError, BadInputError, FatalError)}
 
 
@@ -92,7 +92,7 @@ class ForkedTrunk(Adding):
         The fork itself counts too, unless the budget would then have no room for a single pass.
         """
         pass_bytes = self._built[0].pass_bytes
-        return max(pass_bytes, min(pass_bytes + _FORK_BYTES, self._job.trunk_memory_mib << 20))
+        return max(pass_bytes, min(pass_bytes + FORK_BYTES, self._job.trunk_memory_mib << 20))
 
     def room(self, size_bytes: int) -> memoryview | None:
         with contextlib.suppress(ModelError):  # which `forward` will meet again
