@@ -75,3 +75,19 @@ def test_only_an_operator_prunes_what_is_not_mirrored_also_once_finished(tmp_pat
     oldest = int(said.rpartition("is now ")[2].rstrip(".\n"))
     assert min(sums_in(run.folder)) == checkpoint_of(oldest) + 1 > 128
     run.assert_promises_kept()
+
+
+def test_with_consent_history_is_pruned_without_mirrors(tmp_path: Path) -> None:
+    job = write_job(tmp_path, QUICK, "disks = {history_mib = 80, prune_unmirrored = true}")
+    folder = RunFolder(tmp_path / "run")
+    said = splitledger("run", job, "--dir", folder.root).stdout
+    assert "A trunk server will take up to about" in said
+    assert "cannot survive a lost disk" in Run(folder).said_by(SITE)
+    assert 1 not in sums_in(folder)
+    splitledger("verify", folder.root)
+
+
+def test_a_size_that_the_history_cannot_keep_to_is_refused(tmp_path: Path) -> None:
+    job = write_job(tmp_path, QUICK, "disks.history_mib = 10")
+    said = splitledger("run", job, "--dir", tmp_path / "run", status=2).stderr
+    assert "`disks.history_mib` is 10" in said and "Raise it to 66" in said

@@ -3,6 +3,7 @@
 import pytest
 
 from splitledger.protocol import rounds
+from splitledger.protocol.accounts import Account, Batches
 from splitledger.protocol.entries import TRUNK, Mark, Part, Prune, Refused, Retire, Waive
 from splitledger.protocol.state import State
 from tests.protocol.scripts import DIGEST, A, B, close, kinds, land, save, step
@@ -53,3 +54,15 @@ def test_the_trunk_of_a_snapshot_is_filed_before_its_version_goes(state: State) 
     assert kinds(state, Prune(None, 4)) == []
     land(state, Part(0, TRUNK, 0, DIGEST), Prune(None, 4))
     assert state.pruned == 4
+
+
+def test_what_an_account_notes_is_bounded_and_errs_towards_keeping() -> None:
+    account = Account(Batches(100), 100)
+    for version in range(50):
+        account.batches.add(version)
+        account.note_need(version)
+    assert len(account.needs) == 8
+    account.waive(40)
+    assert min(account.needs) == 7
+    account.waive(51)
+    assert not account.needs

@@ -301,3 +301,13 @@ async def test_a_part_is_held_only_once_the_trunk_that_was_filed_is_on_the_disk(
     assert [await server.parts.read(number) for number in range(4)] == [*trunks[:3], None]
     with pytest.raises(FatalError, match="trunk of snapshot 3 differently"):
         holding.result()
+
+
+@alone
+async def test_the_trunk_of_a_snapshot_is_served_after_its_version_is_pruned(server: Lone) -> None:
+    server.reads(*OPENING, Mark(0), Part(0, TRUNK, 0, digest(b"filed")))
+    server.others[T1].blobs[Blob("state", "0", digest(b"filed"))] = b"filed"
+    versions = versions_of(server)
+    versions.newest = Served(1, 1, MODEL.served(another_closes(server, INITIAL)))
+    server.state.pruned = 1
+    assert await versions.served_at(0) == Served(0, 0, MODEL.served(b"filed"))

@@ -1,0 +1,68 @@
+"""What a hospital takes from its mirror's real folder, and what it leaves there."""
+
+import asyncio
+import contextlib
+import threading
+from pathlib import Path
+from unittest import mock
+
+from splitledger.concurrency import Signal, Waits
+from splitledger.errors import StartAgainError
+from splitledger.hospital import mirror
+from splitledger.hospital.store import Store
+from splitledger.storage.mirror import MirrorFolder
+from splitledger.storage.records import SqliteRecords
+
+SITE = "hospital-0"
+
+
+def visit(root: Path, disk: str, heard: int = 0, run: str = "run", has_joined: bool = False) -> int:
+    """A hospital that has heard so many facts uses the mirror. Returns how many it then has."""
+
+    async def synchronise() -> int:
+        (root / disk).mkdir()
+        job, model = mock.Mock(steps_of=lambda _: 9), mock.Mock(initial_state=lambda: b"seed")
+        with contextlib.closing(SqliteRecords(root / disk, Waits())) as records:
+            store, files = Store(SITE, run, job, model, b"secret", records), files_in(root)
+            store.state.heard = heard
+            await store.checkpoint()
+            own = mirror.Mirror(
+                SITE, run, job, files, records, store, mock.Mock(), Signal(), Waits()
+            )
+            own.has_joined = has_joined
+            with contextlib.suppress(StartAgainError):
+                await own.finish()
+            return Store(SITE, run, job, model, b"secret", records).state.heard
+
+    return asyncio.run(synchronise())
+
+
+def files_in(root: Path) -> MirrorFolder:
+    return MirrorFolder(root, "run", SITE)
+
+
+def test_a_process_that_is_behind_cannot_take_the_mirror_back(tmp_path: Path) -> None:
+    visit(tmp_path, "present", heard=7)
+    assert visit(tmp_path, "woken", heard=3, has_joined=True) == 3
+    assert visit(tmp_path, "empty") == 7
+
+
+def test_only_the_newest_checkpoint_stays(tmp_path: Path) -> None:
+    visit(tmp_path, "earlier", heard=3)
+    visit(tmp_path, "later", heard=7)
+    assert asyncio.run(files_in(tmp_path).names()) == ["checkpoint-7"]
+
+
+def test_a_checkpoint_of_another_run_with_the_same_secret_is_passed_over(tmp_path: Path) -> None:
+    visit(tmp_path, "other", heard=7, run="another")
+    assert visit(tmp_path, "empty") == 0
+
+
+def test_a_share_that_hangs_does_not_keep_a_hospital_from_ending(tmp_path: Path) -> None:
+    answers = threading.Event()
+    hanging = mock.patch("splitledger.storage.mirror.sync_folder", lambda _: answers.wait())
+    try:
+        with hanging, mock.patch.object(mirror, "MIRROR_EVERY_S", 0.01):
+            assert visit(tmp_path, "present", heard=7) == 7
+    finally:
+        answers.set()
