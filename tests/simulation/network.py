@@ -80,6 +80,9 @@ class End:
             return 0.0
         return (self._world.now_s - self._quiet_since_s) * self.process.clock_rate
 
+    def pace(self, bytes_s: int) -> None:
+        """Nothing queues on these wires."""
+
     async def send(self, message: Message, payload: Buffer = b"") -> None:
         if self._mid_send or not self.process.alive:
             raise LinkError("an earlier frame was cut short")

@@ -9,6 +9,7 @@ import pytest
 from splitledger.config.job import MEMBERS, Job
 from splitledger.hospital.attempt import Attempts
 from splitledger.hospital.boundary import Exchange
+from splitledger.hospital.link import Link
 from splitledger.hospital.scoring import Scorer
 from splitledger.protocol.entries import Add, Drain, Retire, encode
 from splitledger.protocol.messages import FetchLog, Grant, Log, Recompute
@@ -144,10 +145,12 @@ def test_a_step_that_never_comes_to_the_cursor_does_not_hold_up_a_drain(monkeypa
     async def but_the_first(self, attempt, *more):
         if attempt.step.id.sequence:
             return await make(self, attempt, *more)
-        attempt.uplink_free.set()
+        attempt.next_may_ask.set()
         return await asyncio.Future()
 
     monkeypatch.setattr(Attempts, "make", but_the_first)
+    # An honest hospital would open no second step before its first is saved.
+    monkeypatch.setattr(Link, "most_steps", property(lambda _: 4, lambda *_: None), False)
     with training_at_length(servers=3) as alliance:
         world, replay = alliance.world, alliance.oracle.replay
         world.run(lambda: world.now_s > 3)

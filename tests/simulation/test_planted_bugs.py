@@ -282,8 +282,8 @@ def outcomes_reported_again_after_a_restart(patch: Patch) -> None:
 @breaks("history")
 def steps_leave_before_the_history_is_durable(patch: Patch) -> None:
     @around(patch, Hospital, "_make")
-    async def _(true, self, attempt, uplink_free):
-        await self._attempts.make(attempt, uplink_free)
+    async def _(true, self, attempt, next_may_ask):
+        await self._attempts.make(attempt, next_may_ask)
 
 
 @breaks("history")

@@ -6,7 +6,7 @@ a request to refuse the step. Either way the hospital acts only on what the feed
 
 import asyncio
 import contextlib
-import math
+import functools
 import traceback
 from dataclasses import dataclass, field
 
@@ -15,6 +15,7 @@ from splitledger.config.job import Job
 from splitledger.config.timing import RETRY_SOON_S, timing
 from splitledger.hospital.boundary import Boundary, Exchange, Parcel, begin_pass
 from splitledger.hospital.home import HomeServer
+from splitledger.hospital.link import Crossing, Link
 from splitledger.hospital.servers import Servers
 from splitledger.hospital.store import Store
 from splitledger.protocol.entries import Refuse
@@ -23,7 +24,7 @@ from splitledger.protocol.messages import Ask, Redirect, Vote
 from splitledger.protocol.models import HospitalModel, HospitalPass
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import DeclinedError, LinkError, Workers, declined_if_non_finite
-from splitledger.protocol.steps import Reason, Step
+from splitledger.protocol.steps import Reason, Step, microseconds
 
 # A step that is declined for one of these is better tried at another server.
 _SERVERS_FAULT: tuple[Reason, ...] = (
@@ -42,12 +43,12 @@ class Attempt:
     private_version: int  # how many saved steps those hold
     lease_s: float
     loss: float = 0.0
-    ask_s: float = 0.0  # how long it waited for its grant
     granted_s: float = 0.0
+    longest_stage_s: float = 0.0  # of its upload, its download, and its computing here
     is_decided: bool = False
-    # Steps ask and go up one at a time, in order. Then none holds a lease while an earlier one
-    # waits for a credit, and a thin link carries one step up while it carries another down.
-    uplink_free: asyncio.Event = field(default_factory=asyncio.Event)
+    # Steps ask one at a time, in order. Then none holds a lease while an earlier one waits for a
+    # credit.
+    next_may_ask: asyncio.Event = field(default_factory=asyncio.Event)
 
 
 @dataclass
@@ -57,24 +58,24 @@ class Attempts:
     _workers: Workers
     _store: Store
     _boundary: Boundary
+    _link: Link
     _servers: Servers
     _home: HomeServer
     _changed: Signal
     _waits: Waits
 
     def __post_init__(self) -> None:
-        self._uplink = asyncio.Lock()  # two uploads at once would only lengthen the link's queue
-        self._upload_s = math.inf  # how long the last upload took
-        self.head_s = 0.0  # and the last turn through the head, for which a server waits
+        self.head_s = 0.0  # how long the last turn through the head took, for which a server waits
 
     async def make(self, attempt: Attempt, its_turn: asyncio.Event) -> None:
-        """`its_turn` is the `uplink_free` of the attempt before."""
+        """`its_turn` is set once the attempt before no longer asks."""
         try:
             with declined_if_non_finite():
                 begun = await self._workers.run(
                     begin_pass, self._model, attempt.weights, attempt.step.batch
                 )
             await its_turn.wait()
+            await self._link.until_time_to_ask()
             await self._through_trunk(attempt, *begun)
             del begun
             # Its server says that the step is decided, but only the feed is believed.
@@ -86,7 +87,7 @@ class Attempts:
         if attempt.is_decided:
             return
         await its_turn.wait()
-        attempt.uplink_free.set()
+        attempt.next_may_ask.set()
         state = self._store.state
         # A `Refuse` counts only at the cursor, so the earlier steps must be decided first.
         await self._changed.until(lambda: state.sequence >= attempt.step.id.sequence)
@@ -116,18 +117,24 @@ class Attempts:
     ) -> Redirect | None:
         step, exchange = attempt.step, None
         studies = self._job.batch_studies(step.id.hospital, step.batch)
-        ask = Ask(step, self._store.state.position, may_move, as_asked(attempt.lease_s))
-        ask = self._store.signer.signed(ask)
+        crossing = self._link.plan(len(activations.data))
+        terms = (
+            as_asked(attempt.lease_s),
+            microseconds(crossing.cycle_s),
+            crossing.down_pace_bytes_s,
+        )
+        ask = self._store.signer.signed(Ask(step, self._store.state.position, may_move, *terms))
         try:
             async with self._boundary.exchange(server, studies, attempt.lease_s) as exchange:
                 asked_s = now_s()
                 if redirect := await exchange.ask(ask):
                     return redirect
-                attempt.granted_s, attempt.ask_s = now_s(), now_s() - asked_s
+                attempt.granted_s = now_s()
+                self._link.note_ask(attempt.granted_s - asked_s)
                 wait.close()
                 try:
                     async with asyncio.timeout(attempt.lease_s + timing().silence_s):
-                        await self._compute_and_vote(attempt, own, activations, exchange)
+                        await self._compute_and_vote(attempt, own, activations, exchange, crossing)
                 except TimeoutError:
                     raise DeclinedError("lease-expired") from None
                 with self._waits.on("the ledger to decide a step"):
@@ -139,20 +146,31 @@ class Attempts:
             if exchange is None or (is_declined and not exchange.is_granted):
                 return Redirect(None)
             raise
-        self._servers.vacate(server)
+        self._servers.vacate(server, crossing.were_slow)
         return None
 
     async def _compute_and_vote(
-        self, attempt: Attempt, own: HospitalPass, activations: Parcel, exchange: Exchange
+        self,
+        attempt: Attempt,
+        own: HospitalPass,
+        activations: Parcel,
+        exchange: Exchange,
+        crossing: Crossing,
     ) -> None:
-        await self._upload(attempt, activations, exchange)
-        features = await exchange.features()
-        attempt.uplink_free.set()
+        with self._link.queued(crossing):
+            attempt.next_may_ask.set()
+            turn = functools.partial(self._link.until_its_turn, crossing)
+            await exchange.upload(activations, crossing.up_pace_bytes_s, turn)
+            self._link.note_sent(crossing)
+            features = await exchange.features()
         with declined_if_non_finite():
-            feature_gradient = await self._turn(own, features)
-            gradient = await self._workers.run(
-                own.finish, await exchange.turn_back(feature_gradient)
-            )
+            feature_gradient, head_s = await self._turn(own, features), self.head_s
+            activation_gradient = await exchange.turn_back(feature_gradient)
+            self._link.note_crossed(crossing, exchange.upload_s, exchange.download_s)
+            downloaded_s = now_s()
+            gradient = await self._workers.run(own.finish, activation_gradient)
+        computing_s = head_s + now_s() - downloaded_s
+        attempt.longest_stage_s = max(exchange.upload_s, exchange.download_s, computing_s)
         attempt.loss = own.loss
         await self._store.record(attempt.step.id, gradient)
         reach("hospital.recorded")
@@ -167,20 +185,3 @@ class Attempts:
             return await self._workers.run(own.turn, features)
         finally:  # also if the step is refused meanwhile, as a thread's work is waited out
             self.head_s = now_s() - began_s
-
-    async def _upload(self, attempt: Attempt, activations: Parcel, exchange: Exchange) -> None:
-        """The next step asks as this one nears its end, so that the link does not wait for a grant.
-
-        Not if grants are slow to come, for then the link is not what holds this site back. Nor on a
-        thin link, where the next upload would slow the end of this one for seconds of its lease.
-        """
-        quick_s, loop = self._job.usual_lease_s / 10, asyncio.get_running_loop()
-        async with self._uplink:
-            began_s, usual_s = now_s(), self._upload_s
-            if 2 * attempt.ask_s < usual_s < quick_s:
-                ahead_s = min(usual_s, timing().reclaim_s) / 3
-                loop.call_later(usual_s - ahead_s, attempt.uplink_free.set)
-            await exchange.upload(activations)
-            self._upload_s = now_s() - began_s
-        if self._upload_s < quick_s:
-            attempt.uplink_free.set()

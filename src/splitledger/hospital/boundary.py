@@ -9,12 +9,13 @@ is on the wire.
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from dataclasses import dataclass
 from typing import Self
 
 import msgspec
 
+from splitledger.concurrency import now_s
 from splitledger.config.policy import Policy
 from splitledger.config.timing import LONGEST_CONVERSATION_S
 from splitledger.errors import FatalError
@@ -59,6 +60,8 @@ Outgoing = (
     | Failure
 )
 
+Turn = Callable[[], Awaitable[None]]  # returns when a payload may leave
+
 _decode = msgspec.msgpack.Decoder(Outgoing).decode
 
 
@@ -92,7 +95,10 @@ class Outlet:
         self._payload_bytes = payload_bytes  # of the payloads that may yet be sent
         self._step = "-"
 
-    async def send(self, message: Outgoing, parcel: Parcel | None = None) -> None:
+    async def send(
+        self, message: Outgoing, parcel: Parcel | None = None, turn: Turn | None = None
+    ) -> None:
+        """It is recorded before it waits for its turn, so the link never waits for the disk."""
         message, kind = self._declared(message), type(message)
         size_bytes = memoryview(parcel.data).nbytes if parcel else None
         if size_bytes is not None and isinstance(message, Activations):
@@ -105,6 +111,8 @@ class Outlet:
         peer, name = self._channel.peer, kind.__name__
         departure = Departure(peer, name, self._step, len(content.data), content.digest)
         await self._egress.note(departure, durable=parcel is not None)
+        if turn:
+            await turn()
         await self._channel.send(message, parcel.data if parcel else b"")
 
     def _declared(self, message: Outgoing) -> Outgoing:
@@ -153,6 +161,7 @@ class Exchange:
         self._gradient_bytes = 0  # known once the activations are
         self._feature_bytes = studies * cut.feature_bytes
         self.is_granted = False
+        self.upload_s = self.download_s = 0.0  # as their receivers timed them
         # What the server says that it read and computed, once the pass has turned back.
         self.said = ActivationGradient(0, b"")
 
@@ -168,17 +177,20 @@ class Exchange:
         reach("hospital.granted")
         return None
 
-    async def upload(self, activations: Parcel) -> None:
+    async def upload(
+        self, activations: Parcel, pace_bytes_s: int = 0, turn: Turn | None = None
+    ) -> None:
         cut, sent_bytes = self._cut, memoryview(activations.data).nbytes
         if len(cut.split(activations.data)) != self._studies:
             raise _stopped(Activations)
         self._gradient_bytes = cut.gradient_bytes(self._studies, sent_bytes)
         spared_bytes = self._studies * cut.activation_bytes - sent_bytes
-        await self._outlet.send(Activations(spared_bytes), activations)
+        self._channel.pace(pace_bytes_s)
+        await self._outlet.send(Activations(spared_bytes), activations, turn)
         reach("hospital.uploaded")
 
     async def features(self) -> memoryview:
-        await self._channel.receive(Features)
+        self.upload_s = (await self._channel.receive(Features)).upload_us / 1e6
         return await self._channel.receive_payload(self._feature_bytes)
 
     async def turn_back(self, feature_gradient: bytes) -> memoryview:
@@ -186,7 +198,9 @@ class Exchange:
         await self._outlet.send(FeatureGradient(), Parcel.of(feature_gradient))
         reach("hospital.turned")
         self.said = await self._channel.receive(ActivationGradient)
+        began_s = now_s()
         activation_gradient = await self._channel.receive_payload(self._gradient_bytes)
+        self.download_s = now_s() - began_s
         reach("hospital.downloaded")
         return activation_gradient
 

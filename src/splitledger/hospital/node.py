@@ -24,6 +24,7 @@ from splitledger.hospital.attempt import Attempt, Attempts
 from splitledger.hospital.boundary import Boundary
 from splitledger.hospital.history import History
 from splitledger.hospital.home import FencedError, HomeServer, PrunedError
+from splitledger.hospital.link import Link
 from splitledger.hospital.mirror import Mirror
 from splitledger.hospital.overruns import Overruns
 from splitledger.hospital.rebuilding import Rebuilder
@@ -108,8 +109,9 @@ class Hospital:
             name, network, ports.egress, model.cut, job.usual_lease_s, policy
         )
         self._home = home = HomeServer(boundary, servers, changed, waits)
+        self._link = link = Link(job.in_flight)
         self._attempts = Attempts(
-            job, model, workers, store, boundary, servers, home, changed, waits
+            job, model, workers, store, boundary, link, servers, home, changed, waits
         )
         self._rebuilder = Rebuilder(job, model, workers, state, boundary, home, waits)
         self._refusals = Refusals(changed, waits, lambda: self._attempts.head_s)
@@ -208,8 +210,8 @@ class Hospital:
     # Submitting.
 
     async def _submit(self) -> None:
-        state, uplink_free = self.state, asyncio.Event()
-        uplink_free.set()
+        state, next_may_ask = self.state, asyncio.Event()
+        next_may_ask.set()
         for sequence in itertools.count():
             await self._changed.until(self._may_submit)
             if self._overruns.calls_for_a_trial:
@@ -220,15 +222,15 @@ class Hospital:
             attempt = Attempt(step, state.states[-1], state.applied, self._gauge.lease_s)
             self._history.submitted(step)
             reach("hospital.submitted")
-            task = self._tasks.create_task(self._make(attempt, uplink_free))
+            task = self._tasks.create_task(self._make(attempt, next_may_ask))
             self._open[step.id] = attempt, task
-            uplink_free = attempt.uplink_free
+            next_may_ask = attempt.next_may_ask
 
     def _is_training(self) -> bool:
         return self._is_caught_up and self.state.batches.left > 0 and not self.state.paused
 
     def _may_submit(self) -> bool:
-        most = min(self._overruns.in_flight, self.state.batches.left)
+        most = min(self._link.most_steps, self.state.batches.left)
         return len(self._open) < most and not self.state.paused
 
     def _next_batch(self) -> int:
@@ -237,13 +239,13 @@ class Hospital:
         untaken = (batch for batch in range(batches.below, batches.total) if batch not in taken)
         return next(filter(batches.needs, untaken))
 
-    async def _make(self, attempt: Attempt, uplink_free: asyncio.Event) -> None:
+    async def _make(self, attempt: Attempt, next_may_ask: asyncio.Event) -> None:
         """Its bottom runs while its submission is synced, but nothing leaves before that is."""
         its_turn = asyncio.Event()
 
         async def give_turn() -> None:
             await self._history.sync()
-            await uplink_free.wait()
+            await next_may_ask.wait()
             its_turn.set()
 
         await both(give_turn(), self._attempts.make(attempt, its_turn))
@@ -340,7 +342,8 @@ class Hospital:
             self._ports.diary.note_loss(saved.index, attempt.loss)
             self._refusals.note_saved()
             self._gauge.note_saved(took_s := now_s() - attempt.granted_s)
-            self._overruns.note_saved(took_s, attempt.lease_s)
+            self._link.note_saved(took_s, attempt.longest_stage_s, self._gauge.lease_s)
+            self._overruns.note_saved()
             self._scorer.note_step(save.version)
 
     def _drop(self, refused: Refused) -> None:
@@ -348,6 +351,7 @@ class Hospital:
             self._refusals.note_refused(refused)
             if refused.reason == "lease-expired":
                 self._gauge.note_overrun(attempt.lease_s)
+                self._link.note_overrun()
                 self._overruns.note_overrun(attempt.lease_s, was_last_open=not self._open)
 
     def _close(self, step: Step, cancel: bool) -> Attempt | None:
@@ -357,7 +361,7 @@ class Hospital:
             return None
         attempt, task = self._open.pop(step.id)
         attempt.is_decided = True
-        attempt.uplink_free.set()
+        attempt.next_may_ask.set()
         if cancel:
             task.cancel()
         return attempt

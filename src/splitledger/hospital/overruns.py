@@ -1,9 +1,8 @@
 """What a hospital does when its steps outlast their leases, so that it never tries for ever.
 
-First it runs one step at a time, as steps that share a link or a core slow each other. It runs more
-again as steps end with time to spare. If even a lone step overruns a lease that cannot grow, the
-hospital times a *trial pass*, which changes nothing and so has no lease, and says what lease that
-calls for. It stops if trial after trial shows that the lease is too short.
+After an overrun, `link.py` runs one step at a time. If even a lone step overruns a lease that
+cannot grow, the hospital times a *trial pass*, which changes nothing and so has no lease, and says
+what lease that calls for. It stops if trial after trial shows that the lease is too short.
 """
 
 import collections
@@ -36,7 +35,6 @@ class Overruns(contextlib.AbstractContextManager["Overruns"]):
     _waits: Waits
 
     def __post_init__(self) -> None:
-        self.in_flight = self._job.in_flight  # how many steps may be open for now
         self._longest_s = self._job.lease_s or LONGEST_LEASE_S  # that a lease can become
         self._in_a_row = 0  # those that were open together count as one
         self._slow_passes_s = collections.deque[float](maxlen=_TRIALS)
@@ -47,16 +45,12 @@ class Overruns(contextlib.AbstractContextManager["Overruns"]):
     def __exit__(self, *_: object) -> None:
         self._advise("")
 
-    def note_saved(self, took_s: float, lease_s: float) -> None:
-        """Another step beside it could have doubled its time, which must still leave a margin."""
-        if 3 * took_s < lease_s:
-            self.in_flight = min(self.in_flight + 1, self._job.in_flight)
+    def note_saved(self) -> None:
         self._in_a_row = 0
         self._slow_passes_s.clear()
         self._advise("")
 
     def note_overrun(self, lease_s: float, was_last_open: bool) -> None:
-        self.in_flight = 1
         self._in_a_row += was_last_open and lease_s >= self._longest_s
 
     @property

@@ -3,19 +3,23 @@
 Any server can do anything. The hospital follows the log through one, its *home*, for as long as
 that answers. A step asks at the server that has just finished another, because on a long link only
 a connection that is in constant use runs at full speed. If that is full, it is redirected.
+If step after step at a server is slower on the wire than the link allows, the hospital leaves it.
 
 Servers that share a machine often fail together, so after a failure it turns to another machine.
 """
 
+import collections
 import logging
 import math
 import random
 
 from splitledger.concurrency import now_s
-from splitledger.config.timing import AVOID_S
+from splitledger.config.timing import AVOID_S, SLOW_PATH_S
 from splitledger.protocol.ports import Network
 
 log = logging.getLogger(__name__)
+
+SLOW_STEPS = 6  # in a row at one server, in one direction. Leaving costs a new connection.
 
 
 class Servers:
@@ -26,6 +30,10 @@ class Servers:
         self._together: list[list[str]] = []
         self._heard_s = -math.inf
         self._failed_s: dict[str, float] = {}
+        self._were_slow = collections.defaultdict[str, collections.deque[tuple[bool, bool]]](
+            lambda: collections.deque(maxlen=SLOW_STEPS)
+        )
+        self._left_s: dict[str, float] = {}  # when, for a slow path
         self._vacated: list[str] = []  # one for each step that has ended and has no successor yet
         self.home = chance.choice(network.servers)
 
@@ -45,12 +53,20 @@ class Servers:
         if server == self.home or (self.home in self._beside_failures() and self._apart()):
             self.home = self._any()
 
-    def vacate(self, server: str) -> None:
+    def vacate(self, server: str, were_slow: tuple[bool, bool]) -> None:
+        """Servers are left one by one, since it may be the link itself that has become slow."""
+        recent = self._were_slow[server]
+        recent.append(were_slow)
+        is_slow = any(sum(direction) == SLOW_STEPS for direction in zip(*recent, strict=True))
+        if is_slow and now_s() - max(self._left_s.values(), default=-math.inf) > AVOID_S:
+            log.info("leaves %s for a while, as the path to it is slow", server)
+            self._left_s[server] = now_s()
+            recent.clear()
         self._vacated.append(server)
 
     def choose(self, named: str | None = None) -> str:
         wanted = named or (self._vacated.pop() if self._vacated else None)
-        acceptable = self._trusted() if named else self._apart() or self._trusted()
+        acceptable = self._trusted() if named else self._quick(self._apart() or self._trusted())
         if wanted is not None and wanted in acceptable:
             return wanted
         return self._any()
@@ -60,8 +76,14 @@ class Servers:
         servers = sorted(self._apart() or self._trusted()) or [self.home]
         return servers[turn % len(servers)]
 
+    def _quick(self, servers: list[str]) -> list[str]:
+        """Those that it has not lately left for a slow path, if there are any."""
+        since_s = now_s() - SLOW_PATH_S
+        return [s for s in servers if self._left_s.get(s, -math.inf) < since_s] or servers
+
     def _any(self) -> str:
-        return self._chance.choice(self._apart() or self._trusted() or self._failed_longest_ago())
+        trusted = self._quick(self._apart() or self._trusted())
+        return self._chance.choice(trusted or self._failed_longest_ago())
 
     def _failed_longest_ago(self) -> list[str]:
         """By machine first. All that tie, since a file names one machine's servers in a row."""

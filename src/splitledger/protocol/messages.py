@@ -73,6 +73,8 @@ class Ask(Tagged, frozen=True):
     may_move: bool = True  # not if it has been redirected already
     # What the server is to grant, unless its job sets `lease_s`.
     lease_s: Annotated[int, msgspec.Meta(ge=1, le=LONGEST_LEASE_S)] = USUAL_LEASE_S
+    cycle_us: Number = 0  # how often the hospital could start a step, if it knows
+    pace_bytes_s: Number = 0  # the most at which the gradient is to be sent, unless this is 0
     signature: Signature = UNSIGNED
 
 
@@ -99,7 +101,7 @@ class Activations(Tagged, frozen=True):
 
 
 class Features(Tagged, frozen=True):
-    pass
+    upload_us: Number = 0  # how long the activations took to arrive, from their first byte
 
 
 class FeatureGradient(Tagged, frozen=True):
@@ -189,6 +191,7 @@ class Request(msgspec.Struct, frozen=True, array_like=True):
     ticket: int  # the server's own number for it
     step: StepId
     may_move: bool
+    cycle_us: int = 0
 
 
 class Report(Tagged, frozen=True):

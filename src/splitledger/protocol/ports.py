@@ -88,6 +88,9 @@ class Channel(Protocol):
 
     def silent_s(self) -> float: ...
 
+    def pace(self, bytes_s: int) -> None:
+        """For the rest of the conversation, this end sends no faster. 0 is no limit."""
+
     async def send(self, message: Message, payload: Buffer = b"") -> None: ...
 
     def post(self, message: Message) -> None:

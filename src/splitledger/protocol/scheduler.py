@@ -78,7 +78,7 @@ class Situation(NamedTuple):
     started_s: Mapping[str, float]  # when each site last started a step, as its spacing counts it
     step_s: float  # how long a credit is usually held
     step_s_at: Mapping[str, float]  # the same, at each server
-    cycle_s: float  # how often a usual site could start a step, if it never had to wait
+    cycle_s: float  # how often a usual site could start a step, as its link and `in_flight` allow
 
 
 def schedule(now: Situation, now_s: float) -> dict[Waiting, str]:
@@ -167,8 +167,7 @@ class Scheduler:
         # By server and ticket: the requests that have been answered. None if one holds no credit.
         self._answered: dict[str, dict[int, Running | None]] = collections.defaultdict(dict)
         self._started_s: dict[str, float] = {}
-        self._uploading: set[str] = set()  # sites that have not asked again since their last credit
-        self._steps, self._uploads = _Usual(GUESSED_STEP_S), _Usual(0.0)
+        self._steps, self._cycles = _Usual(GUESSED_STEP_S), _Usual(0.0)
         self._step_s = GUESSED_STEP_S  # as it was at the last decision
         self._step_s_at: dict[str, float] = {}  # a running mean
 
@@ -179,18 +178,11 @@ class Scheduler:
                 self._note_duration(ended, now_s)
         for request in report.running:
             answered.setdefault(request.ticket, Running(server, request.step, now_s, False))
-        for request in report.waiting:
-            if (hospital := request.step.hospital) in self._uploading and (
-                request.ticket not in answered
-            ):
-                self._uploading.remove(hospital)
-                self._uploads.note(hospital, now_s - self._started_s[hospital])
 
     def forget(self, server: str) -> None:
         self._reports.pop(server, None)
         for lost in filter(None, self._answered.pop(server, {}).values()):
             self._started_s[lost.hospital] = -math.inf  # so it need not wait for another turn
-            self._uploading.discard(lost.hospital)
         self._step_s_at.pop(server, None)
 
     def decide(self, state: State, now_s: float) -> dict[Waiting, str]:
@@ -202,7 +194,7 @@ class Scheduler:
             hospital, running = request.step.hospital, None
             if server == asked_at:
                 running, self._started_s[hospital] = Running(server, request.step, now_s), now_s
-                self._uploading.add(hospital)
+                self._cycles.note(hospital, request.cycle_us / 1e6)
             self._answered[asked_at][request.ticket] = running
         return starts
 
@@ -240,5 +232,5 @@ class Scheduler:
             started_s=self._started_s,
             step_s=self._step_s,
             step_s_at=self._step_s_at,
-            cycle_s=max(self._uploads.among(batches), self._step_s / self._in_flight),
+            cycle_s=max(self._cycles.among(batches), self._step_s / self._in_flight),
         )

@@ -8,7 +8,8 @@ from blake3 import blake3
 
 from splitledger.protocol.models import Buffer
 
-Number = Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
+MOST_NUMBER = 2**31 - 1
+Number = Annotated[int, msgspec.Meta(ge=0, le=MOST_NUMBER)]
 Digest = Annotated[bytes, msgspec.Meta(min_length=16, max_length=16)]
 Signature = Annotated[bytes, msgspec.Meta(min_length=64, max_length=64)]  # see `signatures.py`
 UNSIGNED = bytes(64)
@@ -74,6 +75,10 @@ class Blob(msgspec.Struct, frozen=True, array_like=True):
     def step(self) -> StepId:
         hospital, incarnation, sequence = self.label.split("_")
         return StepId(hospital, int(incarnation), int(sequence))
+
+
+def microseconds(duration_s: float) -> Number:
+    return min(round(1e6 * duration_s), MOST_NUMBER)
 
 
 def digest(data: Buffer) -> bytes:

@@ -39,7 +39,7 @@ _HEAD = struct.Struct("!BII")
 _INBOX_BYTES = 1 << 12
 _MOST_KEEPALIVES = 1024  # at once, so that a flood of them does not hold the event loop
 _SMALL_BYTES = 1 << 15  # a payload this small is sent in one write with its message
-_BACKLOG_BYTES = 1 << 19
+_BACKLOG_BYTES = 1 << 20
 _BROKEN = (OSError, msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 _decode = msgspec.msgpack.Decoder(Message).decode
 
@@ -54,7 +54,7 @@ class TlsChannel:
         self.payload_bytes_sent = 0
         self.payload_bytes_received = 0
         self.handshake_cpu_s = 0.0
-        self._carried_bytes = 0
+        self._carried_bytes = self._pace_bytes_s = 0
         self._socket = connection
         self._loop = asyncio.get_running_loop()
         self._heard_s = self._spoke_s = self._loop.time()
@@ -98,6 +98,7 @@ class TlsChannel:
         """Keepalives are sent, and payload bytes counted, for as long as this block lasts."""
         self._heard_s = self._spoke_s = self._loop.time()
         self.payload_bytes_sent = self.payload_bytes_received = 0
+        self.pace(0)
         self._is_conversing = True
         if not self._keepalive_timer:
             self._keepalive_timer = self._loop.call_later(KEEPALIVE_S, self._keepalive)
@@ -131,6 +132,11 @@ class TlsChannel:
                     return 0.0  # it has spoken, and we are the ones to be slow
         return self._loop.time() - self._heard_s
 
+    def pace(self, bytes_s: int) -> None:
+        if bytes_s != self._pace_bytes_s:
+            self._pace_bytes_s = bytes_s
+            self._socket.limit_rate(bytes_s)
+
     def post(self, message: Message) -> None:
         with contextlib.suppress(LinkError, OSError):
             frame = self._begin_frame(message, 0)
@@ -146,7 +152,7 @@ class TlsChannel:
                 await self._write(head + payload)
             else:
                 # The kernel would take it all at once, and uploads would pile up on a thin link.
-                self._socket.limit_backlog(max(_BACKLOG_BYTES, len(payload) // 6))
+                self._socket.limit_backlog(_BACKLOG_BYTES)
                 await self._write(head)
                 await self._write(payload)
         except OSError as error:
@@ -184,6 +190,8 @@ class TlsChannel:
             raise LinkError(f"{self.peer} sent {self._unread_bytes} bytes, not {size}")
         payload = into or _aligned_buffer(self._unread_bytes)
         try:
+            if len(payload) >= PUMPED_BYTES:
+                self._socket.open_window()
             await self._read_into(payload)
         except OSError as error:
             raise LinkError(str(error)) from None

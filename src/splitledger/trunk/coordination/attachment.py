@@ -17,7 +17,7 @@ from splitledger.concurrency import Signal, now_s, race
 from splitledger.config.timing import GRACE_S, HEARTBEAT_S, timing
 from splitledger.errors import FatalError
 from splitledger.protocol.entries import Save, Seal
-from splitledger.protocol.messages import Attach, Credits, Health, Heartbeat, Report, Request
+from splitledger.protocol.messages import Ask, Attach, Credits, Health, Heartbeat, Report, Request
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError
 from splitledger.protocol.steps import StepId
 from splitledger.trunk.coordination.attendance import Attendance
@@ -72,10 +72,10 @@ class Attachment:
         return [request.step for request in self._requests.values()]
 
     @contextlib.contextmanager
-    def credit(self, step: StepId, may_move: bool) -> Iterator[asyncio.Future[str]]:
+    def credit(self, ask: Ask) -> Iterator[asyncio.Future[str]]:
         """Asks for one. Yields the server that the scheduler will name, and then gives it back."""
         ticket = next(self._tickets)
-        self._requests[ticket] = Request(ticket, step, may_move)
+        self._requests[ticket] = Request(ticket, ask.step.id, ask.may_move, ask.cycle_us)
         self._answers[ticket] = answer = asyncio.get_running_loop().create_future()
         self.report_soon()
         try:

@@ -30,6 +30,7 @@ class Granted:
     channel: Channel
     expires_s: float
     _claim: Claim
+    upload_s: float = 0.0  # what its activations took to arrive
 
     async def send_grant(self) -> None:
         await self.channel.send(Grant())

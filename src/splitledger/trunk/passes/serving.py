@@ -42,7 +42,7 @@ from splitledger.protocol.ports import (
     Workers,
     declined_if_non_finite,
 )
-from splitledger.protocol.steps import Blob, Step, StepId, digest
+from splitledger.protocol.steps import Blob, Step, StepId, digest, microseconds
 from splitledger.trunk.aggregation.versions import Served, Versions
 from splitledger.trunk.coordination.attachment import Attachment
 from splitledger.trunk.log.archive import LogView
@@ -83,9 +83,10 @@ class Passes:
         reach("trunk.asked")
         step, state = ask.step, self._log.state
         await self._check(channel.peer, ask)
-        with self._attachment.credit(step.id, ask.may_move) as credit:
+        with self._attachment.credit(ask) as credit:
             if (server := await self._until_scheduled(step.id, credit)) != self._name:
                 return await channel.send(Redirect(server))
+            channel.pace(ask.pace_bytes_s)
             await self._compute_and_propose(channel, ask)
         # While this conversation lasts, the hospital knows that its step is in good hands.
         while not await self._log.until(lambda: state.is_over(step.id), KEEPALIVE_S):
@@ -215,8 +216,9 @@ class Passes:
         size_bytes = studies * cut.activation_bytes - announced.spared_bytes
         if not cut.may_weigh(studies, size_bytes):
             raise DeclinedError("forbidden")
-        room = self._model.room(size_bytes)
+        room, began_s = self._model.room(size_bytes), now_s()
         activations = await granted.channel.receive_payload(size_bytes, into=room)
+        granted.upload_s = now_s() - began_s
         if len(cut.split(activations)) != studies:
             raise DeclinedError("forbidden")
         reach("trunk.received")
@@ -224,7 +226,7 @@ class Passes:
 
     async def _forward(self, granted: Granted, served: Served, activations: Buffer) -> TrunkPass:
         trunk_pass = await self._compute(self._model.forward, served.weights, activations)
-        await granted.channel.send(Features(), trunk_pass.features)
+        await granted.channel.send(Features(microseconds(granted.upload_s)), trunk_pass.features)
         reach("trunk.forwarded")
         return trunk_pass
 

@@ -1,0 +1,131 @@
+"""Flow control for a hospital's link: when a step asks, when it uploads, and how fast.
+
+Uploads overlap, so that the link has another connection to serve whenever one of them falters:
+
+- Whoever receives a payload times it. The best recent rates of a direction give its speed.
+- Two uploads are under way at once, each as fast as TCP will go.
+- A step asks as soon as the one before has begun its upload, so a grant is always at hand.
+- No more steps are open than can finish within their leases, judging by the last that was saved.
+"""
+
+import collections
+import contextlib
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from splitledger.concurrency import Signal, now_s
+from splitledger.config.timing import timing
+
+PACE = 0.95  # of the measured speed
+SLOW = 0.65  # of the rate of a good payload: one below that met a narrower place than this link
+ASKS_AHEAD = 3  # times the quickest recent ask, as most take longer
+LEASE_SHARE = 0.75  # that steps are planned to use. The rest is for a link that falters.
+_REMEMBERED = 256  # payloads. So many, since too high a pace costs less than too low a one.
+_LATELY = 64  # payloads, or asks
+_FEWEST = 8  # payloads to go by. The first say little, as their connections are new.
+_LEAST_S = 1e-4
+
+
+class _Direction:
+    """The uplink or the downlink, as its recent payloads found it."""
+
+    def __init__(self) -> None:
+        self._rates = collections.deque[float](maxlen=_REMEMBERED)  # in bytes a second
+        self._unpaced_s = -math.inf
+
+    def note(self, bytes_s: float) -> bool:
+        """Returns whether this payload was slow."""
+        self._rates.append(bytes_s)
+        lately = sorted(list(self._rates)[-_LATELY:])
+        return bytes_s < SLOW * lately[len(lately) * 3 // 4]
+
+    @property
+    def bytes_s(self) -> float:
+        """Not by the very best, since a receiver that begins to read late finds too high a rate."""
+        return PACE * min(sorted(self._rates)[-1 - len(self._rates) // 32 :], default=math.inf)
+
+    @property
+    def last_bytes_s(self) -> float:
+        return self._rates[-1] if self._rates else math.inf
+
+
+@dataclass(eq=False)
+class Crossing:
+    """One step's use of the link. About as many bytes come down as go up."""
+
+    size_bytes: int
+    up_pace_bytes_s: int
+    down_pace_bytes_s: int
+    upload_s: float  # how long that should take
+    cycle_s: float  # how often this hospital could start such a step, if nothing held it back
+    began_s: float | None = None
+    is_sent: bool = False  # the kernel has taken all of the upload, but may still hold its end
+    were_slow: tuple[bool, bool] = False, False  # its upload and its download
+
+    @property
+    def left_s(self) -> float:
+        return max(0.0, self.upload_s - (0 if self.began_s is None else now_s() - self.began_s))
+
+
+class Link:
+    def __init__(self, in_flight: int) -> None:
+        self._in_flight = in_flight
+        self.most_steps = 1  # that may be open
+        self._up, self._down = _Direction(), _Direction()
+        self._asks_s = collections.deque[float](maxlen=_LATELY)
+        self._is_thin = False  # the last upload was too long for another step to wait out
+        self._step_s = 0.0  # what the last saved step took, without its wait for a credit
+        self._queue: list[Crossing] = []  # of the open steps, from their grants to their features
+        self._changed = Signal()
+
+    async def until_time_to_ask(self) -> None:
+        """A grant that comes early holds a server's memory, which may be reclaimed."""
+        if self._is_thin:  # so the upload under way may end long after it is due
+            await self._changed.until(lambda: all(each.is_sent for each in self._queue))
+        await self._changed.until(lambda: all(each.began_s for each in self._queue))
+
+    def plan(self, size_bytes: int) -> Crossing:
+        up_bytes_s, down_bytes_s = self._up.bytes_s, self._down.bytes_s
+        upload_s = size_bytes / (self._up.last_bytes_s if self._is_thin else up_bytes_s)
+        cycle_s = max(upload_s, size_bytes / down_bytes_s, self._step_s / self._in_flight)
+        return Crossing(size_bytes, 0, 0, upload_s, cycle_s)
+
+    def note_ask(self, took_s: float) -> None:
+        self._asks_s.append(took_s)
+
+    @contextlib.contextmanager
+    def queued(self, crossing: Crossing) -> Iterator[None]:
+        self._queue.append(crossing)
+        try:
+            yield
+        finally:
+            self._queue.remove(crossing)
+            self._changed.notify()
+
+    async def until_its_turn(self, crossing: Crossing) -> None:
+        def ahead() -> list[Crossing]:
+            return self._queue[: self._queue.index(crossing)]
+
+        await self._changed.until(lambda: sum(not each.is_sent for each in ahead()) < 2)
+        crossing.began_s = now_s()
+        self._changed.notify()
+
+    def note_sent(self, crossing: Crossing) -> None:
+        crossing.is_sent = True
+        self._changed.notify()
+
+    def note_crossed(self, crossing: Crossing, upload_s: float, download_s: float) -> None:
+        self._is_thin = upload_s > timing().reclaim_s / 2
+        up, down = (crossing.size_bytes / max(each, _LEAST_S) for each in (upload_s, download_s))
+        crossing.were_slow = self._up.note(up), self._down.note(down)
+
+    def note_saved(self, took_s: float, longest_stage_s: float, lease_s: float) -> None:
+        """Each further step can hold one up for as long as it takes in its busiest stage."""
+        self._step_s = took_s + min(self._asks_s, default=0.0)
+        spare_s = max(0.0, LEASE_SHARE * lease_s - took_s)
+        self.most_steps = min(self._in_flight, 1 + int(spare_s / max(longest_stage_s, _LEAST_S)))
+
+    def note_overrun(self) -> None:
+        """Whatever was measured has proved wrong, if only because a server lied about it."""
+        self.most_steps, self._up, self._down = 1, _Direction(), _Direction()
