@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from splitledger.concurrency import now_s
 from splitledger.config.timing import timing
 from splitledger.identity.authorities import Authorities
 from splitledger.protocol.entries import encode
@@ -56,6 +57,24 @@ async def test_payloads_arrive_whole_and_the_peer_is_named(bench: Bench) -> None
     async with bench.served_by(echo) as network:
         for payload in (b"", b"small", BULK, b"again"):
             assert await echoed(network, payload) == CLIENT.encode() + payload
+
+
+@on_real
+async def test_a_paced_payload_takes_its_time(bench: Bench) -> None:
+    async with bench.served_by(echo) as network, network.dial(SERVER) as channel:
+        channel.pace(len(BULK))
+        began_s = now_s()
+        await channel.send(Content(), BULK)
+        await channel.receive(Content)
+        assert now_s() - began_s > 0.5  # no load on this machine can make it quicker
+
+
+@on_real
+async def test_a_pace_ends_with_its_conversation(bench: Bench) -> None:
+    async with bench.served_by(echo) as network:
+        async with network.dial(SERVER) as channel:
+            channel.pace(1000)  # at which the next conversation would take over an hour
+        assert await asyncio.wait_for(echoed(network, BULK), 60) == CLIENT.encode() + BULK
 
 
 @on_both

@@ -29,13 +29,15 @@ def uploads_of(length_s: float, patch: pytest.MonkeyPatch) -> list[Upload]:
         granted_s[self] = now_s()
         return answer
 
-    async def slowly(self, activations):
+    async def slowly(self, activations, pace_bytes_s, turn):
+        await turn()
         began_s = now_s()
         await asyncio.sleep(length_s)
-        await upload(self, activations)
+        await upload(self, activations, pace_bytes_s)
         uploads.append(Upload(granted_s[self], began_s, now_s()))
 
     patch.setattr(Exchange, "ask", noting_the_grant)
+    patch.setattr(Exchange, "upload_s", property(lambda _: length_s, lambda *_: None), False)
     patch.setattr(Exchange, "upload", slowly)
     with training(Job(studies=(32_000,))) as alliance:
         alliance.world.run(lambda: len(uploads) >= 30)

@@ -1,21 +1,25 @@
 """Flow control for a hospital's link: when a step asks, when it uploads, and how fast.
 
-Uploads overlap, so that the link has another connection to serve whenever one of them falters:
+TCP alone fills a queue in each direction. The acknowledgements of one direction then wait behind
+the payloads of the other, so both run in fits and starts, and every small message of a step waits
+too. This keeps the queues short instead (journal/flow-control.md):
 
 - Whoever receives a payload times it. The best recent rates of a direction give its speed.
-- Two uploads are under way at once, each as fast as TCP will go.
-- A step asks as soon as the one before has begun its upload, so a grant is always at hand.
+- Payloads are *paced* just below that speed. Now and then one is not, to find any more.
+- Uploads follow a timetable: each begins as the last byte of the one before is due to leave.
+- A step asks when the bytes ahead of it will last only until its grant has come.
 - No more steps are open than can finish within their leases, judging by the last that was saved.
 """
 
 import collections
 import contextlib
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from splitledger.concurrency import Signal, now_s
-from splitledger.config.timing import timing
+from splitledger.config.timing import UNPACED_EVERY_S, timing
+from splitledger.protocol.steps import MOST_NUMBER
 
 PACE = 0.95  # of the measured speed
 SLOW = 0.65  # of the rate of a good payload: one below that met a narrower place than this link
@@ -48,6 +52,13 @@ class _Direction:
     @property
     def last_bytes_s(self) -> float:
         return self._rates[-1] if self._rates else math.inf
+
+    def paced(self, bytes_s: float) -> int:
+        """The limit for the next payload, which is `bytes_s` or 0 for none."""
+        if len(self._rates) < _FEWEST or now_s() - self._unpaced_s >= UNPACED_EVERY_S:
+            self._unpaced_s = now_s()
+            return 0
+        return math.ceil(bytes_s) if bytes_s < MOST_NUMBER else 0
 
 
 @dataclass(eq=False)
@@ -83,13 +94,16 @@ class Link:
         """A grant that comes early holds a server's memory, which may be reclaimed."""
         if self._is_thin:  # so the upload under way may end long after it is due
             await self._changed.until(lambda: all(each.is_sent for each in self._queue))
-        await self._changed.until(lambda: all(each.began_s for each in self._queue))
+        ahead_s = min(ASKS_AHEAD * min(self._asks_s, default=0.0), timing().reclaim_s / 2)
+        await self._wait_out(lambda: sum(each.left_s for each in self._queue) - ahead_s)
 
     def plan(self, size_bytes: int) -> Crossing:
+        """Downloads begin as often as uploads do, so a slower pace would only make them overlap."""
         up_bytes_s, down_bytes_s = self._up.bytes_s, self._down.bytes_s
+        paces = self._up.paced(up_bytes_s), self._down.paced(max(up_bytes_s, down_bytes_s))
         upload_s = size_bytes / (self._up.last_bytes_s if self._is_thin else up_bytes_s)
         cycle_s = max(upload_s, size_bytes / down_bytes_s, self._step_s / self._in_flight)
-        return Crossing(size_bytes, 0, 0, upload_s, cycle_s)
+        return Crossing(size_bytes, *paces, upload_s, cycle_s)
 
     def note_ask(self, took_s: float) -> None:
         self._asks_s.append(took_s)
@@ -107,9 +121,14 @@ class Link:
         def ahead() -> list[Crossing]:
             return self._queue[: self._queue.index(crossing)]
 
-        await self._changed.until(lambda: sum(not each.is_sent for each in ahead()) < 2)
+        await self._changed.until(lambda: all(each.is_sent for each in ahead()))
+        await self._wait_out(lambda: sum(each.left_s for each in ahead()))
         crossing.began_s = now_s()
-        self._changed.notify()
+
+    async def _wait_out(self, left_s: Callable[[], float]) -> None:
+        """An upload that is answered sooner than it was due gives up the rest of its time."""
+        while not await self._changed.until(lambda: left_s() < _LEAST_S, left_s()):
+            pass
 
     def note_sent(self, crossing: Crossing) -> None:
         crossing.is_sent = True
