@@ -75,10 +75,10 @@ def test_the_longest_lease_holds_no_memory_against_another_site(passes, hostile,
     receive, measured = End.receive_payload, LeaseGauge.lease_s.fget
     job = replace(JOB, studies=(64_000,) * (1 + hostile))
 
-    async def dripping(end: End, size: int | None = None) -> memoryview:
+    async def dripping(end: End, size: int | None = None, into=None) -> memoryview:
         if isinstance(end.opening, Ask) and end.peer in job.hospitals[1:]:
             await asyncio.sleep(LONGEST_LEASE_S)
-        return await receive(end, size)
+        return await receive(end, size, into)
 
     def asked(gauge: LeaseGauge) -> float:
         return measured(gauge) if asyncio.get_running_loop() is honest.process else LONGEST_LEASE_S

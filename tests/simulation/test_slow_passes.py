@@ -28,7 +28,7 @@ def upload_s(monkeypatch: pytest.MonkeyPatch) -> Uploads:
     alone_s: Uploads = collections.defaultdict(float)
     at_once, receive_payload = collections.Counter[str](), End.receive_payload
 
-    async def slowly(end: End, size: int | None = None) -> memoryview:
+    async def slowly(end: End, size: int | None = None, into=None) -> memoryview:
         left_s = 0 if end.payload_bytes_received else alone_s[type(end.opening)]
         at_once[end.peer] += 1
         try:
@@ -37,7 +37,7 @@ def upload_s(monkeypatch: pytest.MonkeyPatch) -> Uploads:
                 left_s -= 0.1 / at_once[end.peer]
         finally:
             at_once[end.peer] -= 1
-        return await receive_payload(end, size)
+        return await receive_payload(end, size, into)
 
     monkeypatch.setattr(End, "receive_payload", slowly)
     return alone_s
