@@ -7,12 +7,13 @@ effect long after its caller has given up, and an append may land twice.
 
 import asyncio
 import contextlib
+import json
 from collections.abc import AsyncIterator, Callable
 from typing import Any
 
 from splitledger.config.job import MEMBERS
 from splitledger.ledger import layout
-from splitledger.ledger.client import EtcdLedger
+from splitledger.ledger.client import EtcdLedger, Write
 from splitledger.ledger.gateway import (
     Changes,
     Event,
@@ -23,7 +24,7 @@ from splitledger.ledger.gateway import (
     Status,
 )
 from splitledger.protocol.ports import LedgerUnavailableError
-from tests.simulation.raft import BEAT_S, Etcd, Kind, Log, Request
+from tests.simulation.raft import BEAT_S, Etcd, Kind, Log, Request, Trim
 from tests.simulation.world import Process, wake
 
 Reply = Callable[[Any], None]  # with a result, or with a `MemberError`
@@ -36,6 +37,7 @@ class FakeLedger(EtcdLedger):
         super().__init__([f"{name}:1" for name in MEMBERS], tls=None)
         self._session = self._log = log
         self._process = process
+        self._trimming: asyncio.Task | None = None
 
     async def append(self, proposal: bytes) -> int:
         if self._process.alive:
@@ -45,6 +47,20 @@ class FakeLedger(EtcdLedger):
         except LedgerUnavailableError:
             self._log.world.seen["outcome of a proposal unknown"] += 1
             raise
+
+    async def trim(self, through: int) -> None:
+        self._trimming, self._through = asyncio.current_task(), through
+        await super().trim(through)
+
+    async def _write(self, write: Write) -> Any:
+        """A trim can be held up once it has worked out its revision, and before it sends that."""
+        written = await super()._write(write)
+        if asyncio.current_task() is self._trimming and self._through > written.bootstrap.position:
+            revision = written.bootstrap.revision_of(self._through)
+            self._log.last_trim = Trim(self._process, written.cluster_id, revision)
+            self._log.happened("trim")
+            await asyncio.sleep(1e-6)
+        return written
 
 
 class FakeGateway(Gateway):
@@ -72,9 +88,12 @@ class FakeGateway(Gateway):
     async def bootstrap(self, values: dict[bytes, bytes]) -> None:
         await self._write("bootstrap", values)
 
-    async def compact(self, revision: int, cluster_id: int) -> None:
-        """The real request goes to the etcd that it has checked, or to none."""
-        await self._write("compact", revision, cluster_id)
+    async def _call(self, path: str, request: AsyncIterator[bytes], kind: type) -> None:
+        """For the real `compact`. It writes its request once it has a connection to one etcd."""
+        assert path == "kv/compaction"
+        etcd = await self._ask(lambda etcd, reply: reply(etcd))
+        body = b"".join([part async for part in request])
+        await self._write("compact", json.loads(body)["revision"], etcd)
 
     async def read_constant(self, key: bytes, cluster_id: int) -> bytes:
         def read(etcd: Etcd, reply: Reply) -> None:
@@ -123,7 +142,7 @@ class FakeGateway(Gateway):
             watch.close()
 
     async def _write(
-        self, kind: Kind, value: object = None, cluster_id: int | None = None
+        self, kind: Kind, value: object = None, connected: Etcd | None = None
     ) -> tuple[Header, list]:
         """An etcd without a leader keeps the request, and often after its caller has left."""
         is_kept = self._world.chance.random() < 0.3
@@ -135,8 +154,8 @@ class FakeGateway(Gateway):
                 reply(MemberError(request.error) if request.error else done)
 
             leader = etcd.leader
-            if cluster_id not in (None, etcd.cluster.id):
-                reply(MemberError("it is in another cluster now"))
+            if connected not in (None, etcd):
+                reply(MemberError("the connection ended with its etcd"))
             elif not (leader and etcd.works):
                 if etcd.runs and self._world.now_s < until_s and (is_kept or is_awaited):
                     self._world.after(BEAT_S, write, etcd, reply)

@@ -57,7 +57,7 @@ class Nemesis:
             *(self.outlast_a_lease, self.overtake_a_seal, self.lose_and_find, self.come_back),
         ]
         of_the_ledger = [self.strike_a_member, self.break_the_quorum, self.break_a_bootstrap]
-        self.faults.append(self.half_retire)
+        self.faults += [self.half_retire, self.hold_up_a_trim]
         if is_against_the_ledger:
             others = [self.kill, self.pause, self.wipe, self.cut_link, self.blackout]
             self.faults = [*of_the_ledger * 3, *others]
@@ -84,6 +84,13 @@ class Nemesis:
             else:
                 self._strike(chance.choice(kinds), chance.choice(machines))
         await self._calm_down()
+
+    async def mislead_the_trimming(self) -> None:
+        """One such fault by itself, as it needs a quiet run for some seconds to do its harm."""
+        await asyncio.sleep(self._chance.uniform(0.3, 1.5))
+        fault = self.drain_beside_laggards if self._alliance.shape.hosts else self.hold_up_a_trim
+        self._strike(fault, self._chance.choice(self._alliance.servers))
+        await asyncio.sleep(self._chance.uniform(1, 6))
 
     async def stall(self, role: Role) -> None:
         """Stops one node in the middle of a step, for longer than others may be kept waiting."""
@@ -309,6 +316,23 @@ class Nemesis:
             self.power(member)
             self._strike(self.end_member if fault == self.vanish else self.swap_member_disk, member)
 
+    def drain_beside_laggards(self, server: Machine) -> None:
+        """Once they have read that a server drains, the others on its host lose the ledger."""
+        replay, staying = self._replay, self._staying()
+        if server not in staying:
+            return
+        mates = [s for s in staying if s is not server and self._hosts_of([s, server]) == 1]
+
+        def have_read_it() -> bool:
+            stage, since = replay.stages[server.name]
+            return stage == "draining" and all(m.disk.records.whole(("log", since)) for m in mates)
+
+        def cut_off() -> None:
+            self._cut([mate.host for mate in mates], MEMBERS, self._chance.uniform(2, 6))
+
+        self._drain(server)
+        self._as_soon_as(have_read_it, cut_off, within_s=3)
+
     def _with_its_host(self, fault: Fault) -> Fault:
         def stall_a_host(server: Machine) -> None:
             hosts = self._replay.hosts
@@ -461,6 +485,39 @@ class Nemesis:
         for member in chance.sample(members, chance.randint(2, 4)):
             self._strike(chance.choice([self.restart, self.restart, self.kill]), member)
 
+    def hold_up_a_trim(self, _: Machine) -> None:
+        """A server sleeps in the middle of a trim, until a later cluster has that revision too."""
+        log = self._alliance.log
+
+        def strike() -> None:
+            server, cluster_id, revision = log.last_trim
+
+            def is_overtaken() -> bool:
+                new = log.leader
+                return bool(new and new.cluster.id != cluster_id and new.state.revision >= revision)
+
+            self._world.note("NEMESIS", "holds up the trim of", server.host)
+            server.pause()
+            self._as_soon_as(is_overtaken, server.resume, within_s=12, or_else=server.resume)
+            for member in self._alliance.members:
+                self._strike(self.restart, member)
+
+        self._at_next("trim", strike, 0)
+
+    def _as_soon_as(
+        self,
+        holds: Callable[[], bool],
+        act: Callable[[], None],
+        within_s: float,
+        or_else: Callable[[], None] = lambda: None,
+    ) -> None:
+        if holds():
+            act()
+        elif within_s > 0:
+            self._later(lambda: self._as_soon_as(holds, act, within_s - 0.05, or_else), 0.05)
+        else:
+            or_else()
+
     def _at_next(self, event: str, act: Callable[[], None], after_s: float) -> None:
         def unless_calm() -> None:
             if not self._operator.is_calm:
@@ -544,12 +601,16 @@ class Nemesis:
         self._operator.add_server()
 
     def drain(self, _: Machine) -> None:
+        if staying := self._staying():
+            self._drain(self._chance.choice(staying))
+
+    def _drain(self, server: Machine) -> None:
         """The servers that have vanished are given up, or too few might stay that answer."""
-        if len(staying := self._staying()) > 2:
+        if len(self._staying()) > 2:
             self._has_drained = True
-            for gone in [server for server in self._alliance.servers if server.is_gone]:
+            for gone in [each for each in self._alliance.servers if each.is_gone]:
                 self._operator.retire(gone.name)
-            self._operator.drain(self._chance.choice(staying).name)
+            self._operator.drain(server.name)
 
     def pause_run(self, _: Machine) -> None:
         self._operator.pause(self._chance.choice([0, 1, 8]))

@@ -72,6 +72,7 @@ class Oracle:
         self._world, self._require = world, world.require
         self._chain_hashes = [first_chain_hash(RUN)]
         self._entries: list[bytes] = []  # the one log
+        self._trimmed = 0  # the furthest position that the ledger has given up
         self._epochs: dict[int, int] = {}  # of the clusters that have had a leader, by their IDs
         self._grants: dict[StepId, tuple[Process, float]] = {}
         self._in_time: set[StepId] = set()  # whose Save the ledger took while the lease ran
@@ -254,6 +255,7 @@ class Oracle:
         match entry:
             case Leave() if replay.stages[entry.server] == ("draining", entry.since):
                 self._check_handed_over(entry.server)
+                self._check_trimmed_stay(leaving=entry.server)
             case Save() if replay.is_open(entry.step.id) and entry.step.id not in replay.prepared:
                 self._check_records(entry)
                 self._note_time(entry)
@@ -301,11 +303,24 @@ class Oracle:
         if not through:  # a compaction at the first entry keeps that entry
             return
         self._world.seen["log trimmed"] += 1
+        self._world.note("ledger", "is trimmed through", through)
         servers = self.replay.servers_at("serving", "draining", "drained", "retired")
         holders = [name for name in servers if self.disks[name][0].records.kept(("log", through))]
         self._require(
             self.are_enough(holders, 3),
             f"durable: the ledger is trimmed through {through}, which only {holders} have",
+        )
+        self._trimmed = max(self._trimmed, through)
+        self._check_trimmed_stay()
+
+    def _check_trimmed_stay(self, leaving: str = "") -> None:
+        """A server that has drained takes its copy of the log with it, and that is no fault."""
+        servers = self.replay.servers_at("serving", "draining", "retired")
+        last = "log", self._trimmed
+        holders = [s for s in servers if s != leaving and self.disks[s][0].records.kept(last)]
+        self._require(
+            not self._trimmed or self.are_enough(holders, 2),
+            f"durable: of the servers that stay, only {holders} have trimmed entry {self._trimmed}",
         )
 
     def _check_records(self, save: Save) -> None:

@@ -56,6 +56,14 @@ class Record(NamedTuple):
     request: Request
 
 
+class Trim(NamedTuple):
+    """A compaction that a server is about to ask for."""
+
+    server: Process
+    cluster_id: int
+    revision: int
+
+
 class Applied(NamedTuple):
     """What follows from a cluster's records up to some point."""
 
@@ -352,6 +360,7 @@ class Log:
         self.outages = 0  # in which no server reaches any member
         self.flakiness = 0.0  # the share of appends that go wrong in each of three ways
         self.delayers: list[Callable[[bytes], bool]] = []  # each may keep a proposal for later
+        self.last_trim: Trim | None = None
         self._awaiting: dict[str, list[Callable[[], None]]] = {}
         self._clusters: dict[str, Cluster] = {}  # by token
         self.world.after(0, self._beat)
@@ -393,7 +402,9 @@ class Log:
         """The members are nearer to each other than to the rest."""
         return self.wires.delay_s(one.host, other.host) / 4
 
-    def at_next(self, event: Literal["commit", "founding"], act: Callable[[], None]) -> None:
+    def at_next(
+        self, event: Literal["commit", "founding", "trim"], act: Callable[[], None]
+    ) -> None:
         """A founding is when a new cluster's first write is on its leader's disk alone."""
         self._awaiting.setdefault(event, []).append(act)
 

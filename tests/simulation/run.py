@@ -18,6 +18,8 @@ STALLED: dict[int, Role] = {8: "trunk", 9: "hospital"}  # by the seed's last dig
 AGAINST_THE_LEDGER = 7  # likewise
 ON_SHARED_HOSTS = 6  # likewise
 STALLED_HOST_SEEDS = range(46, 1 << 62, 50)  # which are among those
+LATE_TRIM_SEEDS = range(3, 1 << 62, 50)  # which begin with a fault against trimming
+DRAINING_SEEDS = range(16, 1 << 62, 100)  # likewise, on shared hosts
 LARGE_SEEDS = range(125, 1 << 62, 250)  # which have 40 hospitals and 16 servers
 MIRRORED_SEEDS = range(10_000_000, 20_000_000)  # whose coordinator prunes by itself
 STALL_COST_S = {"hospital": 2.0, "trunk": 5.0}
@@ -46,12 +48,16 @@ def simulate(seed: int, tracing: bool = False) -> Result:
         shape = shape.crowded(world.chance)
     if seed in MIRRORED_SEEDS:
         shape = shape.mirrored(world.chance)
+    if is_against_trimming := seed in LATE_TRIM_SEEDS or seed in DRAINING_SEEDS:
+        shape = shape.trimming_closely(world.chance)
     world.note("shape", shape)
     alliance = Alliance(world, shape, has_its_ledger=seed % 30 != AGAINST_THE_LEDGER)
     Watchdog(alliance)
     operator = Operator(alliance)
     nemesis = Nemesis(alliance, operator, seed % 10 == AGAINST_THE_LEDGER)
-    story = alliance.spawn("operator").create_task(_story(alliance, operator, nemesis))
+    story = alliance.spawn("operator").create_task(
+        _story(alliance, operator, nemesis, is_against_trimming)
+    )
     points.observers.append(nemesis.reached)
     try:
         with shape.constants_set(), signing_by_hashes():
@@ -63,10 +69,14 @@ def simulate(seed: int, tracing: bool = False) -> Result:
         alliance.end()
 
 
-async def _story(alliance: Alliance, operator: Operator, nemesis: Nemesis) -> float:
+async def _story(
+    alliance: Alliance, operator: Operator, nemesis: Nemesis, is_against_trimming: bool
+) -> float:
     world, stalled = alliance.world, alliance.shape.stalled
     for machine in alliance.servers + alliance.hospitals:
         machine.start()
+    if is_against_trimming:
+        await nemesis.mislead_the_trimming()
     await (nemesis.stall(stalled) if stalled else nemesis.rage())
     world.note("NEMESIS", "rests")
     replay, calm_s = alliance.oracle.replay, world.now_s

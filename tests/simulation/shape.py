@@ -112,6 +112,15 @@ class Shape:
             constants=self.constants | constants,
         )
 
+    def trimming_closely(self, chance: random.Random) -> "Shape":
+        """If it has hosts, there are two, and each can spare a server."""
+        close = {"trunk.log.reader.TRIM_ENTRIES": 1, "trunk.log.reader.TRIM_EVERY_S": 0.2}
+        shape = dataclasses.replace(self, constants=self.constants | close)
+        if not self.hosts:
+            return shape
+        job = msgspec.structs.replace(self.job, trunk_servers=chance.randint(4, 6))
+        return dataclasses.replace(shape, job=job, hosts=("host-0", "host-1") * 4)
+
     def host_of(self, server: str) -> str:
         number = int(server.partition("-")[2])
         return self.hosts[number] if number < len(self.hosts) else server

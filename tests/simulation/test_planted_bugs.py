@@ -42,7 +42,14 @@ from splitledger.trunk.replicas import placement
 from splitledger.trunk.replicas.placement import Replicas
 from splitledger.trunk.replicas.repair import Repair
 from tests.simulation.disk import Shelf
-from tests.simulation.run import AGAINST_THE_LEDGER, MIRRORED_SEEDS, ON_SHARED_HOSTS, simulate
+from tests.simulation.run import (
+    AGAINST_THE_LEDGER,
+    DRAINING_SEEDS,
+    LATE_TRIM_SEEDS,
+    MIRRORED_SEEDS,
+    ON_SHARED_HOSTS,
+    simulate,
+)
 
 SEEDS = range(1000)
 STALL_SEEDS = range(9, 2000, 10)
@@ -120,6 +127,13 @@ def ledger_trimmed_before_it_is_archived(patch: Patch) -> None:
         await true()
 
 
+@breaks("durable", seeds=LATE_TRIM_SEEDS[:40])
+def compaction_sent_to_whichever_cluster_is_there(patch: Patch) -> None:
+    @around(patch, Gateway, "compact")
+    async def _(true, self, revision, cluster_id):
+        await true(revision, (await self.status()).header.cluster_id)
+
+
 @breaks("durable")
 def told_before_it_is_written(patch: Patch) -> None:
     patch.setattr(Feeds, "_until_written", lambda *_: asyncio.sleep(0))
@@ -164,6 +178,14 @@ def trimming_ignores_machines(patch: Patch) -> None:
     @around(patch, Peers, "_copied_through")
     def _(true, self, servers, copies):
         return min(sorted(map(self._durable_on, servers))[-copies:], default=0)
+
+
+@breaks("durable", seeds=DRAINING_SEEDS[:40])
+def trimming_counts_a_server_that_drains(patch: Patch) -> None:
+    def archived_on(self: Peers, replicas: int) -> int:
+        return self._copied_through(self.ring(0), replicas)
+
+    patch.setattr(Peers, "archived_on", archived_on)
 
 
 # The ledger's supervisor.

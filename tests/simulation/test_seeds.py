@@ -13,7 +13,7 @@ from tests.repository import ROOT
 from tests.simulation.nemesis import POINTS
 from tests.simulation.run import LARGE_SEEDS, MIRRORED_SEEDS, simulate
 
-SEEDS = range(560)  # raise it with each new kind of fault, or the others strike less often
+SEEDS = range(630)  # raise it with each new kind of fault, or the others strike less often
 
 # A run that passes shows nothing about the branches that it never took.
 RECOVERIES = [
