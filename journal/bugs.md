@@ -754,3 +754,11 @@ before it had noted that marker as durable. It then waited for that for good. It
   at its turn, and its next turn came 10 s later.
 - **Fix.** A hospital that has had no news for 3 s asks every server at once, and makes the first that answers its home.
   A new server that had to copy the log lost its time in the same way (seed 60086), and now also takes the first that answers.
+
+## The ledger was trimmed to two copies while a third server drained
+
+- **Symptom.** Seed 2004505 of 1f39990. Of three servers, one was draining and lagged, and the ledger gave up entries that only
+  the other two had.
+- **Cause.** The mend for [a drain beside a server that lags](audits.md) counted only the servers that stay. Where those are
+  two, it asked for two copies, although a draining server serves again if one of them is retired.
+- **Fix.** The copies must be enough both with the draining servers and without them.

@@ -87,6 +87,17 @@ async def test_the_ledger_is_trimmed_only_as_far_as_the_machines_will_keep_the_l
 
 
 @alone
+async def test_a_third_machine_that_drains_must_still_have_what_is_trimmed(server: Lone) -> None:
+    """It serves again if one of the other two is retired."""
+    begin_on(server, "aabbc")
+    server.reads(Drain(T4, 0))
+    server.hears_of(T0, T1, T2, T3, durable=2)
+    assert server.peers.archived_on(3) == 0
+    server.hears_of(T0, T1, T2, T3, T4, durable=2)
+    assert server.peers.archived_on(3) == 2
+
+
+@alone
 async def test_a_server_stops_if_its_file_has_moved_it_in_with_another(server: Lone) -> None:
     server.ledger.entries = encoded(replace(TERMS, hosts={T0: "a", T1: "b"}))
     moved = dataclasses.replace(server.reader, _terms=replace(TERMS, hosts={T0: "b", T1: "b"}))

@@ -90,8 +90,8 @@ class Peers:
         self._suspected_until_s[server] = now_s() + SUSPECT_S
 
     def archived_on(self, replicas: int) -> int:
-        """How much of the log is known to be on so many machines, without servers that drain."""
-        return self._copied_through(self.keepers(0), replicas)
+        """How much of the log is known to be on so many machines, now and after every drain."""
+        return min(self._copied_through(each, replicas) for each in (self.ring(0), self.keepers(0)))
 
     def kept_by_others(self) -> int:
         """How much of the log is on two machines, without this server and any that drain."""
