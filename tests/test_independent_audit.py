@@ -194,8 +194,8 @@ def join_with_another_count(evidence: Evidence) -> None:
     next(entry for entry in entries if entry[0] == "Join")[6] = 693
 
 
-def say_in(evidence: Evidence, kind: str, field: int, number: int) -> None:
-    lines(evidence, "hospital", "sent", kind)[0]["message"][field] = number
+def say_in(evidence: Evidence, kind: str, field: int, value: object) -> None:
+    lines(evidence, "hospital", "sent", kind)[0]["message"][field] = value
 
 
 def name_shorter_leases(evidence: Evidence) -> None:
@@ -266,6 +266,7 @@ FORGERIES = [
     ("tapped", lambda e: e.lives.clear()),
     ("tapped", lambda e: [life.lines.clear() for life in e.lives_of("hospital-1")]),
     ("stages", forget_a_server),
+    ("waivers", lambda e: say_in(e, "Propose", 1, ["Waive", "hospital-0", 5, "00" * 64])),
     ("counts", lambda e: e.studies.update({"hospital-0": 331})),
     ("exactly_once", lambda e: e.studies.update({"hospital-0": 353})),
     ("machines", lambda e: e.hosts.update({"trunk-1": "elsewhere"})),

@@ -43,6 +43,7 @@ OF_TAPS = (
     conduct.kept,
     conduct.memory,
     changes.draining,
+    changes.waivers,
     changes.shut_out,
     changes.absences,
     egress.recorded,

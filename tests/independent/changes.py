@@ -2,9 +2,11 @@
 
 import math
 from collections import Counter
+from pathlib import PurePath
 
 from tests.independent.evidence import Evidence, Note
 from tests.independent.reading import Reading
+from tests.independent.retraining import Retraining
 
 _TO_HEAR_S = {"trunk": 10.0, "hospital": 30.0}  # of a revocation, for one that was not told at once
 _HEARSAY_S = 5.0  # for the news that a hospital is there to reach every server
@@ -70,6 +72,30 @@ def draining(evidence: Evidence, reading: Reading, _):
             )
             if is_new and talk.frame("Done"):
                 yield f"{life.node} took {talk.opening[1]} while it was draining"
+
+
+def waivers(evidence: Evidence, reading: Reading, retraining: Retraining):
+    """A hospital waives only what its mirror has, and only what is waived is pruned unasked."""
+    for life in () if evidence.job.disks.prune_unmirrored else evidence.lives_of("hospital"):
+        drafted, named, durable = {}, {}, 0
+        for line in life.of("mirrored", "renamed", "synced", "sent"):
+            path = PurePath(line.get("path", ""))
+            if line["what"] == "mirrored":
+                drafted[path.name] = retraining.applied.get(line["digest"], 0)
+            elif line["what"] == "renamed" and path.name in drafted:
+                named[path.parent.name] = drafted.pop(path.name)
+            elif line["what"] == "synced":
+                durable = max(durable, named.pop(path.name, 0))
+            elif line.get("message", [""])[0] == "Propose":
+                kind, *fields = line["message"][1]
+                if kind == "Waive" and fields[1] > durable:
+                    yield f"{life.node} waived {fields[1]} steps when its mirror had {durable}"
+    for version, waived in reading.waived_by.items():
+        yield Note("the coordinator pruned")
+        for name, steps in waived.items():
+            own = [step for step in reading.saved if step.hospital == name]
+            if any(step.save.version < version for step in own[steps:]):
+                yield f"versions before {version} were pruned, which {name} had not waived"
 
 
 def shut_out(evidence: Evidence, *_):

@@ -18,6 +18,7 @@ import msgspec
 from blake3 import blake3
 
 from splitledger.config.job import Job, load_job
+from tests.independent.tap import fields_of
 
 _OPENINGS = {
     *(
@@ -44,8 +45,7 @@ def keyed(secret: bytes, data: bytes) -> str:
 
 
 def plain(entry: bytes) -> list:
-    decoded = msgspec.msgpack.decode(entry) if entry else ["Nothing"]
-    return json.loads(json.dumps(decoded, default=bytes.hex))
+    return json.loads(json.dumps(fields_of(entry), default=bytes.hex))
 
 
 class Note(str):

@@ -61,10 +61,12 @@ class Deeds:
         await asyncio.sleep(float(for_s))
 
     async def until(self, stage: str, name: str) -> None:
-        """A server has reached that stage, or a snapshot is complete."""
+        """A server has reached that stage, a snapshot is complete, or a version is pruned."""
         stages = [None, "added", "serving", "draining", "drained"]
 
         def is_reached(status) -> bool:
+            if stage == "pruned":
+                return status.pruned > int(name)
             if stage == "complete":
                 return any(each.complete for each in status.snapshots[int(name) :][:1])
             return status.roster.stage_of(name) in stages[stages.index(stage) :]
@@ -101,6 +103,19 @@ class Deeds:
         await self.keep(owner)
         (self._folder.root / "copies" / owner).rename(self._folder.root / "copies" / target)
         await self.restore(target)
+
+    async def empty_the_mirror(self, hospital: str) -> None:
+        """Returns when it has been written again."""
+        [mirror] = self._folder.root.glob(f"mirror/**/*.{hospital}")
+        async with self._cluster.nodes[hospital].down():
+            await asyncio.to_thread(disks.wipe, mirror)
+        while not [path for path in mirror.glob("checkpoint-*") if not path.suffix]:
+            await asyncio.sleep(0.1)
+
+    async def unmount_the_mirrors(self, for_s: str) -> None:
+        away = (mirrors := self._folder.root / "mirror").rename(self._folder.root / "unmounted")
+        await asyncio.sleep(float(for_s))
+        away.rename(mirrors)
 
     async def _on_disk(self, work, name: str, has_copy: bool = False) -> None:
         copy = [self._folder.root / "copies" / name] if has_copy else []

@@ -83,6 +83,9 @@ class Reading:
         self._prepared: dict[tuple, Save] = {}
         self._counts: Counter[str] = Counter()
         self._needs: dict[str, dict[int, int]] = defaultdict(dict)
+        self._waived: Counter[str] = Counter()
+        # For each of the coordinator's prunings, the steps that each hospital had then waived.
+        self.waived_by: dict[int, dict[str, int]] = {}
         has_begun = False
         for position, (_, entry) in enumerate(self.entries, start=1):
             self._position = position
@@ -122,8 +125,10 @@ class Reading:
 
     def _steps_left(self) -> int:
         active = (name for name in self.cursors if name not in self.retired)
-        batches = {name: math.ceil(self.studies[name] / self._job.batch_size) for name in active}
-        return sum(self._job.epochs * count - self._counts[name] for name, count in batches.items())
+        return sum(self._steps_of(name) - self._counts[name] for name in active)
+
+    def _steps_of(self, hospital: str) -> int:
+        return self._job.epochs * math.ceil(self.studies[hospital] / self._job.batch_size)
 
     def _decide(self, step: list, save: Save | None) -> None:
         (hospital, *cursor), batch = step
@@ -199,6 +204,9 @@ class Reading:
     def _score(self, hospital: str, epochs: int, thousandths: int, _: str) -> None:
         """It decides nothing."""
 
+    def _evaluation(self, hospital: str, snapshot: int, findings: list, _: str) -> None:
+        """Nor does this."""
+
     def _retire(self, node: str) -> None:
         if node in self._stages and node not in self.retired:
             others = {*self._at("serving"), *self._at("draining")} - {node}
@@ -244,17 +252,22 @@ class Reading:
         needs, checkpoint = self._needs[hospital], version - version % 16
         if len(needs) >= 8:
             checkpoint = max((each for each in needs if each <= checkpoint), default=checkpoint)
-        needs[checkpoint] = min(self._counts[hospital] + 1, self._job.steps_of(hospital))
+        needs[checkpoint] = min(self._counts[hospital] + 1, self._steps_of(hospital))
 
     def _waive(self, hospital: str, steps: int, _: str) -> None:
         needs = self._needs[hospital].items()
+        self._waived[hospital] = max(self._waived[hospital], steps)
         self._needs[hospital] = {checkpoint: until for checkpoint, until in needs if until > steps}
 
     def _prune(self, number: int | None, version: int) -> None:
         if number is None:
             needed = [v for name, of in self._needs.items() if name not in self.retired for v in of]
+            unfiled = {each.steps for each in self.snapshots if "trunk" not in each.parts}
+            ends = [0, *(closing.steps for closing in self.rounds)]
+            needed += [made for made, steps in enumerate(ends) if steps in unfiled]
             if self.pruned < version <= min([len(self.rounds), *needed]):
-                self.pruned = version
+                self.pruned, active = version, self.cursors.keys() - self.retired
+                self.waived_by[version] = {name: self._waived[name] for name in active}
                 self._count("prune", version)
             return
         through = self.snapshots[: number + 1]

@@ -37,6 +37,7 @@ class Retraining:
         if self._is_sparse:
             job = replace(job, network=replace(job.network, cut="float32"))
         self.beyond_the_bound = 0  # how many steps had a norm that was
+        self.applied: dict[str, int] = {}  # a hospital's steps, by the digest of its weights
         self.sizes: dict[str, tuple[int, int]] = {}  # of the activations and their gradient
         self.differences: list[str] = []
         self.payloads: dict[str, dict[str, str]] = {}  # digests, by step and message
@@ -96,6 +97,7 @@ class Retraining:
         )
         applied = max(states)
         states[applied + 1] = model.apply(states[applied], gradient, step.progress)
+        self.applied[digest(states[applied + 1])] = applied + 1
         states.pop(applied + 1 - self._job.in_flight, None)
         contained = self._reading.rounds[save.version - 1].steps if save.version else 0
         late, bound = index - contained, self._job.staleness_steps

@@ -225,6 +225,15 @@ SCHEDULES = {
         "prune --snapshot 0 --yes; restore trunk-1+hospital-0; wait 2; kill * 0;"
         "add-server trunk-4; restore hospital-1; drain trunk-0; restore hospital-2",
     ),
+    # Each hospital loses its disk once the servers have pruned what a full rebuild would need.
+    "mirrors": Schedule(
+        "studies = [3200, 3200, 1610]\nepochs = 3\nbatch_size = 16\ntrunk_servers = 4\n"
+        "[disks]\nmirror = true\nhistory_mib = 80",
+        "0.05 snapshot, 0.1 kill trunk-0 1",
+        "0.1 until pruned 0; wipe hospital-1+trunk-1+ledger-1; snapshot; kill * 0;"
+        "empty_the_mirror hospital-2; wipe hospital-2,"
+        "0.6 unmount_the_mirrors 12 & wait 1; wipe hospital-0, 0.9 kill coordinator 1",
+    ),
     # Two of many hospitals sleep until they are retired, while one coordinator follows another.
     "many-sites": Schedule(
         f"studies = {[1] * 4 + [65] * 40}\nepochs = 5\nin_flight = 1\ntrunk_servers = 6\n"

@@ -213,6 +213,10 @@ def tap_slots(notebook: Notebook) -> None:
     os.pwrite, os.fdatasync, BlobFiles.remove = tapped_pwrite, tapped_fdatasync, tapped_remove
 
 
+def _content_of(descriptor: int) -> bytes:
+    return Path(f"/proc/self/fd/{descriptor}").read_bytes()
+
+
 def tap_disk(notebook: Notebook) -> None:
     from splitledger.storage.records import SqliteRecords
 
@@ -222,6 +226,9 @@ def tap_disk(notebook: Notebook) -> None:
         path, began_s = Path(f"/proc/self/fd/{descriptor}").readlink(), time.monotonic()
         fsync(descriptor)
         notebook.note("synced", path=str(path), began_s=began_s)
+        if path.name.startswith("checkpoint-"):  # in a mirror, behind a seal of 16 bytes
+            weights = msgspec.msgpack.decode(_content_of(descriptor)[16:])["states"][-1]
+            notebook.note("mirrored", path=str(path), digest=blake3(weights).digest(16))
 
     def tapped_fdatasync(descriptor: int) -> None:
         path, size = Path(f"/proc/self/fd/{descriptor}").readlink(), os.fstat(descriptor).st_size
@@ -243,6 +250,11 @@ def tap_disk(notebook: Notebook) -> None:
     os.fsync, os.fdatasync, SqliteRecords.write = tapped_fsync, tapped_fdatasync, tapped_write
 
 
+def fields_of(entry: bytes) -> list:
+    """A member that joins the ledger writes an entry which says nothing, as an empty one does."""
+    return msgspec.msgpack.decode(entry) if entry and entry[:5] != b"seat " else ["Nothing"]
+
+
 def tap_ledger(notebook: Notebook) -> None:
     """A proposal is *posted* to one member after another, until one of them answers."""
     from splitledger.ledger.client import EtcdLedger
@@ -259,7 +271,7 @@ def tap_ledger(notebook: Notebook) -> None:
     async def tapped_follow(self, after: int, follow=EtcdLedger.follow):
         async for entries in follow(self, after):
             for entry in entries:
-                fields, after = msgspec.msgpack.decode(entry) if entry else ["Nothing"], after + 1
+                fields, after = fields_of(entry), after + 1
                 notebook.note("read", entry=fields, position=after, digest=blake3(entry).digest(16))
             yield entries
 
