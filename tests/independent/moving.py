@@ -12,6 +12,8 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+import psutil
+
 from splitledger.config.folder import RunFolder
 from splitledger.process import dying_with_us
 from tests.alliance.kits import Kits
@@ -137,12 +139,17 @@ def outgrow_the_files(home: Path, root: Path) -> str:
 
 
 def compute_in_forks(home: Path, root: Path) -> str:
-    """A fork is killed, then its server alone, and then a hospital in the middle of its passes."""
+    """Forks are killed, then a nursery, a server alone, and a hospital in its passes."""
     with TappedKits(home, "studies = [6400, 3210]") as kits:
         kits.provision("--trial")
         for server in kits.job.servers:
             kits.edit(server, "threads = 4", "threads = 5")
         kits.start(*kits.job.nodes)
+        for server in kits.job.servers:
+            kits.until_more_saved("hospital-0", 10)
+            for fork in psutil.Process(kits.processes[server].pid).children(recursive=True)[1:]:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    fork.kill()
         for server, victim in (("trunk-0", 1), ("trunk-1", 0)):
             kits.until_more_saved("hospital-0", 20)
             pid = kits.processes[server].pid

@@ -13,9 +13,11 @@ import numpy as np
 import safetensors.numpy
 from msgspec.structs import replace
 
+from splitledger.config.numerics import PORTABLE
 from splitledger.data.opening import open_hospital
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.models import RoundFacts
+from splitledger.trunk.forks import ForkedTrunk
 from tests.independent.evidence import Evidence, digest, keyed
 from tests.independent.reading import Decided, Reading, Round
 
@@ -49,7 +51,9 @@ class Retraining:
             for name, secret in self._secrets.items()
         }
         self._states = {name: {0: model.initial_state()} for name, model in self._models.items()}
-        self._trunk = Trunk(job, evidence.starts.get("trunk-0"))
+        # One process has one kind of kernels, and this one has the hospitals'.
+        kind = Trunk if job.numerics == PORTABLE else ForkedTrunk
+        self._trunk = kind(job, evidence.starts.get("trunk-0"))
         self._trunk_state = self._trunk.initial_state()
         self._served = {0: self._trunk.served(self._trunk_state)}
         self._last_reader = {step.save.version: n for n, step in enumerate(reading.saved)}

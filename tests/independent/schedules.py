@@ -105,6 +105,10 @@ SCHEDULES = {
         "0.45 wipe trunk-2, 0.45 wipe ledger-3, 0.45 wipe hospital-1, 0.45 kill * 0,"
         "0.7 kill leader 2, 0.7 rollback hospital-0, 0.85 deafen hospital-0 3",
     ),
+    "native": Schedule(
+        _USUAL + '[numerics]\ntrunk = "native"\nthreads_a_pass = 2',
+        "0.2 kill trunk-0 1, 0.4 snapshot, 0.5 wipe trunk-1, 0.5 wipe hospital-1, 0.7 kill * 0",
+    ),
     # The job plans for other numbers of studies than the sites have, which is 70 each.
     "miscounted": Schedule(
         "",
