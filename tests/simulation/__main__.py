@@ -10,6 +10,8 @@ from concurrent.futures import ProcessPoolExecutor
 
 from tests.simulation.run import STALLED, simulate, stalled_in
 
+NEAR = 0.7  # a seed that uses this share of a time limit shows what a rarer one may fail by
+
 
 def seed_range(text: str) -> range:
     numbers = [int(number) for number in text.split(":")]
@@ -29,6 +31,11 @@ def sweep(seeds: range, jobs: int) -> bool:
             if result.failure:
                 failed += 1
                 print(f"seed {result.seed}: {result.failure.splitlines()[0]}", flush=True)
+            elif (share := result.nearest_miss[0]) > NEAR:
+                words = result.nearest_miss[1]
+                print(
+                    f"near miss in {result.seed}, at {share:.0%} of the limit: {words}", flush=True
+                )
     for what, count in sorted(seen.items()):
         print(f"{count:7} seeds: {what}")
     for role in STALLED.values():

@@ -34,6 +34,7 @@ class Result:
     seen: collections.Counter[str]
     simulated_s: float
     longest_healthy_gap_s: float  # of the seeds that measure it
+    nearest_miss: tuple[float, str]
     trace: list[str] | None
 
 
@@ -63,7 +64,9 @@ def simulate(seed: int, tracing: bool = False) -> Result:
         with shape.constants_set(), signing_by_hashes():
             world.run(is_over=story.done)
         gap_s = story.result() if story.done() else 0.0
-        return Result(seed, world.failure, +world.seen, world.now_s, gap_s, world.trace)
+        return Result(
+            seed, world.failure, +world.seen, world.now_s, gap_s, world.nearest_miss, world.trace
+        )
     finally:
         points.observers.remove(nemesis.reached)
         alliance.end()
@@ -85,8 +88,9 @@ async def _story(
         if operator.holds:
             calm_s = world.now_s
         has_resumed = len(replay.steps) > saved or replay.is_closing
-        world.require(
-            world.now_s - calm_s < (FINISH_S if has_resumed else RESUME_S),
+        world.require_within(
+            world.now_s - calm_s,
+            FINISH_S if has_resumed else RESUME_S,
             f"progress: {world.now_s - calm_s:.0f} s after the faults, still waiting for {awaited}",
         )
         operator.look_after()
@@ -124,8 +128,9 @@ def _check_gaps(alliance: Alliance, nemesis: Nemesis, stalled: Role) -> float:
     healthy = [each.name for each in alliance.hospitals if each is not nemesis.victim]
     times_s = [alliance.oracle.histories[name].saved_s for name in healthy]
     gap_s = max(later - at for each in times_s for at, later in itertools.pairwise(each))
-    alliance.world.require(
-        gap_s <= STALL_COST_S[stalled],
+    alliance.world.require_within(
+        gap_s,
+        STALL_COST_S[stalled],
         f"stall: a healthy hospital waited {gap_s:.2f} s because of a {stalled}",
     )
     return gap_s

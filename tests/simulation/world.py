@@ -36,6 +36,7 @@ class World:
         self.chance = random.Random(seed)
         self.now_s = 0.0
         self.failure: str | None = None
+        self.nearest_miss = 0.0, ""  # the largest share of a time limit that was used, and how
         self.seen: collections.Counter[str] = collections.Counter()  # rare things that happened
         self.trace: list[str] | None = [] if tracing else None
         self.runnable: collections.deque[Process] = collections.deque()
@@ -64,6 +65,10 @@ class World:
         if not condition and self.failure is None:
             self.failure = otherwise
             self.note("FAILURE", otherwise)
+
+    def require_within(self, took_s: float, limit_s: float, otherwise: str) -> None:
+        self.nearest_miss = max(self.nearest_miss, (took_s / limit_s, otherwise))
+        self.require(took_s < limit_s, otherwise)
 
     def run(self, is_over: Callable[[], bool]) -> None:
         timers = self._timers
