@@ -24,6 +24,7 @@ from splitledger.protocol.steps import MOST_NUMBER
 PACE = 0.95  # of the measured speed
 SLOW = 0.65  # of the rate of a good payload: one below that met a narrower place than this link
 ASKS_AHEAD = 3  # times the quickest recent ask, as most take longer
+HITCHES = 1.1  # times the best case is how long a step takes a site that runs flat out
 LEASE_SHARE = 0.75  # that steps are planned to use. The rest is for a link that falters.
 _REMEMBERED = 256  # payloads. So many, since too high a pace costs less than too low a one.
 _LATELY = 64  # payloads, or asks
@@ -103,7 +104,7 @@ class Link:
         paces = self._up.paced(up_bytes_s), self._down.paced(max(up_bytes_s, down_bytes_s))
         upload_s = size_bytes / (self._up.last_bytes_s if self._is_thin else up_bytes_s)
         cycle_s = max(upload_s, size_bytes / down_bytes_s, self._step_s / self._in_flight)
-        return Crossing(size_bytes, *paces, upload_s, cycle_s)
+        return Crossing(size_bytes, *paces, upload_s, HITCHES * cycle_s)
 
     def note_ask(self, took_s: float) -> None:
         self._asks_s.append(took_s)
