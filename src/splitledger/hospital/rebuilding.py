@@ -17,7 +17,7 @@ from typing import NamedTuple
 from splitledger.concurrency import Waits, now_s, stop
 from splitledger.config.job import Job
 from splitledger.config.timing import PROGRESS_EVERY_S
-from splitledger.hospital.boundary import Boundary, begin_pass
+from splitledger.hospital.boundary import Boundary, Exchange, Parcel, begin_pass
 from splitledger.hospital.home import HomeServer
 from splitledger.hospital.state import HospitalState
 from splitledger.protocol.entries import Save
@@ -102,8 +102,7 @@ class Rebuilder(contextlib.AbstractAsyncContextManager["Rebuilder"]):
             own, activations = await run(begin_pass, self._model, state, step.batch)
             async with self._boundary.exchange(server, studies) as exchange:
                 await exchange.ask(Recompute(save.version, studies, backward=True))
-                async with self._uplink:
-                    await exchange.upload(activations)
+                await self._upload(exchange, activations)
                 feature_gradient = await run(own.turn, await exchange.features())
                 activation_gradient = await exchange.turn_back(feature_gradient)
             return Recomputed(await run(own.finish, activation_gradient), exchange.said)
@@ -114,3 +113,9 @@ class Rebuilder(contextlib.AbstractAsyncContextManager["Rebuilder"]):
         except NonFiniteError:
             # It was finite at the time, so this matches no digest.
             return Recomputed(b"", ActivationGradient(0, b""))
+
+    async def _upload(self, exchange: Exchange, activations: Parcel) -> None:
+        async with contextlib.AsyncExitStack() as uplink:
+            await exchange.upload(
+                activations, turn=lambda: uplink.enter_async_context(self._uplink)
+            )

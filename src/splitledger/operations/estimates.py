@@ -34,6 +34,7 @@ _LOG_STEP_BYTES = 400
 _RECORDS_STEP_BYTES = 1000  # at a hospital: its history, its egress record and its losses
 _JOURNAL_BYTES = 4 << 20  # SQLite's
 _SERVER_BYTES = 80 << 20  # a server's own process and its rounds' fork, beside its nursery
+_UNEVEN = 1.5  # times its share of the open steps, at the busiest server
 _ROUND_STATES = 6  # that a coordinator has in memory: a few versions, and the one that it makes
 _ROUND_SUMS = 16  # and as many arrays of the weights' size, to add up, store and serve
 
@@ -74,7 +75,8 @@ class Estimate:
         job = self._job
         pass_bytes = self._network.held_bytes(job.batch_size) + FORK_BYTES
         limit_bytes = bytes_for_passes(job.trunk_memory_mib << 20, pass_bytes, self._weights_bytes)
-        passes = min(limit_bytes // pass_bytes, math.ceil(self._open_steps / job.trunk_servers))
+        busiest = math.ceil(_UNEVEN * self._open_steps / job.trunk_servers)
+        passes = min(limit_bytes // pass_bytes, busiest, self._open_steps)
         rounds_bytes = _ROUND_STATES * self._state_bytes + _ROUND_SUMS * self._weights_bytes
         return self._memory_with(passes * pass_bytes + rounds_bytes) + _SERVER_BYTES
 
