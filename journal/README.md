@@ -87,6 +87,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Cutting a whole model](cutting.md) | record a real run into a `torch.fx` graph | symbolic tracing; `torch.export` |
 | [Using the result](using-the-result.md) | a `torch.export` program | a state dict; TorchScript |
 | [Evaluating](evaluating.md) | resampled patients, with a widened interval for shares; a signed entry with coarse numbers | percentiles; resampled studies; pooled predictions |
+| [The best epoch, and stopping early](best-epoch.md) | snapshots and scores in the log; a stop that leaves the open batches | a watcher that decides; refusing the open steps |
 | [Wrong answers and lost runs](wrong-answers.md) | whole patients; flagged scores; corrections once joined; watched builds | leaving findings out; a mark on disk; copying the folder |
 | [The console](console.md) | read the log; healthy means saving steps | polling the servers |
 | [First use](first-use.md) | a newcomer on ten machines, and each stumble | trusting the tutorial's test |

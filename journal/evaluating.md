@@ -10,12 +10,13 @@ and leaves resampling. scikit-learn has the figures, but not the intervals, and 
 NumPy. The tests hold our figures to scikit-learn's.
 
 The table has the share of 95% intervals that held the true value, for AUROC, average precision and sensitivity at 90% specificity.
-Seven tenths of an error's variance belong to the patient. The first two rows had 500 trials and the others 1,000, so each number is good to about 2 points.
+Seven tenths of an error's variance belong to the patient. Each number is from 1,000 trials, and so is good to about 1.5 points. With other seeds, the
+chosen method gave 97, 95, 96; 96, 93, 98; and 98, 96, 97.
 
 | method | 200 patients, 4 studies each, AUROC 0.84 | 300 patients, 15 positive, AUROC 0.84 | 150 patients, 3 studies each, 22 positive, AUROC 0.98 |
 |---|---|---|---|
-| resampled studies | 70, 68, 79 | | |
-| resampled patients, percentiles | 94, 93, 95 | 89, 92, 96 | 80, 89, 84 |
+| resampled studies | 72, 68, 80 | | |
+| resampled patients, percentiles | 94, 94, 96 | 90, 93, 96 | 81, 90, 85 |
 | Wilson's, with the resamples' variance | 94, 94, 95 | 92, 92, 97 | 87, 93, 96 |
 | and Student's t, by the rarer kind's patients | 95, 95, 95 | 94, 94, 98 | 89, 94, 96 |
 | **and one patient of the greatest variance** | **95, 95, 95** | **97, 95, 98** | **97, 95, 96** |
@@ -23,10 +24,10 @@ Seven tenths of an error's variance belong to the patient. The first two rows ha
 
 We expected Wilson's interval alone to be enough, and it was not. A small sample that happens to lack hard cases has both too high a
 score and too small a variance, and resampling cannot bring back what the sample lacks. One made-up patient mends that, and
-costs 2% of the width with 90 positive patients. With 90, average precision is covered in 94% of trials.
+costs 2% of the width with 90 positive patients. With 90, average precision is covered in 93% to 94% of trials.
 
 Figures that are not shares keep the percentiles. Those of a regression were covered in 93% to 95% of trials. The calibration slope
-was covered in 91% to 93%, and in only 81% in the last column's cohort, where the Brier score had 89%.
+was covered in 92% to 93%, and in only 81% in the last column's cohort, where the Brier score had 89%.
 `python -m tests.evaluation.cohorts` measures the method that was chosen, and the first two rows.
 
 ## The alliance's table

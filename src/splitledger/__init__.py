@@ -11,12 +11,14 @@ and only then applied.
     learning/  the arithmetic, in PyTorch
 
 docs/architecture.md has the other packages. The names below are all that a network of your own
-needs: see docs/networks.md and docs/tasks.md.
+needs, and a script that trains it: see docs/networks.md, docs/tasks.md and docs/python.md.
 """
 
 import importlib
 from typing import TYPE_CHECKING
 
+from splitledger.cli.calls import evaluate, train
+from splitledger.errors import BadInputError, FatalError
 from splitledger.learning.network.definition import Setting, SplitNetwork, loss_of_known_labels
 from splitledger.learning.network.joined import load_model
 from splitledger.protocol.models import Measure
@@ -31,7 +33,9 @@ if TYPE_CHECKING:
 _TASKS = ("Classes", "Findings", "Regression", "Segmentation", "Task")
 
 __all__ = [
+    "BadInputError",
     "Classes",
+    "FatalError",
     "Findings",
     "Measure",
     "Regression",
@@ -39,8 +43,10 @@ __all__ = [
     "Setting",
     "SplitNetwork",
     "Task",
+    "evaluate",
     "load_model",
     "loss_of_known_labels",
+    "train",
 ]
 
 

@@ -37,6 +37,16 @@ def resume(root: LiveRun) -> None:
 
 
 @app.command(rich_help_panel=_PANEL)
+def stop(root: LiveRun) -> None:
+    """End the run early, with a final snapshot and scores. This cannot be undone."""
+    from splitledger.operations import orders
+
+    status = orders.give(RunFolder(root), orders.stop)
+    when = ", once it is resumed" if status.paused and status.steps_left else ""
+    print(f"The run ends after {status.steps_left:,} more steps{when}.")
+
+
+@app.command(rich_help_panel=_PANEL)
 def admit(
     root: LiveRun,
     hospital: Annotated[str, typer.Argument(metavar="HOSPITAL")],

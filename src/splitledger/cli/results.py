@@ -27,7 +27,7 @@ app = typer.Typer()
 Place = Annotated[
     Path, typer.Argument(help="A hospital's kit, or the folder of a `run`.", metavar="KIT|DIR")
 ]
-Number = Annotated[int | None, typer.Option(min=0, help="By default, the last complete one.")]
+Number = Annotated[int | None, typer.Option(min=0, help="By default, the best epoch or the last.")]
 Whose = Annotated[str | None, typer.Option(help="Whose bottom and head, in a run's folder.")]
 _PANEL = "Use the result"
 _PROGRAM, _WEIGHTS = ".pt2", ".safetensors"
@@ -265,7 +265,8 @@ def _writing(path: Path, mode: str) -> Iterator[IO[Any]]:
 
 def _described(model: "TrainedModel") -> str:
     number, snapshot = model.chosen
-    return f"{model.config.name}'s snapshot {number}, after {snapshot.steps:,} steps"
+    best = ", the best epoch" if snapshot.is_best else ""
+    return f"{model.config.name}'s snapshot {number}{best}, after {snapshot.steps:,} steps"
 
 
 def _say(words: str) -> None:

@@ -13,6 +13,7 @@ from splitledger.config.job import Job
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.entries import TRUNK
+from splitledger.protocol.snapshots import usual_snapshot
 
 
 def inherited_files(job: Job, job_file: Path, folder: RunFolder) -> dict[Path, bytes]:
@@ -22,8 +23,8 @@ def inherited_files(job: Job, job_file: Path, folder: RunFolder) -> dict[Path, b
     earlier = RunFolder(Path(job.start.run))
     try:
         log = read_facts(earlier)
-        complete = [number for number, each in enumerate(log.state.snapshots) if each.complete]
-        number = max(complete, default=0) if job.start.snapshot is None else job.start.snapshot
+        number = job.start.snapshot
+        number = usual_snapshot(log.state.snapshots) if number is None else number
         parts = load_snapshot(earlier, log, number)
     except (BadInputError, FatalError) as error:
         raise BadInputError(f"{job_file}: `start`: {error}") from None

@@ -164,7 +164,8 @@ def _check_folder(job: Job, job_file: Path, folder: RunFolder) -> None:
             raise BadInputError(
                 f"{root} holds a run of another job than {job_file}: "
                 f"{difference(logbook.job, job.identity())}. Give `--dir` a new folder, "
-                f"or resume that run with {folder.job_file}."
+                f"or resume that run with {folder.job_file}. To train on from its weights, "
+                f'give the new job `start.run = "{root}"`.'
             )
         if logbook.code != code_digest(job.network):
             raise BadInputError(_changed_code(job, job_file, folder))

@@ -25,6 +25,7 @@ from splitledger.errors import BadInputError
 USUAL_BATCH_SIZE = 32
 MEMBERS = ("ledger-0", "ledger-1", "ledger-2", "ledger-3")
 
+_MOST_PARTS = 5000  # of hospitals, over the epochs' snapshots, all of which a `Status` must hold
 _DECIDING = (
     *("studies", "seed", "epochs", "batch_size", "in_flight", "trunk_servers"),
     *("start", "network", "data", "privacy", "training", "numerics"),
@@ -61,7 +62,7 @@ class Start(Section, frozen=True, kw_only=True):
     """The run begins with the weights of a snapshot, and with new optimisers."""
 
     run: str  # the earlier run's folder
-    snapshot: Annotated[int, Meta(ge=0)] | None = None  # by default the last complete one
+    snapshot: Annotated[int, Meta(ge=0)] | None = None  # by default its best epoch, or its last
 
 
 class Disks(Section, frozen=True, kw_only=True):
@@ -121,6 +122,11 @@ class Job(Section, frozen=True, kw_only=True):
             raise ValueError(
                 "`training.staleness_steps` is too small for a round ever to fill. "
                 f"Raise it to {self.round_steps - 1} or more."
+            )
+        if self.training.keeps_best and self.epochs * len(self.studies) > _MOST_PARTS:
+            raise ValueError(
+                "`training.keep_best` and `training.patience` take a snapshot after every epoch. "
+                f"Lower `epochs` to {_MOST_PARTS // len(self.studies):,}, or remove them."
             )
         for index, pace in enumerate(self.pace):
             _check_target(f"pace[{index}]", pace.target, [*self.hospitals, "hospital-*"])

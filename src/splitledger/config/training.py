@@ -28,6 +28,12 @@ class Training(Section, frozen=True, kw_only=True):
     weight_decay: Rate | None = None  # of the trunk's matrices
     schedule: Literal["decay", "constant"] = "decay"
     look_ahead: bool = True
+    keep_best: bool = False  # see `protocol/epochs.py`
+    patience: Annotated[int, Meta(ge=1)] | None = None  # epochs without a better one, to stop after
+
+    @property
+    def keeps_best(self) -> bool:
+        return self.keep_best or self.patience is not None
 
 
 def round_steps(training: Training, total_steps: int, servers: int) -> int:

@@ -47,6 +47,7 @@ from splitledger.protocol.entries import (
     Retired,
     Save,
     Saved,
+    Stopped,
     Voucher,
 )
 from splitledger.protocol.lease import LeaseGauge
@@ -122,7 +123,7 @@ class Hospital:
             name, run, job, ports.mirror, ports.records, store, home, changed, waits
         )
         self._scorer = Scorer(
-            name, job, policy, model, workers, state, store.signer, home, ports.diary, changed
+            name, job, policy, model, workers, store, self._parts, home, ports.diary, changed
         )
 
     async def run(self) -> None:
@@ -182,7 +183,7 @@ class Hospital:
         self._require_own_count(joined.studies)
         self.state.key, self.state.studies = joined.key, joined.studies
         # A checkpoint from before its first `Join` may have been made with another count.
-        self.state.batches.total = self._job.steps_of(self._name)
+        self.state.batches.recount(self._job.steps_of(self._name))
         self.state.incarnation, self.state.sequence = joined.incarnation, 0
         self._has_joined = self._mirror.has_joined = joined.nonce == self._nonce
 
@@ -327,6 +328,9 @@ class Hospital:
                 self._note_admitted(admitted)
             case Paused(paused=paused):
                 self._note_pause(paused)
+            case Stopped():
+                log.info("the run stops early, after the steps that are in flight")
+                self.state.batches.cut_short(self._job.in_flight)
             case Retired():
                 raise FencedError("This hospital has been retired from the run.")
 

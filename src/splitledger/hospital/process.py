@@ -47,6 +47,8 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
         log.warning("this job does not protect labels: a trunk server could infer them")
     if job.disks.prune_unmirrored and not config.mirror:
         log.warning("has no mirror, and this job prunes history: it cannot survive a lost disk")
+    if job.training.keeps_best and not policy.share_scores:
+        log.warning("its scores have no say in the best epoch, as `policy.share_scores` is false")
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
     secret, voucher = credentials.secret(), credentials.voucher(config.run)
     check_in_child(job, len(findings_of(job, config.name)), config.name)

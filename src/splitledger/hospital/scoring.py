@@ -1,10 +1,13 @@
 """Scores a hospital's held-out studies: after each epoch, and last of all on the final snapshot.
 
 Their activations go through the trunk as a step's do, but only forward, while training goes on.
+If the job keeps its best epoch, the hospital scores the run's snapshot of each epoch instead of its
+own weights at its own epochs' ends. It skips none of those, even if it is killed on the way.
 """
 
 import collections
 import logging
+import math
 from dataclasses import dataclass
 
 from splitledger.concurrency import Signal
@@ -12,11 +15,11 @@ from splitledger.config.job import Job
 from splitledger.config.policy import Policy
 from splitledger.hospital.boundary import Parcel
 from splitledger.hospital.home import HomeServer, PrunedError
-from splitledger.hospital.state import HospitalState
+from splitledger.hospital.snapshots import OwnParts
+from splitledger.hospital.store import Store
 from splitledger.protocol.entries import Score
 from splitledger.protocol.models import HospitalModel, NonFiniteError
 from splitledger.protocol.ports import Diary, Workers
-from splitledger.protocol.signatures import Signer
 
 log = logging.getLogger(__name__)
 
@@ -30,20 +33,21 @@ class Scorer:
     _policy: Policy
     _model: HospitalModel
     _workers: Workers
-    _state: HospitalState
-    _signer: Signer
+    _store: Store
+    _parts: OwnParts
     _home: HomeServer
     _diary: Diary
     _changed: Signal
 
     def __post_init__(self) -> None:
+        self._state, self._signer = self._store.state, self._store.signer
         # At each epoch's end: the epochs done, the trunk's version and the hospital's state.
         self._waiting = collections.deque[tuple[int, int, bytes]](maxlen=_MOST_WAITING)
 
     def note_step(self, version: int) -> None:
         """A step that read this version of the trunk was just applied, and may end an epoch."""
         epochs, into_next = divmod(self._state.applied, self._job.batches_of(self._hospital))
-        if not into_next and epochs < self._job.epochs:
+        if not into_next and self._state.batches.left and not self._job.training.keeps_best:
             self._waiting.append((epochs, version, self._state.states[-1]))
 
     async def run(self) -> None:
@@ -53,13 +57,27 @@ class Scorer:
         def is_over() -> bool:
             return state.final_version is not None and not state.unfiled
 
-        while self._waiting or not is_over():
-            await self._changed.until(lambda: self._waiting or is_over())
+        while self._waiting or self._due() or not is_over():
+            await self._changed.until(lambda: self._waiting or self._due() or is_over())
             if self._waiting:
                 await self._score(*self._waiting.popleft(), final=False)
-        assert state.final_version is not None
-        await self._score(self._job.epochs, state.final_version, state.states[-1], final=True)
+            for snapshot, epochs, version in self._due():
+                if part := await self._parts.read(snapshot):
+                    await self._score(epochs, version, part, final=False)
+                del state.unscored[snapshot]
+        assert state.final_version is not None and state.final_snapshot is not None
+        own_epochs = math.ceil(state.applied / self._job.batches_of(self._hospital))
+        epochs, _ = state.unscored.get(state.final_snapshot, (own_epochs, None))
+        await self._score(epochs, state.final_version, state.states[-1], final=True)
         state.scored = True
+
+    def _due(self) -> list[tuple[int, int, int]]:
+        """The snapshots of earlier epochs that can be scored, with their epochs and versions."""
+        return [
+            (snapshot, epochs, version)
+            for snapshot, (epochs, version) in self._state.unscored.items()
+            if version is not None and snapshot != self._state.final_snapshot
+        ]
 
     async def _score(self, epochs: int, version: int, state: bytes, final: bool) -> None:
         """A bad held-out study, or a version that was pruned meanwhile, costs only a score."""

@@ -37,6 +37,8 @@ class OwnParts:
         reach("hospital.part-written")
         state.parts[marked.snapshot] = self._store.digest(state.states[-1])
         state.unfiled.append(marked.snapshot)
+        if marked.epochs:
+            state.unscored[marked.snapshot] = marked.epochs, None
         if marked.final:
             state.final_snapshot = marked.snapshot
 
@@ -70,6 +72,8 @@ class OwnParts:
     def note_filed(self, filed: Filed) -> None:
         state, part = self._store.state, filed.part
         if part.party == TRUNK:
+            if part.snapshot in state.unscored:
+                state.unscored[part.snapshot] = state.unscored[part.snapshot][0], filed.version
             if part.snapshot == state.final_snapshot:
                 state.final_version = filed.version
         elif part.digest == state.parts[part.snapshot]:
@@ -88,6 +92,12 @@ class OwnParts:
             return False
         await self._files.write(snapshot, marker.states[-1])
         return True
+
+    async def read(self, snapshot: int) -> bytes | None:
+        """None if it is lost."""
+        part = await self._files.read(snapshot) if await self.restore(snapshot) else None
+        is_whole = part and self._store.digest(part) == self._store.state.parts[snapshot]
+        return part if is_whole else None
 
     async def _file(self, snapshot: int) -> None:
         state = self._store.state

@@ -25,6 +25,8 @@ class HospitalState(msgspec.Struct):
     studies: int = 0  # how many the log says that it trains on, once it has joined
     parts: dict[int, bytes] = {}  # the digests of its parts, by snapshot
     unfiled: list[int] = []  # snapshots whose part is written, but not yet in the log
+    # By snapshot: the epoch that it ends and, once that is known, the trunk's version.
+    unscored: dict[int, tuple[int, int | None]] = {}
     final_snapshot: int | None = None
     final_version: int | None = None  # of the trunk
     scored: bool = False  # on the final snapshot, which is the last thing that it does

@@ -15,6 +15,7 @@ from importlib.metadata import version
 import numpy as np
 import torch
 from blake3 import blake3
+from msgspec.structs import replace
 
 from splitledger.config.job import Data, Job
 from splitledger.config.network import NetworkChoice
@@ -33,8 +34,9 @@ _INSTRUCTIONS = ("avx", "amx", "fma")  # how the names of those that compute beg
 
 
 def own_terms(job: Job, trunk_digest: bytes = b"") -> Begin:
-    numerics, metric = fingerprint(job.network, job.data.findings), network_of(job).task.metric
-    return Begin(job.identity(), numerics, trunk_digest, code_digest(job.network), metric=metric)
+    numerics, task = fingerprint(job.network, job.data.findings), network_of(job).task
+    terms = Begin(job.identity(), numerics, trunk_digest, code_digest(job.network))
+    return replace(terms, metric=task.metric, higher_is_better=task.higher_is_better)
 
 
 def fingerprint(network: NetworkChoice, findings: tuple[str, ...] = ()) -> str:

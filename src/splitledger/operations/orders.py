@@ -16,7 +16,7 @@ from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.timing import ORDER_PATIENCE_S, RETRY_S
 from splitledger.errors import BadInputError, FatalError
 from splitledger.operations.operator import Operator
-from splitledger.protocol.entries import Add, Admit, Drain, Pause, Prune, Resume
+from splitledger.protocol.entries import Add, Admit, Drain, Pause, Prune, Resume, Stop
 from splitledger.protocol.messages import Status
 from splitledger.protocol.roster import FEWEST_STAYING
 from splitledger.protocol.snapshots import Snapshot
@@ -76,16 +76,20 @@ async def resume(operator: Operator) -> Status:
     return await operator.propose(Resume(before.pauses), lambda now: now.pauses > before.pauses)
 
 
+async def stop(operator: Operator) -> Status:
+    return await operator.propose(Stop(), lambda now: now.stopped or not now.steps_left)
+
+
 async def admit(operator: Operator, hospital: str, studies: int) -> None:
     known = (await operator.newest()).studies_by_hospital
     if hospital not in (*known, expected := f"hospital-{len(known)}"):
         raise BadInputError(f"{hospital} cannot be admitted. The next hospital is {expected}.")
     after = await operator.propose(
         Admit(hospital, studies),
-        lambda now: hospital in now.studies_by_hospital or not now.steps_left,
+        lambda now: hospital in now.studies_by_hospital or now.stopped or not now.steps_left,
     )
     if hospital not in after.studies_by_hospital:
-        raise FatalError("The run has trained all its steps. Start a new one from its snapshot.")
+        raise FatalError("The run has no steps left. Start a new one from its snapshot.")
     if hospital in after.retired:
         raise BadInputError(f"{hospital} has been retired. Admit it under a new name: {expected}.")
     if (logged := after.studies_by_hospital[hospital]) != studies:

@@ -110,7 +110,8 @@ def write_node_file(folder: RunFolder, config: NodeConfig, job: Job, is_trial: b
         config = replace(config, scans=config.scans or written.scans)
     elif is_trial and role_of(config.name) == "hospital":
         code, is_common = code_digest(job.network), job.privacy.common_start
-        config = replace(config, policy=Policy(model_code=(code,), allow_common_start=is_common))
+        policy = Policy(model_code=(code,), allow_common_start=is_common)
+        config = replace(config, policy=replace(policy, share_scores=job.training.keeps_best))
     if job.data.findings and role_of(config.name) == "hospital" and not config.scans:
         config = replace(config, scans=_in_kit(job, config.name, Path(".."), is_trial))
     write_toml(path, config)

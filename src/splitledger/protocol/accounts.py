@@ -20,6 +20,7 @@ class Batches(msgspec.Struct):
     total: int
     below: int = 0  # every batch below this one is saved
     above: list[int] = []  # and so are these
+    most: int | None = None  # that `total` may ever be, once the run has been stopped
 
     @property
     def saved(self) -> int:
@@ -37,6 +38,14 @@ class Batches(msgspec.Struct):
         while self.below in self.above:
             self.above.remove(self.below)
             self.below += 1
+
+    def recount(self, total: int) -> None:
+        self.total = total if self.most is None else min(total, self.most)
+
+    def cut_short(self, in_flight: int) -> None:
+        """Keeps every batch that may be open, so a stopped run ends just as any other does."""
+        self.most = max(self.saved + in_flight, max(self.above, default=0) + 1)
+        self.recount(self.total)
 
 
 class Account(msgspec.Struct):

@@ -53,6 +53,7 @@ class Begin(Tagged, frozen=True):
     hosts: dict[str, str] = {}  # of the trunk servers: see `machines.py`
     fewest_machines: int = 1  # below which no drain or retirement may bring them
     trunk_numerics: str = ""  # unless they are the hospitals', which `numerics` are
+    higher_is_better: bool = True  # of `metric`
 
     def require(self, own: "Begin") -> None:
         if own.release != self.release:
@@ -299,6 +300,10 @@ class Resume(Tagged, frozen=True):
     number: Number  # of the pause that it ends
 
 
+class Stop(Tagged, frozen=True):
+    """End the run early. Each hospital is left only the batches that may be in flight."""
+
+
 class Prune(Tagged, frozen=True):
     """Give up old versions of the trunk.
 
@@ -311,7 +316,7 @@ class Prune(Tagged, frozen=True):
 
 
 # What only an operator may propose.
-Order = Mark | Retire | Admit | Add | Drain | Pause | Resume | Prune
+Order = Mark | Retire | Admit | Add | Drain | Pause | Resume | Stop | Prune
 # What a hospital may propose, of itself.
 Proposal = Join | Refuse | Part | Score | Evaluation | Waive
 Entry = (
@@ -366,6 +371,7 @@ class Marked(Tagged, frozen=True):
     snapshot: Number
     steps: int
     final: bool
+    epochs: Number = 0  # which it ends, if the job keeps its best: the hospitals then score it
 
 
 class Filed(Tagged, frozen=True):
@@ -394,6 +400,10 @@ class Paused(Tagged, frozen=True):
     paused: bool  # False when the run resumes
 
 
+class Stopped(Tagged, frozen=True):
+    pass
+
+
 class Rearranged(Tagged, frozen=True):
     """A change among the servers, or in what they keep. No hospital is told."""
 
@@ -411,6 +421,7 @@ Fact = (
     | Retired
     | Admitted
     | Paused
+    | Stopped
     | Rearranged
 )
 

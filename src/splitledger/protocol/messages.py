@@ -357,6 +357,7 @@ class Status(Tagged, frozen=True):
     waiting: dict[str, Waiting]  # this server, and the members that have lately checked in here
     metric: str
     score_by_hospital: dict[str, float]  # of those that share it
+    stopped: bool = False  # early, so that only the steps in flight are left
 
 
 class Examine(Tagged, frozen=True):

@@ -4,6 +4,7 @@ Only the rules in `state.py` change it.
 """
 
 import msgspec
+from msgspec.structs import replace
 
 from splitledger.protocol.entries import TRUNK
 from splitledger.protocol.steps import Blob
@@ -16,6 +17,9 @@ class Snapshot(msgspec.Struct):
     awaited: list[str]  # the parties whose parts are not in yet
     parts: dict[str, bytes] = {}  # the digest that each party has filed
     oldest_read: int = 0  # no step saved since the marker has read an older version
+    epochs: int = 0  # which it ends, if the job keeps its best. That and the next two: `epochs.py`
+    scores: dict[str, int] = {}  # in thousandths, of the hospitals that have shared one
+    is_best: bool = False
 
     @property
     def complete(self) -> bool:
@@ -30,4 +34,10 @@ class Snapshot(msgspec.Struct):
         """Without the names of the other hospitals."""
         parts = {party: part for party, part in self.parts.items() if party in (TRUNK, hospital)}
         awaited = [] if self.complete else ["someone"]
-        return Snapshot(self.steps, self.final, self.version, awaited, parts)
+        return replace(self, awaited=awaited, parts=parts, oldest_read=0, scores={})
+
+
+def usual_snapshot(snapshots: list[Snapshot]) -> int:
+    """The one that is used unless another is named: the best epoch, or the last complete one."""
+    ranks = [(each.is_best, each.complete, number) for number, each in enumerate(snapshots)]
+    return max(ranks)[-1] if ranks else 0

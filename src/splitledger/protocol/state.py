@@ -64,9 +64,12 @@ from splitledger.protocol.entries import (
     Saved,
     Score,
     Seal,
+    Stop,
+    Stopped,
     Waive,
     decode_entry,
 )
+from splitledger.protocol.epochs import judge
 from splitledger.protocol.roster import Place, Roster
 from splitledger.protocol.rounds import (
     norm_bound,
@@ -105,6 +108,10 @@ class State(msgspec.Struct):
     pauses: int = 0  # that are over
     paused: bool = False
     pruned: int = 0  # versions before this one are no longer served
+    keeps_best: bool = False
+    patience: int | None = None
+    epochs_marked: int = 0  # the last epoch that has a snapshot
+    stopped: bool = False
 
     def read(self, data: bytes) -> list[Fact]:
         """Takes the log's next entry, and returns what it decided."""
@@ -115,7 +122,9 @@ class State(msgspec.Struct):
             return []
         facts = self._decide(entry)
         if facts and not self.steps_left and not self.is_trained:
-            facts += self._mark(final=True)
+            facts += self._mark(final=True, epochs=self._last_epoch() if self.keeps_best else 0)
+        elif facts and self.keeps_best and not (self.stopped or self.is_trained):
+            facts += self._mark_an_epoch()
         return facts
 
     def _decide(self, entry: Entry) -> list[Fact]:
@@ -155,6 +164,8 @@ class State(msgspec.Struct):
                 return self._elect(entry)
             case Pause() | Resume():
                 return self._pause(entry)
+            case Stop():
+                return self._stop()
             case Prune():
                 return self._prune(entry)
             case Begin():
@@ -220,8 +231,10 @@ class State(msgspec.Struct):
         """No step can have been granted before a first `Join`, so no batch changes its meaning."""
         if studies > MOST_TIMES_PLANNED * account.planned:
             return False
-        self.steps_left += self._steps_for(studies) - account.batches.total
-        account.batches.total, account.counted = self._steps_for(studies), studies
+        self.steps_left -= account.batches.total
+        account.batches.recount(self._steps_for(studies))
+        self.steps_left += account.batches.total
+        account.counted = studies
         return True
 
     def _steps_for(self, studies: int) -> int:
@@ -326,11 +339,24 @@ class State(msgspec.Struct):
 
     # Snapshots.
 
-    def _mark(self, final: bool) -> list[Fact]:
+    def _mark(self, final: bool, epochs: int = 0) -> list[Fact]:
         parties = [TRUNK, *(name for name in self.accounts if name not in self.retired)]
         version = None if self.unapplied else self.version
-        self.snapshots.append(Snapshot(self.saved, final, version, parties, {}, self.version))
-        return [Marked(len(self.snapshots) - 1, self.saved, final)]
+        snapshot = Snapshot(self.saved, final, version, parties, {}, self.version, epochs)
+        self.snapshots.append(snapshot)
+        return [Marked(len(self.snapshots) - 1, self.saved, final, epochs)]
+
+    def _mark_an_epoch(self) -> list[Fact]:
+        """Sites go at their own pace, so an epoch of the run is a share of all its steps."""
+        if (
+            done := self.epochs * self.saved // (self.saved + self.steps_left)
+        ) <= self.epochs_marked:
+            return []
+        self.epochs_marked = done
+        return self._mark(final=False, epochs=done)
+
+    def _last_epoch(self) -> int:
+        return self.epochs_marked + 1 if self.stopped else self.epochs
 
     def _file_part(self, part: Part) -> list[Fact]:
         if part.snapshot >= len(self.snapshots):
@@ -401,7 +427,9 @@ class State(msgspec.Struct):
         roster = Roster({name: Place() for name in job.servers}, len(job.servers))
         limits = job.in_flight, job.staleness_steps
         sizes = job.total_steps, job.epochs, job.batch_size
-        return cls(0, first_chain_hash(run), *limits, accounts, *sizes, roster)
+        state = cls(0, first_chain_hash(run), *limits, accounts, *sizes, roster)
+        state.keeps_best, state.patience = job.training.keeps_best, job.training.patience
+        return state
 
     def grown(self, job: Job) -> Job:
         """The job with the hospitals and servers that have come since, and the sites' counts."""
@@ -420,16 +448,33 @@ class State(msgspec.Struct):
         return [Begun(terms)]
 
     def _record_score(self, score: Score) -> list[Fact]:
-        """It decides nothing, so nobody need be told."""
+        """Nobody need be told, unless it shows that the run has stopped getting better."""
         account = self._active(score.hospital)
         if account is None or not self.is_from(score.hospital, score):
             return []
         if account.score is None or account.score.epochs <= score.epochs:
             account.score = score
-        return []
+        for snapshot in self.snapshots:
+            if 0 < snapshot.epochs == score.epochs:
+                snapshot.scores.setdefault(score.hospital, score.thousandths)
+        return self._judge_epochs()
+
+    def _judge_epochs(self) -> list[Fact]:
+        assert self.terms is not None
+        since_best = judge(self.snapshots, self.retired, self.terms.higher_is_better)
+        return self._stop() if self.patience and since_best >= self.patience else []
+
+    def _stop(self) -> list[Fact]:
+        if self.stopped or self.is_trained:
+            return []
+        self.stopped = True
+        for batches in (active := self.batches_by_hospital().values()):
+            batches.cut_short(self.in_flight)
+        self.steps_left = sum(batches.left for batches in active)
+        return [Stopped()]
 
     def _record_evaluation(self, evaluation: Evaluation) -> list[Fact]:
-        """Likewise. A hospital may evaluate the snapshots in any order, so its last one stands."""
+        """It decides nothing. Snapshots may be evaluated in any order, so the last one stands."""
         account = self._active(evaluation.hospital)
         is_known = evaluation.snapshot < len(self.snapshots)
         if account and is_known and self.is_from(evaluation.hospital, evaluation):
@@ -453,11 +498,11 @@ class State(msgspec.Struct):
         else:
             return []
         self.retired.append(node)
-        return [Retired(node)]
+        return [Retired(node), *self._judge_epochs()]
 
     def _admit(self, admit: Admit) -> list[Fact]:
         assert self.terms is not None
-        if admit.hospital != f"hospital-{len(self.accounts)}" or self.is_trained:
+        if admit.hospital != f"hospital-{len(self.accounts)}" or self.is_trained or self.stopped:
             return []
         steps = self._steps_for(admit.studies)
         self.accounts[admit.hospital] = Account(Batches(steps), admit.studies)

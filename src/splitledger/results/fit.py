@@ -47,7 +47,7 @@ def scans_at(job: Job, place: str, labels: Path | None) -> Scans:
 
 
 def last_trunk(source: Path) -> bytes:
-    """The trunk's part of the last complete snapshot of a run on one machine."""
+    """The trunk's part of the best or last snapshot of a run on one machine."""
     if not (folder := RunFolder(source)).is_on_one_machine:
         raise BadInputError(
             f"{source} is not the folder of a `run`, so it holds no trunk. Have an operator run "

@@ -75,7 +75,7 @@ async def open_model(
     from_disks: bool,
     log: Log | None = None,  # the folder's, if it has been read already
 ) -> AsyncIterator[TrainedModel]:
-    """As of snapshot `number`, or of the last that is complete."""
+    """As of snapshot `number`, or of the one that `choose` takes by default."""
     job = config.own_job()
     (config.policy or Policy()).require(job, code_digest(job.network))
     secret = Credentials(Path(config.credentials)).secret()

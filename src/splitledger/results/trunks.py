@@ -27,7 +27,7 @@ from splitledger.learning.trunk import Trunk
 from splitledger.protocol.entries import TRUNK, Begin, Evaluation
 from splitledger.protocol.models import Cut, NonFiniteError
 from splitledger.protocol.ports import DeclinedError, LinkError
-from splitledger.protocol.snapshots import Snapshot
+from splitledger.protocol.snapshots import Snapshot, usual_snapshot
 from splitledger.transport.network import TlsNetwork
 
 T = TypeVar("T")
@@ -41,12 +41,12 @@ class Chosen(NamedTuple):
 
 
 def choose(snapshots: list[Snapshot], number: int | None) -> Chosen:
-    """By default the last that is complete."""
+    """By default the best epoch, if the run keeps it, or else the last that is complete."""
     complete = [index for index, each in enumerate(snapshots) if each.complete]
     if not snapshots:
         raise FatalError("The run has no snapshot yet. An operator can `splitledger snapshot` it.")
     if number is None:
-        number = max(complete, default=0)
+        number = usual_snapshot(snapshots)
     if number >= len(snapshots):
         raise BadInputError(f"`--snapshot` cannot be {number}. Use 0 to {len(snapshots) - 1}.")
     if number not in complete:

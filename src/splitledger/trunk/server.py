@@ -7,11 +7,11 @@ from dataclasses import dataclass
 from splitledger.concurrency import Waits, race
 from splitledger.config.job import Job
 from splitledger.config.node import role_of
-from splitledger.config.timing import LONGEST_LEASE_S, RETRY_SOON_S
+from splitledger.config.timing import ANSWER_S, LONGEST_LEASE_S, RETRY_SOON_S
 from splitledger.protocol import messages
 from splitledger.protocol.budget import Budget, bytes_for_passes
 from splitledger.protocol.duties import credits_of
-from splitledger.protocol.entries import Begin, Retire
+from splitledger.protocol.entries import Begin, Retire, Score
 from splitledger.protocol.generations import FIRST_GENERATION, Generation
 from splitledger.protocol.messages import Done, Message, Propose
 from splitledger.protocol.models import TrunkModel
@@ -264,6 +264,10 @@ class TrunkServer:
         if self._reader.ready and role_of(channel.peer) == "hospital":
             await self._shares.entries.take(channel.peer)
         if not self._reader.ready or not await self._reader.propose(entry):
+            raise DeclinedError("not-ready")
+        # A hospital's last `Score` may choose the best epoch, and the run may end right after it.
+        is_score = isinstance(entry, Score)
+        if is_score and not await self.archive.until_durable(self._state.position, ANSWER_S):
             raise DeclinedError("not-ready")
         await channel.send(Done())
 

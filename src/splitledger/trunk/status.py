@@ -74,6 +74,7 @@ class Inspection:
             roster=state.roster,
             pauses=state.pauses,
             paused=state.paused,
+            stopped=state.stopped,
             pruned=state.pruned,
             durable=self._archive.durable,
             chain_hash=chain_hash_at(self._archive.durable),

@@ -30,6 +30,7 @@ from splitledger.protocol.entries import (
     Refused,
     Retired,
     Saved,
+    Stopped,
 )
 from splitledger.protocol.messages import Follow, Item
 from splitledger.protocol.ports import LinkError
@@ -98,7 +99,7 @@ class Feed(contextlib.ExitStack):
                     state.terms = terms
                 case Joined(incarnation=incarnation, studies=studies):
                     account.incarnation, account.counted = incarnation, studies
-                    account.batches.total = job.counting({name: studies}).steps_of(name)
+                    account.batches.recount(job.counting({name: studies}).steps_of(name))
                 case Saved(save=save):
                     account.batches.add(save.step.batch)
                     state.saved += 1
@@ -110,6 +111,9 @@ class Feed(contextlib.ExitStack):
                     state.snapshots.append(Snapshot(steps, final, None, [] if is_done else [name]))
                 case Filed(part=part) if part.party == name:
                     state.snapshots[part.snapshot].parts[name] = part.digest
+                case Stopped():
+                    state.stopped = True
+                    account.batches.cut_short(job.in_flight)
                 case Retired():
                     state.retired.append(name)
         return state

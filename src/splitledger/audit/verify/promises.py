@@ -24,6 +24,7 @@ from splitledger.protocol.entries import (
     Save,
     Saved,
     Seal,
+    Stopped,
     decode_entry,
 )
 from splitledger.protocol.models import Cut
@@ -96,9 +97,11 @@ def _each_batch_saved_once(log: Log) -> Iterator[str]:
         if step.batch in own or step.batch >= log.job.steps_of(step.id.hospital):
             yield f"step {step.id.text(log.run)} trains batch {step.batch} once too often"
         own.add(step.batch)
+    is_stopped = bool(log.facts(Stopped))  # and so may lack its last batches, but no earlier one
     if any(marked.final for marked in log.facts(Marked)):
         for hospital in log.remaining([*log.state.accounts]):
-            if missing := set(range(log.job.steps_of(hospital))) - batches[hospital]:
+            steps = len(batches[hospital]) if is_stopped else log.job.steps_of(hospital)
+            if missing := set(range(steps)) - batches[hospital]:
                 yield f"the run ended, but batch {min(missing)} of {hospital} was never saved"
 
 
@@ -206,5 +209,7 @@ def changes(log: Log) -> Iterator[str]:
     yield from (f"{node} is {state.roster.stage_of(node) or 'retired'}" for node in state.retired)
     if state.paused:
         yield "the run is paused"
+    if state.stopped:
+        yield "the run was stopped early"
     if state.pruned:
         yield f"versions of the trunk before {state.pruned} are pruned"

@@ -35,6 +35,7 @@ def write_report(folder: RunFolder) -> Report:
         **_times(folder, log, logbook),
         "metric": log.state.metric,
         log.state.metric.lower(): scores.final_scores(notes),
+        **_epochs(log, notes),
         "label_epsilon": log.job.privacy.label_epsilon,
         **_steps(log),
         **_resources(folder, log.job, logbook),
@@ -64,9 +65,29 @@ def summary(report: Report) -> list[str]:
         f"The longest gap at a healthy hospital was {report['longest_healthy_gap_s']:.1f} s.",
     ]
     lines += describe(report["metric"], report[report["metric"].lower()])
+    if report["stopped_early"]:
+        lines.append("It was stopped early.")
+    if best := report["best"]:
+        lines.append(
+            f"The best epoch was {best['epoch']}, with {report['metric']} "
+            f"{best[report['metric'].lower()]['mean']:.3f}. That is snapshot {best['snapshot']}, "
+            "which `evaluate`, `predict` and `export` use."
+        )
     if report["retired"]:
         lines.append(f"It finished without {', '.join(report['retired'])}, now retired.")
     return lines
+
+
+def _epochs(log: Log, notes: dict[str, list[scores.Note]]) -> Report:
+    by_epoch, best = scores.by_epoch(notes), None
+    for number, each in enumerate(log.state.snapshots):
+        if each.is_best and each.epochs in by_epoch:
+            key = log.state.metric.lower()
+            best = {"epoch": each.epochs, "snapshot": number, key: by_epoch[each.epochs]}
+    means = [
+        {"epoch": n, "mean": s["mean"], "hospitals": s["hospitals"]} for n, s in by_epoch.items()
+    ]
+    return {"epochs": means, "best": best, "stopped_early": log.state.stopped}
 
 
 def _times(folder: RunFolder, log: Log, logbook: Logbook) -> Report:

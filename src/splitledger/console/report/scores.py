@@ -1,5 +1,6 @@
 """What the hospitals have noted of their learning, gathered from their folders, and its picture."""
 
+import collections
 from pathlib import Path
 from typing import Any
 
@@ -33,6 +34,16 @@ def read_notes(folder: RunFolder, hospitals: list[str]) -> dict[str, list[Note]]
 def final_scores(notes: dict[str, list[Note]]) -> dict[str, Any]:
     finals = {name: n.scores for name in notes for n in notes[name] if n.final and n.scores}
     return summarise(finals)
+
+
+def by_epoch(notes: dict[str, list[Note]]) -> dict[int, dict[str, Any]]:
+    """Like `final_scores`, for each epoch that any hospital has scored."""
+    found = collections.defaultdict[int, dict[str, Scores]](dict)
+    for name, own in notes.items():
+        for note in own:
+            if note.scores:
+                found[note.epochs][name] = note.scores
+    return {epochs: summarise(found[epochs]) for epochs in sorted(found)}
 
 
 def draw_curves(metric: str, notes: dict[str, list[Note]], path: Path) -> None:

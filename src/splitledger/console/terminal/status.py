@@ -66,7 +66,9 @@ def describe_waits(
 
 def describe_snapshot(number: int, snapshot: Snapshot) -> str:
     how = "complete" if snapshot.complete else f"pending, without {', '.join(snapshot.awaited)}"
-    return f"snapshot {number}, at step {snapshot.steps:,}: {how}"
+    epoch = f", epoch {snapshot.epochs}" if snapshot.epochs else ""
+    best = ", and the best" if snapshot.is_best else ""
+    return f"snapshot {number}, at step {snapshot.steps:,}{epoch}: {how}{best}"
 
 
 def describe_pruning(status: Status, number: int) -> Iterator[str]:

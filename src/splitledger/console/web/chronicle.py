@@ -21,6 +21,7 @@ from splitledger.protocol.entries import (
     Refused,
     Retired,
     Saved,
+    Stopped,
 )
 from splitledger.protocol.messages import Surroundings, Vitals
 from splitledger.protocol.state import State
@@ -216,6 +217,8 @@ def _describe(fact: Fact) -> str | None:
             return f"{hospital} was admitted"
         case Paused(paused=paused):
             return "the run was paused" if paused else "the run was resumed"
+        case Stopped():
+            return "the run was stopped early"
         case Rearranged(entry=Prune(snapshot=int(number))):
             return f"history was pruned to snapshot {number}"
         case Rearranged(entry=Elect(server=server)):

@@ -47,7 +47,12 @@ def page(site: Evaluated, alliance: tables.Table | None) -> str:
 
 
 def warnings_of(site: Evaluated) -> Iterator[str]:
-    job = site.model.job
+    job, snapshot = site.model.job, site.model.chosen.snapshot
+    if snapshot.is_best:
+        yield (
+            f"This is epoch {snapshot.epochs}, which was chosen for its score on the hospitals' "
+            "held-out studies. So the figures are a little too good. Confirm them on new studies."
+        )
     if not (job.data.findings or job.data.npz):
         yield "These studies are synthetic, so the figures say nothing about real patients."
     elif not any(each.patient for each in site.identities):

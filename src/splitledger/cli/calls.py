@@ -1,0 +1,134 @@
+"""`splitledger.train` and `splitledger.evaluate`: the commands, for a script or a notebook.
+
+Each runs its command in a process of its own. So it does not matter that the caller has a running
+event loop, or has imported torch before the numerics could be pinned.
+"""
+
+import json
+import subprocess
+import sys
+import tempfile
+import tomllib
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from splitledger.config.folder import RunFolder
+from splitledger.errors import BadInputError, FatalError
+
+
+def train(
+    folder: str | Path,
+    job: str | Path | None = None,
+    *,
+    build: Callable[..., object] | None = None,
+    **keys: Any,
+) -> dict[str, Any]:
+    """Trains an alliance on this machine, as `splitledger run` does, and returns its report.
+
+    `keys` are those of a job file, with a dictionary for each table, and override the file `job`.
+    `build` is the network's function, which must be in a file. Called again, it resumes.
+    """
+    if build is not None:
+        keys["network"] = {**keys.get("network", {}), **_named(build)}
+    given = _read(Path(job)) if job else {}
+    for key, value in keys.items():
+        is_table = isinstance(value, Mapping) and isinstance(given.get(key), Mapping)
+        given[key] = {**given[key], **value} if is_table else value
+    if job and not keys:
+        _run(["run", job, "--dir", folder])
+    else:
+        _run_written(given, Path(job).parent if job else Path(), Path(folder))
+    report: dict[str, Any] = json.loads(RunFolder(Path(folder)).report.read_bytes())
+    return report
+
+
+def evaluate(
+    folder: str | Path,
+    *,
+    hospital: str | None = None,
+    snapshot: int | None = None,
+    specificities: Sequence[float] = (),
+) -> dict[str, Any]:
+    """Writes what `splitledger evaluate` does, and returns each hospital's figures by finding."""
+    given = [("--hospital", hospital), ("--snapshot", snapshot)]
+    options = [*given, *(("--specificity", each) for each in specificities)]
+    words = [word for option in options if option[1] is not None for word in option]
+    with tempfile.TemporaryFile() as printed:
+        _run(["evaluate", folder, "--json", *words], printed.fileno())
+        printed.seek(0)
+        figures: dict[str, Any] = json.load(printed)
+    return figures
+
+
+def _named(build: Callable[..., object]) -> dict[str, str]:
+    """Every node imports the function, and a replay does so years later, so it needs a file."""
+    module, name = getattr(build, "__module__", ""), getattr(build, "__qualname__", "")
+    file = getattr(sys.modules.get(module), "__file__", None)
+    if module == "__main__" or not file or getattr(sys.modules[module], name, None) is not build:
+        raise BadInputError(
+            "`build` must be a function at the top of a file of its own, which every node imports "
+            "and the run keeps. It cannot be a model, a lambda, or defined in a notebook or in the "
+            "calling script. In a notebook, begin the cell that defines the model and the function "
+            "with `%%writefile my_network.py`, and then `from my_network import build`."
+        )
+    depth = module.count(".") + (Path(file).stem == "__init__")
+    path = {} if module.startswith("splitledger.") else {"path": str(Path(file).parents[depth])}
+    return {"build": f"{module}:{name}", **path}
+
+
+def _read(path: Path) -> dict[str, Any]:
+    try:
+        return tomllib.loads(path.read_text("utf-8"))
+    except (OSError, ValueError) as error:
+        raise BadInputError(f"{path}: {error}. Check the job file.") from None
+
+
+def _run_written(job: dict[str, Any], beside: Path, folder: Path) -> None:
+    """The file lies for a while in the folder from which the job's paths lead."""
+    with tempfile.NamedTemporaryFile(dir=beside, prefix=".job-", suffix=".toml") as file:
+        file.write(msgspec.toml.encode(_plain(job, "")))
+        file.flush()
+        try:
+            _run(["run", file.name, "--dir", folder])
+        except BadInputError as error:
+            raise BadInputError(str(error).replace(file.name, "this call's job")) from None
+
+
+def _plain(value: Any, key: str) -> Any:
+    if isinstance(value, Mapping):
+        given = ((name, each) for name, each in value.items() if each is not None)
+        return {name: _plain(each, f"{key}.{name}".lstrip(".")) for name, each in given}
+    if isinstance(value, list | tuple):
+        return [_plain(each, key) for each in value]
+    if hasattr(value, "tolist"):  # NumPy's numbers and arrays
+        return value.tolist()
+    if isinstance(value, str | int | float | Path):
+        return str(value) if isinstance(value, Path) else value
+    raise BadInputError(
+        f"`{key}` is a {type(value).__name__}, which a job cannot hold. Give numbers, text, lists "
+        "and dictionaries, and give the network's function as `build`."
+    )
+
+
+def _run(arguments: list[Any], output: int | None = None) -> None:
+    """Prints what the command says as it goes, but for what it writes to `output`."""
+    command = [sys.executable, "-u", "-m", "splitledger", *map(str, arguments)]
+    out, errors = (output, subprocess.PIPE) if output else (subprocess.PIPE, subprocess.STDOUT)
+    said: list[str] = []  # the error, with which a command ends
+    with subprocess.Popen(command, stdout=out, stderr=errors, text=True) as process:
+        try:
+            for line in process.stdout or process.stderr or ():
+                if said or line.startswith("error: "):
+                    said.append(line.removeprefix("error: "))
+                else:
+                    print(line, end="", flush=True)
+            process.wait()
+        finally:
+            process.terminate()  # if the caller was interrupted. That loses nothing.
+            process.wait()
+    if status := process.returncode:
+        words = "".join(said).strip() or f"`splitledger {arguments[0]}` ended with status {status}."
+        raise (BadInputError if status == 2 else FatalError)(words)

@@ -1,0 +1,94 @@
+"""`splitledger.train`, the best epoch and stopping early, on real processes."""
+
+import asyncio
+import json
+import sys
+from pathlib import Path
+from types import ModuleType
+
+import pytest
+from torch import nn
+
+import splitledger
+from splitledger.config.folder import RunFolder
+from tests import clusters
+from tests.alliance.kits import Kits
+from tests.clusters import Run
+from tests.evaluation.sites import JOB, write_sites
+
+FROZEN = dict.fromkeys(["bottom_learning_rate", "trunk_learning_rate", "head_learning_rate"], 0)
+
+
+def test_a_run_keeps_its_best_epoch_through_faults_stops_early_and_is_trained_on(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """As in a notebook, an event loop is running and torch has been imported."""
+    write_sites(tmp_path)
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.syspath_prepend(tmp_path)
+    from spots import build
+
+    job = {
+        "studies": [64] * 3,
+        "batch_size": 4,
+        "data": {"findings": ["spot"]},
+        "scans": {"folder": Path("{hospital}")},
+    }
+    faults = [("kill", "hospital-0"), ("wipe", "hospital-1"), ("kill", "trunk-0")]
+    events = [{"at": n / 150, "action": a, "target": t} for n, (a, t) in enumerate(faults, start=1)]
+
+    async def in_a_loop() -> dict:
+        keys = {"epochs": 100, "training": {"patience": 2}, "event": events}
+        return splitledger.train("run", build=build, **job, **keys)
+
+    report = asyncio.run(in_a_loop())
+    Run(RunFolder(tmp_path / "run")).assert_promises_kept()
+    assert report["stopped_early"] and report["saved_steps"] < 4800 and report["events_fired"] == 3
+    best, epochs = report["best"], report["epochs"]
+    assert [len(each["hospitals"]) for each in epochs] == [3] * len(report["snapshots"])
+    assert best["auroc"]["mean"] == pytest.approx(max(each["mean"] for each in epochs), abs=1e-3)
+    assert best["snapshot"] < len(epochs) - 1
+
+    figures = splitledger.evaluate("run", hospital="hospital-1", specificities=[0.5])
+    assert figures["hospital-1"]["spot"]["auroc"] == best["auroc"]["hospitals"]["hospital-1"]
+    assert "a little too good" in Path("run/evaluation/hospital-1.html").read_text()
+    more = splitledger.train("more", build=build, **job, start={"run": "run"}, training=FROZEN)
+    assert more["auroc"]["hospitals"] == best["auroc"]["hospitals"] != report["auroc"]["hospitals"]
+    assert not list(tmp_path.glob(".job-*"))
+
+
+def test_an_operator_stops_a_run_on_separate_machines(tmp_path: Path) -> None:
+    write_sites(tmp_path)
+    with Kits(tmp_path, JOB.replace("epochs = 3", "epochs = 100_000")) as kits:
+        kits.provision("--trial")
+        kits.start(*kits.job.members, *kits.job.servers, "hospital-0", "hospital-1")
+        kits.until_more_saved("hospital-1", 10)
+        kits.processes["hospital-1"].kill()  # with steps open
+        for _ in range(2):
+            assert "The run ends after" in clusters.splitledger("stop", kits.root).stdout
+        kits.start("hospital-1", "hospital-2")  # which joins only after the stop
+        assert [kits.processes[name].wait(300) for name in kits.job.hospitals] == [0] * 3
+        assert kits.saved_by("hospital-2") == kits.job.in_flight
+        for command in ("verify", "replay"):
+            clusters.splitledger(command, kits.kit("hospital-1"))
+        assert "stopped early" in clusters.splitledger("verify", kits.gather().root).stdout
+    parties = json.loads(clusters.splitledger("replay", kits.root, "--json").stdout).values()
+    assert len(parties) == 6 and all(each["live"] == each["replayed"] for each in parties)
+
+
+def test_a_model_from_a_notebooks_cell_is_refused_with_the_fix(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setitem(sys.modules, "__main__", cell := ModuleType("__main__"))
+    exec("def build(setting): ...", vars(cell))
+    for build in (cell.build, lambda setting: None, nn.Linear(1, 1)):
+        with pytest.raises(splitledger.BadInputError, match="%%writefile"):
+            splitledger.train(tmp_path / "run", studies=[32], build=build)
+
+
+def test_a_bad_key_is_raised_with_the_fix(tmp_path: Path) -> None:
+    job = clusters.write_job(tmp_path, "studies = [32]")
+    with pytest.raises(splitledger.BadInputError, match=r"call's job.*Did you mean `patience`"):
+        splitledger.train(tmp_path / "run", job, training={"patients": 2})
+    with pytest.raises(splitledger.BadInputError, match=r"`network\.model` is a Linear"):
+        splitledger.train(tmp_path / "run", job, network={"model": nn.Linear(1, 1)})

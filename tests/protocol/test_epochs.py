@@ -1,0 +1,111 @@
+"""The log marks each epoch, finds the best one from the shared scores, and can end a run early."""
+
+from msgspec.structs import replace
+
+from splitledger.config.job import Job
+from splitledger.config.training import Training
+from splitledger.protocol.entries import (
+    Admit,
+    Begin,
+    Fact,
+    Join,
+    Marked,
+    Refuse,
+    Retire,
+    Score,
+    Stop,
+)
+from splitledger.protocol.snapshots import usual_snapshot
+from splitledger.protocol.state import State
+from tests.protocol.scripts import DIGEST, A, B, kinds, land, save, step
+
+JOB = Job(studies=(64, 64), epochs=10, in_flight=2, training=Training(patience=2))
+
+
+def begun(job: Job = JOB, higher_is_better: bool = True) -> State:
+    state, terms = State.initial(job, "run"), Begin("job", "", higher_is_better=higher_is_better)
+    land(state, terms, Join(A, 1, DIGEST, ()), Join(B, 1, DIGEST, ()))
+    return state
+
+
+def train(state: State, steps: int, hospitals: tuple[str, ...] = (A, B)) -> list[Fact]:
+    facts = []
+    for hospital in hospitals * steps:
+        account = state.accounts[hospital]
+        own = step(account.sequence, account.batches.below, hospital)
+        facts += land(state, save(own, private_version=account.batches.saved))
+    return facts
+
+
+def score(state: State, hospital: str, *thousandths: int) -> list[str]:
+    return kinds(state, *(Score(hospital, n, each) for n, each in enumerate(thousandths, start=1)))
+
+
+def best(state: State) -> list[int]:
+    return [each.epochs for each in state.snapshots if each.is_best]
+
+
+def test_each_epoch_gets_one_snapshot_and_the_last_is_the_final_one() -> None:
+    marks = [fact for fact in train(begun(), 20) if isinstance(fact, Marked)]
+    assert marks == [Marked(n - 1, 4 * n, n == 10, n) for n in range(1, 11)]
+
+
+def test_a_job_that_does_not_keep_its_best_marks_no_epoch_and_heeds_no_score() -> None:
+    train(state := begun(replace(JOB, training=Training())), 20)
+    assert score(state, A, *range(10)) == [] and len(state.snapshots) == 1 and best(state) == []
+
+
+def test_only_epochs_that_every_sharing_hospital_has_scored_are_compared() -> None:
+    train(state := begun(), 8)
+    land(state, Score(B, 1, 500), Score(B, 2, 700))
+    score(state, A, 800, 700, 990)
+    assert best(state) == [2] and usual_snapshot(state.snapshots) == 1
+    land(state, Retire(B))
+    assert best(state) == [3]
+
+
+def test_the_best_error_is_the_lowest_and_the_first_of_its_equals() -> None:
+    train(state := begun(higher_is_better=False), 8)
+    score(state, A, 900, 400, 400)
+    assert best(state) == [2]
+
+
+def test_a_score_cannot_be_changed_or_given_before_its_snapshot() -> None:
+    land(state := begun(), Score(A, 2, 999))
+    train(state, 4)
+    land(state, Score(A, 1, 600), Score(A, 2, 500), Score(A, 2, 900))
+    assert best(state) == [1]
+
+
+def test_a_hospital_is_told_the_best_epoch_and_nobodys_scores() -> None:
+    train(state := begun(), 2)
+    score(state, A, 600)
+    told = state.snapshots[0].as_told_to(B)
+    assert told.is_best and A not in repr(told)
+
+
+def test_the_run_stops_when_its_patience_is_spent_and_not_before() -> None:
+    train(state := begun(), 8)
+    assert score(state, A, 500, 700, 700) == []
+    assert kinds(state, Score(A, 4, 600)) == ["Stopped"]
+    marks = [fact for fact in train(state, 2) if isinstance(fact, Marked)]
+    assert marks == [Marked(4, 20, True, 5)]
+
+
+def test_a_stop_leaves_every_batch_that_may_be_open_and_no_other() -> None:
+    state = begun()
+    land(state, Refuse(step(0), "no-room"), save(step(1)))  # so batches 0 and 2 may be open
+    assert kinds(state, Stop(), Stop(), Admit("hospital-2", 64)) == ["Stopped"]
+    assert [state.may_grant(step(2, batch)) for batch in range(4)] == [True, False, True, False]
+    assert state.steps_left == 4
+
+
+def test_a_hospital_that_counts_its_studies_after_a_stop_trains_no_more_for_that() -> None:
+    land(state := State.initial(JOB, "run"), Begin("job", ""), Stop())
+    land(state, Join(A, 1, DIGEST, (), studies=200))
+    assert state.steps_left == 4
+
+
+def test_a_stop_after_the_end_changes_nothing() -> None:
+    train(state := begun(), 20)
+    assert kinds(state, Stop()) == [] and not state.stopped
