@@ -762,3 +762,9 @@ before it had noted that marker as durable. It then waited for that for good. It
 - **Cause.** The mend for [a drain beside a server that lags](audits.md) counted only the servers that stay. Where those are
   two, it asked for two copies, although a draining server serves again if one of them is retired.
 - **Fix.** The copies must be enough both with the draining servers and without them.
+
+## The console said that all was well, with most steps refused
+
+- **Symptom.** The only hospital at work had 14 of its 17 steps refused, under a green banner.
+- **Cause.** A hospital counted as healthy if it had saved any step within a lease, and one of the three was that recent.
+- **Fix.** The console keeps each hospital's last 20 outcomes. Five refusals among them turn the banner amber, and a majority turns it red.

@@ -77,6 +77,8 @@ def test_an_operator_watches_nodes_fail(page: Page, tmp_path: Path) -> None:
             page.press("#token", "Enter")
             expect(verdict).to_contain_text("All is well")
             expect(page.locator("#members")).to_contain_text("leader")
+            expect(page.locator("#figures")).to_contain_text("Disk free")
+            expect(page.locator("#losses")).to_contain_text("never leave")
 
             strikes.arm("hospital.uploaded")  # it stops under a lease, so that a step is refused
             wait_until(lambda: strikes.struck("hospital.uploaded"))
@@ -138,6 +140,12 @@ def test_a_run_serves_its_console_and_leaves_it_as_a_file(page: Page, tmp_path: 
         expect(page.locator("#verdict")).to_contain_text("The run is finished")
         expect(page.locator("#events")).to_contain_text("drill: kill hospital-1 for 1 s")
         expect(page.locator("#events")).to_contain_text("hospital-1 started again")
+        expect(page.locator("#network")).to_contain_text("small:build")
+        expect(page.locator("#figures")).to_contain_text(
+            f"{Run(folder).report['auroc']['mean']:.3f}"
+        )
+        expect(page.locator("#figures")).to_contain_text("in the run's folder")
+        expect(page.locator("#losses polyline")).to_have_count(1)
         page.fill("#step", last["step_id"])
         page.press("#step", "Enter")
         for words in ("saved step 150,", f"On {last['server']}", "in snapshot 0"):

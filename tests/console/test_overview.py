@@ -6,9 +6,11 @@ import msgspec
 from playwright.sync_api import Page, expect
 
 from splitledger.config.job import Job
+from splitledger.config.training import Training
 from splitledger.console.web.chronicle import Event
 from splitledger.console.web.overview import Overview
 from splitledger.protocol.entries import Add, Elect, Join, Mark, Pause, Resume, Score
+from splitledger.protocol.messages import Disk
 from tests.console.made_up import DIGEST, MadeUp
 
 JOB = Job(studies=(1 << 20,) * 4, lease_s=10)
@@ -126,3 +128,51 @@ def test_a_hostile_nodes_words_are_only_words(page: Page, tmp_path: Path) -> Non
     expect(page.locator("#verdict")).to_contain_text(attack)
     expect(page.locator("#events")).to_contain_text(attack)
     assert not page.locator("img").count()
+
+
+def test_all_is_not_well_while_most_steps_are_refused(page: Page, tmp_path: Path) -> None:
+    """The only hospital at work has 14 of its 17 steps refused, but has just saved one."""
+    run = MadeUp(Job(studies=(1 << 20,), lease_s=10), tmp_path)
+    for number in range(1, 18):
+        if number in (5, 11, 17):
+            run.save("hospital-0")
+        else:
+            run.refuse("hospital-0", "lease-expired")
+        run.look(after_s=1)
+    page.goto(run.write_page(tmp_path / "page.html"))
+    assert "All is well" not in page.locator("#verdict h2").inner_text()
+    expect(page.locator("#verdict")).to_contain_text("This run needs you")
+    expect(page.locator("#hospitals")).to_contain_text("14 of 17: lease-expired")
+    for _ in range(16):
+        run.save("hospital-0")
+    assert healths(overview := run.look()) == ["saving"] and not overview.notices
+
+
+def test_one_fault_or_a_restart_is_not_held_against_a_hospital(tmp_path: Path) -> None:
+    run = MadeUp(JOB, tmp_path)
+    for reason in ["server-lost"] * JOB.in_flight + ["fenced"] * JOB.in_flight:
+        run.refuse("hospital-0", reason)
+    run.save("hospital-0")
+    assert healths(run.look())[0] == "saving"
+
+
+def test_a_researcher_sees_the_network_the_epoch_and_only_shared_scores(
+    page: Page, tmp_path: Path
+) -> None:
+    job = Job(studies=(64, 64), epochs=10, training=Training(keep_best=True))
+    run = MadeUp(job, tmp_path)
+    for _ in range(5):
+        for hospital in job.hospitals:
+            run.save(hospital)
+        run.look()
+    run.disk = Disk(99 << 30, 1 << 30)
+    run.write(Score("hospital-1", 1, 873), Score("hospital-1", 2, 850))
+    assert not run.look().learning.losses
+    page.goto(run.write_page(tmp_path / "page.html"))
+    for words in ("Epoch3of 10", "Time left38 s", "Disk free1.0 GiB"):
+        expect(page.locator("#figures")).to_contain_text(words)
+    expect(page.locator("#network")).to_contain_text("the stand-in")
+    expect(page.locator("#losses")).to_contain_text("never leave")
+    expect(page.locator("#scores circle")).to_have_count(2)
+    expect(page.locator("#scores")).to_contain_text("best")
+    expect(page.locator("#verdict")).to_contain_text("short of disk")

@@ -20,11 +20,12 @@ FROZEN = dict.fromkeys(["bottom_learning_rate", "trunk_learning_rate", "head_lea
 
 
 def test_a_run_keeps_its_best_epoch_through_faults_stops_early_and_is_trained_on(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]
 ) -> None:
     """As in a notebook, an event loop is running and torch has been imported."""
     write_sites(tmp_path)
     monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("FORCE_COLOR", "1")
     monkeypatch.syspath_prepend(tmp_path)
     from spots import build
 
@@ -38,10 +39,13 @@ def test_a_run_keeps_its_best_epoch_through_faults_stops_early_and_is_trained_on
     events = [{"at": n / 150, "action": a, "target": t} for n, (a, t) in enumerate(faults, start=1)]
 
     async def in_a_loop() -> dict:
-        keys = {"epochs": 100, "training": {"patience": 2}, "event": events}
-        return splitledger.train("run", build=build, **job, **keys)
+        training = {"patience": 2, "look_ahead": False}  # which would depend on the optimiser too
+        return splitledger.train(
+            "run", build=build, **job, epochs=100, training=training, event=events
+        )
 
-    report = asyncio.run(in_a_loop())
+    report, said = asyncio.run(in_a_loop()), capsys.readouterr().out
+    assert "The best epoch was" in said and "\x1b" not in said
     Run(RunFolder(tmp_path / "run")).assert_promises_kept()
     assert report["stopped_early"] and report["saved_steps"] < 4800 and report["events_fired"] == 3
     best, epochs = report["best"], report["epochs"]

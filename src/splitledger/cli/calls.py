@@ -5,6 +5,7 @@ event loop, or has imported torch before the numerics could be pinned.
 """
 
 import json
+import os
 import subprocess
 import sys
 import tempfile
@@ -118,7 +119,9 @@ def _run(arguments: list[Any], output: int | None = None) -> None:
     command = [sys.executable, "-u", "-m", "splitledger", *map(str, arguments)]
     out, errors = (output, subprocess.PIPE) if output else (subprocess.PIPE, subprocess.STDOUT)
     said: list[str] = []  # the error, with which a command ends
-    with subprocess.Popen(command, stdout=out, stderr=errors, text=True) as process:
+    # A notebook sets this, which would have the progress bar redrawn as on a terminal.
+    plain = {name: value for name, value in os.environ.items() if name != "FORCE_COLOR"}
+    with subprocess.Popen(command, stdout=out, stderr=errors, text=True, env=plain) as process:
         try:
             for line in process.stdout or process.stderr or ():
                 if said or line.startswith("error: "):

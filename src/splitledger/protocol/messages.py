@@ -364,6 +364,13 @@ class Examine(Tagged, frozen=True):
     """Answered with `Examined`. A console asks every server, and reads the rest in the log."""
 
 
+class Disk(msgspec.Struct, frozen=True):
+    """The whole of the disk on which a node's state folder lies."""
+
+    used_bytes: int
+    free_bytes: int
+
+
 class Vitals(msgspec.Struct, frozen=True):
     position: Number
     durable: Number
@@ -373,6 +380,7 @@ class Vitals(msgspec.Struct, frozen=True):
     peak_held_bytes: int
     waiting: Waiting
     hospitals: list[str] = []  # that have lately been here
+    disk: Disk | None = None
 
 
 class Examined(Tagged, frozen=True):

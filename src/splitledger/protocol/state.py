@@ -348,9 +348,8 @@ class State(msgspec.Struct):
 
     def _mark_an_epoch(self) -> list[Fact]:
         """Sites go at their own pace, so an epoch of the run is a share of all its steps."""
-        if (
-            done := self.epochs * self.saved // (self.saved + self.steps_left)
-        ) <= self.epochs_marked:
+        done = self.epochs * self.saved // (self.saved + self.steps_left)
+        if done <= self.epochs_marked:
             return []
         self.epochs_marked = done
         return self._mark(final=False, epochs=done)

@@ -10,11 +10,30 @@ from pathlib import Path
 
 from splitledger.concurrency import now_s
 from splitledger.config.timing import ROOM_EVERY_S, ROOM_NOTICE_S
+from splitledger.protocol.messages import Disk
 
 log = logging.getLogger(__name__)
 
 LEAST_FREE_BYTES = 2 << 30
 _READINGS = 30  # over which the rate is taken, as pruning makes the room come and go
+
+
+class Gauge:
+    """Keeps a reading at hand, so that a disk which hangs holds up nobody who asks."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+        self._latest: Disk | None = None
+
+    def read(self) -> Disk | None:
+        return self._latest
+
+    async def run(self) -> None:
+        while True:
+            with contextlib.suppress(OSError, RuntimeError):  # the latter for want of a thread
+                usage = await asyncio.to_thread(shutil.disk_usage, self._folder)
+                self._latest = Disk(usage.used, usage.free)
+            await asyncio.sleep(ROOM_EVERY_S)
 
 
 async def keep_watching(folder: Path) -> None:

@@ -21,6 +21,7 @@ from splitledger.protocol.models import TrunkModel
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles
 from splitledger.storage.ownership import own_records
+from splitledger.storage.room import Gauge
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.upkeep import keep_up
 from splitledger.trunk.forks import ForkedTrunk
@@ -55,7 +56,7 @@ async def run_server(config: NodeConfig) -> None:
     random.shuffle(members)  # so that the servers spread over them
     at_once = job.numerics.passes_at_once(config.threads)
     passes = ThreadWorkers(at_once, "passes", PASS_NICENESS)
-    rounds = ThreadWorkers(2, "rounds")
+    rounds, gauge = ThreadWorkers(2, "rounds"), Gauge(state)
     log.info("starting in run %s, on %s", config.run, config.listen)
 
     # Not its name: any server of the run can use another's log and replicas.
@@ -71,13 +72,22 @@ async def run_server(config: NodeConfig) -> None:
             files = stack.enter_context(contextlib.closing(BlobFiles(state)))
             blobs, parts = BlobStore(files), PartFiles(state, waits)
             ports = ServerPorts(
-                network, ledger, records, blobs, parts, passes, rounds, waits, generation
+                network,
+                ledger,
+                records,
+                blobs,
+                parts,
+                passes,
+                rounds,
+                waits,
+                generation,
+                gauge.read,
             )
             credits = config.credits or 2 * at_once
             server = TrunkServer(config.name, config.run, job, terms, model, credits, ports)
             network.trust.has_left = lambda name: name in server.archive.state.retired
             later = revocations.until_later_than(*generation.rank)
-            await race(server.run(), keep_up(network, waits), later)
+            await race(server.run(), keep_up(network, waits), gauge.run(), later)
 
     async def serve(waits: Waits) -> None:
         with contextlib.closing(TlsNetwork(credentials, config.servers, config.listen)) as network:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from splitledger.concurrency import Waits, race
@@ -64,6 +65,7 @@ class ServerPorts:
     rounds: Workers  # apart from `passes`, so that the next version never queues behind a step
     waits: Waits
     generation: Generation = FIRST_GENERATION  # of the ledger
+    disk: Callable[[], messages.Disk | None] = lambda: None  # as it was lately, for the console
 
 
 class TrunkServer:
@@ -142,7 +144,7 @@ class TrunkServer:
             archive, peers, reader, replicas, lambda: proposals.has_open, blobs, waits, job.lease_s
         )
         self._inspection = Inspection(
-            name, archive, reader, budget, self._load, self._holds_all, waits
+            name, archive, reader, budget, self._load, self._holds_all, waits, ports.disk
         )
         self._probes = Probes(terms)
 

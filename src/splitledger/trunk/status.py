@@ -6,7 +6,14 @@ from dataclasses import dataclass
 from splitledger.concurrency import Waits, now_s
 from splitledger.config.timing import ANSWER_S, CHECK_IN_EVERY_S
 from splitledger.protocol.budget import Budget
-from splitledger.protocol.messages import MAX_WAITING_CHARACTERS, CheckIn, Inspect, Status, Vitals
+from splitledger.protocol.messages import (
+    MAX_WAITING_CHARACTERS,
+    CheckIn,
+    Disk,
+    Inspect,
+    Status,
+    Vitals,
+)
 from splitledger.protocol.ports import DeclinedError
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.reader import LogReader
@@ -21,6 +28,7 @@ class Inspection:
     _load: Callable[[], float]
     _holds_all: Callable[[], bool]  # the replicas and snapshots that it should
     _waits: Waits
+    _disk: Callable[[], Disk | None]
 
     def __post_init__(self) -> None:
         self._members: dict[str, tuple[str, float]] = {}  # what each waits for, and when it said so
@@ -45,6 +53,7 @@ class Inspection:
             peak_held_bytes=self._budget.peak_bytes,
             waiting=self._waits.describe()[:MAX_WAITING_CHARACTERS],
             hospitals=hospitals,
+            disk=self._disk(),
         )
 
     async def status(self, request: Inspect) -> Status:

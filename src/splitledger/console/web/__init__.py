@@ -1,6 +1,7 @@
 """The operator's web console: a page for a browser, and metrics for Prometheus.
 
-It only reads, and knows only what an operator may: the log, and what the servers say.
+It only reads, and knows only what an operator may: the log, and what the servers say. In the
+folder of a `run`, `at_hand.py` adds the losses and scores that lie there.
 
     watch.py      takes a *look* every two seconds, by asking the trunk servers
     chronicle.py  remembers what the looks have shown

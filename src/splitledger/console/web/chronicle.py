@@ -21,7 +21,9 @@ from splitledger.protocol.entries import (
     Refused,
     Retired,
     Saved,
+    Score,
     Stopped,
+    decode_entry,
 )
 from splitledger.protocol.messages import Surroundings, Vitals
 from splitledger.protocol.state import State
@@ -31,6 +33,8 @@ MOST_EVENTS = 500
 MOST_SAMPLES = 400
 LATEST_REFUSALS = 50
 RECENT_SAMPLES = 10
+RECENT_OUTCOMES = 20  # of each hospital
+LATEST_EPOCHS = 200
 
 Lane = Literal["run", "drill", "ledger", "trunk", "hospital"]
 
@@ -86,6 +90,11 @@ class Activity(msgspec.Struct):
     seen_at: float | None = None  # the latest time at which it may have been connected
     refused: int = 0
     reason: Reason | None = None  # of the last refusal, if no step has been saved since
+    lately: list[Reason | None] = []  # its last outcomes, with None for a saved step
+
+    def note_outcome(self, reason: Reason | None) -> None:
+        if reason != "fenced":  # which a restart brings, however well the hospital is
+            self.lately = [*self.lately, reason][-RECENT_OUTCOMES:]
 
 
 class Chronicle(msgspec.Struct):
@@ -101,6 +110,7 @@ class Chronicle(msgspec.Struct):
     samples: list[Sample] = []  # of the whole run, evenly thinned
     sample_s: float = 1.0
     recent: list[Sample] = []
+    scores: dict[int, dict[str, float]] = {}  # those that were shared, by epoch
 
     def activity(self, hospital: str) -> Activity:
         return self.sites.setdefault(hospital, Activity())
@@ -125,7 +135,16 @@ class Chronicle(msgspec.Struct):
                 elif isinstance(fact, Paused):
                     for activity in self.sites.values():
                         activity.quiet_since = time
+            if isinstance(score := decode_entry(entry), Score):
+                self._note_score(score)
         return steps, rounds
+
+    def _note_score(self, score: Score) -> None:
+        account = self.state.accounts.get(score.hospital)
+        if account and account.score == score:  # so it has counted
+            self.scores.setdefault(score.epochs, {})[score.hospital] = score.thousandths / 1000
+            if len(self.scores) > LATEST_EPOCHS:
+                del self.scores[min(self.scores)]
 
     def _saved(self, saved: Saved, time: float | None) -> Decided:
         save, step = saved.save, saved.save.step
@@ -134,6 +153,7 @@ class Chronicle(msgspec.Struct):
         if time and activity.saved_at and time > activity.saved_at:
             activity.gaps_s = (*activity.gaps_s[-1:], time - activity.saved_at)
         activity.saved_at = activity.quiet_since = time
+        activity.note_outcome(None)
         where = step.id.hospital, step.id.incarnation, step.id.sequence, step.batch
         return Decided(
             *where,
@@ -152,6 +172,7 @@ class Chronicle(msgspec.Struct):
         step, reason = refused.step, refused.reason
         activity = self.activity(step.id.hospital)
         activity.refused, activity.reason = activity.refused + 1, reason
+        activity.note_outcome(reason)
         self.reasons[reason] = self.reasons.get(reason, 0) + 1
         where = step.id.hospital, step.id.incarnation, step.id.sequence, step.batch
         decided = Decided(*where, self.state.position, time, reason)
@@ -194,7 +215,8 @@ class Chronicle(msgspec.Struct):
     def note_all_read(self, time: float) -> None:
         """It has all of the log that is final, so its counts are a sample for the chart."""
         self.read_at = time
-        if not self.state.saved:
+        is_over = self.state.finished and self.recent and self.recent[-1].saved == self.state.saved
+        if is_over or not self.state.saved:
             return
         sample = Sample(time, self.state.saved, self.state.refused)
         self.recent = [*self.recent, sample][-RECENT_SAMPLES:]
@@ -209,6 +231,8 @@ def _describe(fact: Fact) -> str | None:
     match fact:
         case Joined(hospital=hospital, incarnation=incarnation) if incarnation > 1:
             return f"{hospital} started again, as incarnation {incarnation}"
+        case Marked(snapshot=number, final=False, epochs=epochs) if epochs:
+            return f"epoch {epochs} ended, with snapshot {number}"
         case Marked(snapshot=number, final=final):
             return "the final snapshot was marked" if final else f"snapshot {number} was marked"
         case Retired(node=node):

@@ -51,6 +51,8 @@ def _servers(overview: Overview, metrics: Metrics) -> None:
         name, vitals = server.name, server.vitals
         if server.stage in ("serving", "draining"):
             metrics.gauge("trunk_ready", "1 if it takes steps", not server.trouble, server=name)
+        if vitals and (disk := vitals.disk):
+            metrics.gauge("trunk_disk_free_bytes", "Free on its disk", disk.free_bytes, server=name)
         if vitals:
             metrics.gauge("trunk_held_bytes", "Held for steps", vitals.held_bytes, server=name)
             metrics.gauge(

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 from splitledger.console.terminal.status import some_of
 from splitledger.console.web.overview import UNHEALTHY, Notice, Overview
+from splitledger.storage.room import LEAST_FREE_BYTES
 
 _FIXES = {
     "absent": "The others train on. Ask the site if its process runs, and what it waits for.",
@@ -42,6 +43,11 @@ def _hospitals(overview: Overview) -> Iterator[Notice]:
     for health, words in UNHEALTHY.items():
         if names := [each.name for each in overview.hospitals if each.health == health]:
             yield Notice(True, f"{_are(names)} {words}", _FIXES[health])
+    if struggling := [each for each in overview.hospitals if each.health == "struggling"]:
+        lately = [outcome for each in struggling for outcome in each.lately]
+        refused, names = sum(map(bool, lately)), [each.name for each in struggling]
+        words = f"{_are(names)} having many steps refused: {refused} of the last {len(lately)}"
+        yield Notice(2 * refused > len(lately), words, _FIXES["refused"])
     if names := [each.name for each in overview.hospitals if each.health == "awaited"]:
         fix = "If a site has started, have it run `preflight`."
         yield Notice(False, f"{_are(names)} yet to join", fix)
@@ -52,6 +58,11 @@ def _servers(overview: Overview, has_begun: bool) -> Iterator[Notice]:
         if names := [each.name for each in overview.servers if each.trouble == trouble]:
             fix = "The others carry on. If a machine is gone for good, `splitledger retire` it."
             yield Notice(False, f"{_are(names)} {trouble}", fix if has_begun else "")
+    disks = {each.name: each.vitals.disk for each in overview.servers if each.vitals}
+    if names := [
+        name for name, disk in disks.items() if disk and disk.free_bytes < LEAST_FREE_BYTES
+    ]:
+        yield Notice(False, f"{_are(names)} short of disk", "Make room, or `splitledger prune`.")
     for server in overview.servers:
         if (vitals := server.vitals) and vitals.ready and vitals.waiting:
             yield Notice(False, f"{server.name} is held up", f"It waits for {vitals.waiting}.")

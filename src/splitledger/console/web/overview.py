@@ -2,22 +2,29 @@
 
 A hospital is healthy only while it saves steps. Every step is decided within about a lease, so one
 that has saved none for a lease and a little more is in trouble, however well it is connected.
+So is one that saves some steps while many of its others are refused.
 """
 
+import math
+import statistics
+from pathlib import Path
 from typing import Literal
 
 import msgspec
 
 from splitledger.config.job import Job
+from splitledger.config.network import STAND_IN
 from splitledger.console.web.chronicle import Chronicle, Decided, Event, Look, Sample
 from splitledger.protocol.messages import RaftRole, Vitals
 from splitledger.protocol.steps import Reason
 
 GRACE_S = 5.0  # for failing over, and for the console's own delay
 LATEST_SNAPSHOTS = 50
+OFTEN = 5  # refusals among a hospital's recent outcomes: more than one fault usually costs it
 
 Health = Literal[
     "saving",
+    "struggling",  # it saves steps, but many are refused
     "done",
     "paused",
     "retired",
@@ -46,6 +53,8 @@ class Hospital(msgspec.Struct):
     quiet_since: float
     score: float | None
     cursor: tuple[int, int]
+    lately: list[Reason | None]  # its last outcomes, with None for a saved step
+    own_score: float | None = None  # shared or not, if its records are at hand
 
 
 class Server(msgspec.Struct):
@@ -76,6 +85,19 @@ class Snapshot(msgspec.Struct):
     steps: int
     final: bool
     awaited: list[str]
+    is_best: bool
+
+
+class Learning(msgspec.Struct):
+    """What is trained, and how that is going, as far as whoever has this folder may know."""
+
+    network: list[tuple[str, str]]  # a table for people
+    epoch: int  # that is being trained, from 1
+    epochs: int
+    best_epoch: int | None
+    scores: list[tuple[int, float, int]]  # an epoch, its mean, and how many hospitals are in that
+    losses: list[tuple[float, float]] = []  # a saved step, and the mean loss of those around it
+    is_at_hand: bool = False  # the hospitals' own records are, so not only shared scores count
 
 
 class Notice(msgspec.Struct):
@@ -103,6 +125,8 @@ class Overview(msgspec.Struct):
     reasons: dict[Reason, int]
     refusals: list[Decided]
     samples: list[Sample]
+    learning: Learning
+    folder_bytes: int | None = None  # of a run on this machine
     events: list[Event] = []
     notices: list[Notice] = []
 
@@ -119,7 +143,7 @@ def survey(job: Job, run: str, chronicle: Chronicle, look: Look) -> Overview:
 def _overview(job: Job, run: str, chronicle: Chronicle, look: Look) -> Overview:
     state, around, patience_s = chronicle.state, look.surroundings, job.usual_lease_s + GRACE_S
     snapshots = [
-        Snapshot(number, each.steps, each.final, each.awaited)
+        Snapshot(number, each.steps, each.final, each.awaited, each.is_best)
         for number, each in enumerate(state.snapshots)
     ]
     overview = Overview(
@@ -147,12 +171,44 @@ def _overview(job: Job, run: str, chronicle: Chronicle, look: Look) -> Overview:
         reasons=chronicle.reasons,
         refusals=chronicle.refusals,
         samples=chronicle.samples,
+        learning=_learning(job, chronicle),
     )
     if state.is_trained:
         overview.phase = "finished" if state.finished else "closing"
     elif state.paused:
         overview.phase = "paused"
     return overview
+
+
+def _learning(job: Job, chronicle: Chronicle) -> Learning:
+    state, network, epsilon = chronicle.state, job.network, job.privacy.label_epsilon
+    is_stand_in = network.build == STAND_IN
+    table = {
+        "Network": "the stand-in" if is_stand_in else network.build,
+        "Code": state.terms.code if state.terms and not is_stand_in else "",
+        "Cut after": " and ".join(network.cut_after or ()),
+        "Findings": ", ".join(job.data.findings)
+        or f"those of {Path(job.data.npz or 'synthetic studies').name}",
+        "Batch": f"{job.batch_size} studies",
+        "Labels": "not protected" if epsilon is None else f"protected, with ε = {epsilon:g}",
+    }
+    planned = sum(  # as a stop shortens what is left, and not the epochs that were done
+        job.epochs * math.ceil(account.studies / job.batch_size)
+        if name not in state.retired
+        else account.batches.saved
+        for name, account in state.accounts.items()
+    )
+    return Learning(
+        network=[(name, words) for name, words in table.items() if words],
+        epoch=min(job.epochs, 1 + job.epochs * state.saved // max(1, planned)),
+        epochs=job.epochs,
+        best_epoch=next((each.epochs for each in state.snapshots if each.is_best), None),
+        scores=by_epoch(chronicle.scores),
+    )
+
+
+def by_epoch(scores: dict[int, dict[str, float]]) -> list[tuple[int, float, int]]:
+    return [(n, statistics.fmean(own.values()), len(own)) for n, own in sorted(scores.items())]
 
 
 def _troubles(overview: Overview) -> dict[str, Event]:
@@ -202,6 +258,8 @@ def _health(name: str, chronicle: Chronicle, look: Look, patience_s: float) -> H
         patience_s = max(patience_s, 3 * min(activity.gaps_s))
     if quiet_s > patience_s or (trouble and trouble.start == activity.quiet_since):
         return "refused" if activity.reason else "stalled"
+    if sum(map(bool, activity.lately)) >= OFTEN:
+        return "struggling"
     return "saving" if activity.saved_at == activity.quiet_since else "unknown"
 
 
@@ -220,4 +278,5 @@ def _hospital(name: str, chronicle: Chronicle, look: Look, patience_s: float) ->
         quiet_since=activity.quiet_since or look.time,
         score=account.score.thousandths / 1000 if account.score else None,
         cursor=(account.incarnation, account.sequence),
+        lately=activity.lately,
     )

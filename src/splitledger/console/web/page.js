@@ -7,6 +7,7 @@ const REFRESH_MS = 2000;
 const STALE_S = 20;
 const HEALTH = { // the tone, and the word for it
   absent: ["bad", "out of touch"], stalled: ["bad", "not saving"], refused: ["bad", "refused"],
+  struggling: ["wary", "struggling"],
   awaited: ["wary", "not joined"], unknown: ["idle", "unknown"], paused: ["idle", "paused"],
   saving: ["good", "saving"], done: ["plain", "done"], retired: ["idle", "retired"],
 };
@@ -69,9 +70,11 @@ const fill = (id, children, otherwise) =>
 const withCode = (words) => words.split("`").map((part, n) => (n % 2 ? make("code", "", part) : part));
 const count = new Intl.NumberFormat("en-GB").format;
 const mib = (bytes) => count(Math.round(bytes / 2 ** 20));
+const size = (bytes) => (bytes < 2 ** 30 ? `${mib(bytes)} MiB` : `${(bytes / 2 ** 30).toFixed(1)} GiB`);
 const clock = timeFormat({ timeStyle: "medium" });
 const dated = timeFormat({ dateStyle: "medium", timeStyle: "medium" });
 const isOver = () => overview.phase === "finished";
+const scoreOf = (hospital) => hospital.own_score ?? hospital.score;
 const isServing = (server) => ["serving", "draining"].includes(server.stage);
 
 function timeFormat(styles) {
@@ -117,24 +120,30 @@ function drawFigures() {
   const [first, last] = [samples[0], samples.at(-1)];
   const mean = samples.length > 1 ? (last[1] - first[1]) / (last[0] - first[0]) : null;
   const rate = isOver() ? mean : overview.steps_per_s;
-  const left = isOver() ? "on average" : rate ? `about ${span((total - saved) / rate)} left` : "";
   const working = hospitals.filter((each) => !["done", "retired"].includes(each.health));
-  const scores = hospitals.map((each) => each.score).filter((each) => each !== null);
+  const scores = hospitals.map(scoreOf).filter((each) => each !== null);
   const score = scores.reduce((sum, each) => sum + each, 0) / scores.length;
+  const { epoch, epochs, best_epoch, is_at_hand } = overview.learning;
+  const [fullest] = servers.filter((each) => each.vitals?.disk).sort((a, b) => a.vitals.disk.free_bytes - b.vitals.disk.free_bytes);
   const hasBad = working.some((each) => HEALTH[each.health][0] === "bad");
   fill("figures", [
     figure("Saved steps", count(saved), `of ${count(total)}`, "", bar(total ? saved / total : 1)),
-    rate !== null && figure("Steps a second", rate.toFixed(1), left),
+    figure("Epoch", count(epoch), `of ${count(epochs)}${best_epoch ? `; the best is ${best_epoch}` : ""}`),
+    saved < total && figure("Time left", rate ? span((total - saved) / rate) : "unknown", rate ? "at this pace" : ""),
+    rate !== null && figure("Steps a second", rate.toFixed(1), isOver() ? "on average" : ""),
     figure("Refused steps", count(refused), `${((100 * refused) / (saved + refused || 1)).toFixed(1)}%`),
     working.length && outOf("Hospitals saving", working, (each) => each.health === "saving", hasBad ? "bad" : ""),
     !isOver() && outOf("Trunk servers ready", servers.filter(isServing), (each) => each.vitals?.ready, "wary"),
     !isOver() && outOf("Ledger members voting", members, (each) => ["leader", "follower"].includes(each.raft_role), "wary"),
-    scores.length && figure(`Mean shared ${overview.metric}`, score.toFixed(3), `from ${scores.length}, each over its own findings, however few their studies`),
+    overview.folder_bytes !== null && figure("Disk used", size(overview.folder_bytes), "in the run's folder"),
+    fullest && figure("Disk free", size(fullest.vitals.disk.free_bytes), `at ${fullest.name}, the least`),
+    scores.length && figure(`Latest ${is_at_hand ? "" : "shared "}${overview.metric}`, score.toFixed(3), `mean of ${scores.length}`),
   ].filter(Boolean));
 }
 
 function hospitalTile(hospital) {
-  const { name, health, saved, total, saved_at, last_saved, score, reason } = hospital;
+  const { name, health, saved, total, saved_at, last_saved, reason, lately } = hospital;
+  const score = scoreOf(hospital), refusals = lately.filter(Boolean);
   const [tone, word] = HEALTH[health];
   let when = saved_at ? `${span(overview.time - saved_at)} ago` : "";
   if (saved_at && overview.time - saved_at < 1) when = "just now";
@@ -143,6 +152,7 @@ function hospitalTile(hospital) {
     row(make("b", "", name), toned(tone, word)), bar(saved / total),
     row(small(`${count(saved)} / ${count(total)}`), small(when)),
     health === "refused" ? row(small(reason)) : null,
+    health === "struggling" ? row(small(`${refusals.length} of ${lately.length}: ${refusals.at(-1)}`)) : null,
     score === null ? null : row(small(`${overview.metric} ${score.toFixed(3)}`)));
   tile.title = `Last saved step: ${last_saved ?? "none"}. Refused: ${count(hospital.refused)}.`;
   tile.dataset.step = last_saved ?? `${name}/${hospital.cursor[0] || 1}/0`;
@@ -172,6 +182,7 @@ function serverTile(server) {
       ? row(small(`${mib(bytes)} MiB`), small(`×${vitals.load.toFixed(1)}`))
       : row(toned("wary", state)));
   tile.title = `At most ${mib(peak_bytes)} MiB so far. At position ${count(vitals.position)}.`
+    + (vitals.disk ? ` Its disk has ${size(vitals.disk.used_bytes)} used and ${size(vitals.disk.free_bytes)} free.` : "")
     + (vitals.waiting ? ` Waiting for ${vitals.waiting}.` : "");
   return tile;
 }
@@ -187,9 +198,9 @@ function drawCore() {
     const word = { silent: "no answer", unknown: isOver() ? "stopped" : raft_role }[raft_role] ?? raft_role;
     return make("div", `tile ${tone}`, row(make("b", "", name)), row(toned(tone, word)));
   }));
-  fill("snapshots", overview.snapshots.toReversed().map(({ number, steps, final, awaited }) => {
+  fill("snapshots", overview.snapshots.toReversed().map(({ number, steps, final, awaited, is_best }) => {
     const who = awaited.length > 3 ? `${awaited.length} parties` : awaited.join(", ");
-    return line(cell(`${number}${final ? ", final" : ""}`), cell(`at step ${count(steps)}`),
+    return line(cell(`${number}${final ? ", final" : ""}${is_best ? ", best" : ""}`), cell(`at step ${count(steps)}`),
       cell(awaited.length ? toned("wary", `awaits ${who}`) : toned("good", "complete")));
   }), "None yet.");
 }
@@ -201,6 +212,40 @@ function drawRefusals() {
   fill("refusals", overview.refusals.toReversed().map(([hospital, incarnation, sequence, , , time, reason]) =>
     line(aside(time ? clock(time) : "earlier"), cell(stepLink(`${hospital}/${incarnation}/${sequence}`)), aside(reason))),
   "None.");
+}
+
+// What is trained, and how it learns.
+
+function drawCurve(id, points, last, otherwise, mark = () => []) {
+  if (!points.length) return fill(id, [shape("text", { y: 20 }, otherwise)]);
+  const left = 44, right = $(id).clientWidth - 8, top = 18, floor = 108;
+  const values = points.map(([, value]) => value), low = Math.min(...values), high = Math.max(...values);
+  const x = (at) => left + ((right - left) * at) / Math.max(1, last);
+  const y = (value) => (high > low ? floor - ((floor - top) * (value - low)) / (high - low) : (top + floor) / 2);
+  fill(id, [
+    ...[...new Set([low, high])].flatMap((value) => [
+      shape("line", { x1: left, x2: right, y1: y(value), y2: y(value) }),
+      shape("text", { x: left - 6, y: y(value) + 4, "text-anchor": "end" }, value.toPrecision(3))]),
+    shape("text", { x: left, y: floor + 18 }, "0"),
+    shape("text", { x: right, y: floor + 18, "text-anchor": "end" }, count(last)),
+    shape("polyline", { class: "edge", points: points.map(([at, value]) => `${x(at)},${y(value)}`).join(" ") }),
+    ...points.flatMap((point) => mark(point, x(point[0]), y(point[1]))),
+  ]);
+}
+
+function drawLearning() {
+  const { network, epoch, best_epoch, scores, losses, is_at_hand } = overview.learning;
+  fill("network", network.map(([name, words]) => line(aside(name), cell(words))));
+  drawCurve("losses", losses, overview.saved, is_at_hand ? "None yet." : "Losses never leave a hospital. Each site has its own curves.");
+  $("metric").textContent = `Held-out ${overview.metric || "score"}`;
+  $("whose").textContent = `mean of the hospitals${is_at_hand ? "" : " that share it"}, by epoch`;
+  const most = Math.max(...scores.map(([, , hospitals]) => hospitals));
+  const none = is_at_hand ? "The first comes when an epoch has ended." : "No hospital has shared a score so far.";
+  drawCurve("scores", scores, Math.max(epoch, ...scores.map(([at]) => at)), none, ([at, mean, hospitals], cx, cy) => [
+    shape("circle", { class: at === best_epoch ? "good" : hospitals < most ? "partial" : "", cx, cy, r: at === best_epoch ? 4.5 : 3 },
+      shape("title", {}, `Epoch ${at}: ${mean.toFixed(3)}, from ${hospitals}, each over its own findings, however few their studies`)),
+    ...(at === best_epoch ? [shape("text", { x: cx, y: cy - 8, "text-anchor": "end" }, "best")] : []),
+  ]);
 }
 
 // The timeline.
@@ -336,7 +381,7 @@ async function refresh() {
   main.classList.remove("stale");
   $("run").textContent = `run ${overview.run}`;
   $("clock").textContent = `${isFile ? "a record of" : "as of"} ${dated(overview.time)}`;
-  for (const draw of [drawVerdict, drawFigures, drawChart, drawEvents, drawHospitals, drawCore, drawRefusals]) draw();
+  for (const draw of [drawVerdict, drawFigures, drawLearning, drawChart, drawEvents, drawHospitals, drawCore, drawRefusals]) draw();
   if (consoleTime - overview.time > STALE_S && !isOver()) {
     showStale("This page is out of date", "The console is catching up, or cannot write to its disk.");
   }
@@ -376,7 +421,7 @@ addEventListener("click", ({ target }) => {
   const link = target.closest("[data-step]");
   if (link) showLife(link.dataset.step);
 });
-addEventListener("resize", () => overview && drawChart());
+addEventListener("resize", () => overview && [drawChart, drawLearning].forEach((draw) => draw()));
 addEventListener("hashchange", takeToken);
 takeToken();
 keepFresh();

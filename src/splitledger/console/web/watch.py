@@ -22,6 +22,7 @@ from splitledger.cluster.logbook import Logbook, logbook_path
 from splitledger.concurrency import Waits, both, now_s, race, stop
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.console.certificates import certificate_warnings
+from splitledger.console.web.at_hand import AtHand
 from splitledger.console.web.chronicle import Chronicle, Decided, Event, Look
 from splitledger.console.web.notices import notices
 from splitledger.console.web.overview import Notice, Overview, survey
@@ -95,6 +96,7 @@ class Watch:
         self._forked: set[str] = set()  # servers whose log does not continue what has been read
         self._certificates: list[Notice] = []
         self._looks = 0
+        self._at_hand = AtHand(folder, self._job.total_steps) if folder.is_on_one_machine else None
 
     def _recall(self) -> Chronicle | None:
         try:
@@ -115,15 +117,14 @@ class Watch:
         chronicle = self._chronicle
         if chronicle.read_at and not self._date(time.time()):
             chronicle.note_troubles({}, chronicle.read_at)
-        if not chronicle.state.finished:
-            if not self._folder.report.exists():
-                await asyncio.gather(*map(self._examine, self._network.servers))
-            await self._look()
+        if not self._folder.report.exists():
+            await asyncio.gather(*map(self._examine, self._network.servers))
+        await self._look()
 
     async def _keep_looking(self) -> None:
         examining: dict[str, asyncio.Task[None]] = {}
         try:
-            while not self._chronicle.state.finished:
+            while not self._folder.report.exists():  # scores still come once the run has finished
                 self._network.learn(self._chronicle.state.roster.addresses)
                 for name in self._network.servers:
                     is_asked = name in examining and not examining[name].done()
@@ -207,6 +208,8 @@ class Watch:
         look = Look(time.time(), dict(self._vitals), surroundings)
         overview = survey(self._job, self._run, self._chronicle, look)
         overview.events += self._drill()
+        if self._at_hand:
+            await asyncio.to_thread(self._at_hand.add_to, overview)
         overview.notices = [*notices(overview, self._network.trust.obstacle), *self._certificates]
         if self._forked:
             words = f"{', '.join(sorted(self._forked))}: another log than the console has read"
