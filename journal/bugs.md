@@ -768,3 +768,8 @@ before it had noted that marker as durable. It then waited for that for good. It
 - **Symptom.** The only hospital at work had 14 of its 17 steps refused, under a green banner.
 - **Cause.** A hospital counted as healthy if it had saved any step within a lease, and one of the three was that recent.
 - **Fix.** The console keeps each hospital's last 20 outcomes. Five refusals among them turn the banner amber, and a majority turns it red.
+
+## An epoch went without one hospital's score
+
+- **Symptom.** Seed 20000064, before the change was released. One read of a snapshot's file failed for a moment, and the hospital took the part for lost.
+- **Fix.** It scores the weights in the marker's record, and reads the file only if that record is damaged.

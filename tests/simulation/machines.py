@@ -262,7 +262,8 @@ class Machine:
         )
         model = HospitalHashes(job, self.name, alliance.overflows, self._note_applied)
         secret, voucher = secret_of(self.name), voucher_of(self.name, RUN)
-        await Hospital(self.name, RUN, job, _TERMS, model, secret, voucher, ports, Policy()).run()
+        policy = Policy(share_scores=job.training.keeps_best and self.name != "hospital-2")
+        await Hospital(self.name, RUN, job, _TERMS, model, secret, voucher, ports, policy).run()
 
 
 class FakeWorkers:

@@ -9,7 +9,7 @@ import hashlib
 from collections.abc import Callable
 
 from splitledger.config.job import Job
-from splitledger.protocol.models import Buffer, Cut, NonFiniteError, RoundFacts, Scores
+from splitledger.protocol.models import Buffer, Cut, Measure, NonFiniteError, RoundFacts, Scores
 from tests.simulation.world import World
 
 CUT = Cut(activation_bytes=64, feature_bytes=16)
@@ -99,7 +99,8 @@ class HospitalHashes:
         return features
 
     def score(self, state: bytes, features: list[bytes]) -> Scores:
-        return Scores(float(int.from_bytes(mix(state, features)[:6])), "none", {})
+        loss = int.from_bytes(mix(state, features)[:6])
+        return Scores(float(loss), "luck", {"it": Measure(loss % 1000 / 1000, {})})
 
 
 class TrunkHashPass:

@@ -77,6 +77,7 @@ class Oracle:
         self._grants: dict[StepId, tuple[Process, float]] = {}
         self._in_time: set[StepId] = set()  # whose Save the ledger took while the lease ran
         self._dismissed: set[str] = set()  # by the operator
+        self._scored: set[tuple[str, int]] = set()  # hospitals, and the run's epochs
         self._votes: set[StepId] = set()
         self._held_bytes: dict[Process, dict[End, int]] = collections.defaultdict(dict)
 
@@ -247,6 +248,7 @@ class Oracle:
             self._world.seen["several Saves in a group commit"] += len(entry.entries) > 1
         for each in entry.entries if isinstance(entry, GroupCommit) else [entry]:
             self._read(each)
+        self.replay.end_entry()
 
     def _read(self, entry: Entry | None) -> None:
         replay = self.replay
@@ -411,7 +413,16 @@ class Oracle:
 
     def scored(self, hospital: str, epochs: int, version: int, final: bool, scores: Scores) -> None:
         replay, site = self.replay, self.replay.sites[hospital]
-        state = site.states[epochs * self._job.batches_of(hospital)]
+        if self._job.training.keeps_best:
+            [marker] = (each for each in replay.markers if each.epochs == epochs)
+            state, is_its_trunk = (
+                marker.states[hospital],
+                replay.versions[version][0] == marker.steps,
+            )
+            self._require(is_its_trunk, f"epochs: {hospital} scores {epochs} with another trunk")
+            self._scored.add((hospital, epochs))
+        else:
+            state = site.states[epochs * self._job.batches_of(hospital)]
         activations = site.model.held_out_activations(state, 0)
         features = replay.trunk.forward(replay.served(version), activations).features
         self._require(
@@ -451,6 +462,13 @@ class Oracle:
                     replay.state_at(marker, party) in held,
                     f"snapshots: {party} does not hold its part of snapshot {number}",
                 )
+                if (
+                    marker.epochs
+                    and party != TRUNK
+                    and not (replay.pruned and self.is_exposed(party))
+                ):
+                    is_scored = (party, marker.epochs) in self._scored
+                    self._require(is_scored, f"epochs: {party} never scores {marker.epochs}")
         for name in hospitals:
             history = self.histories[name]
             for step in replay.outcomes:

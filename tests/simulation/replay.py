@@ -30,6 +30,7 @@ from splitledger.protocol.entries import (
     Round,
     Save,
     Saved,
+    Score,
     Seal,
     Waive,
 )
@@ -56,6 +57,8 @@ class Marker:
     version: int  # the newest at the time
     states: dict[str, bytes]  # of the hospitals
     parts: dict[str, bytes] = field(default_factory=dict)  # that have been filed
+    epochs: int = 0  # that it ends, if the job keeps its best
+    scores: dict[str, int] = field(default_factory=dict)
 
 
 @dataclass
@@ -93,7 +96,8 @@ class Replay:
         self.freed: set[Blob] = set()  # by pruning
         self.markers: list[Marker] = []
         self.retired: set[str] = set()
-        self.is_closing = False
+        self.is_closing = self.is_stopped = False
+        self._epochs_marked = 0
         self._world, self._require = world, world.require
         self._gradients: list[bytes] = []
         self._has_begun = False
@@ -136,6 +140,12 @@ class Replay:
                 self._file(entry)
             case Retire() if self.can_spare(entry.node):
                 self._retire(entry.node)
+            case Score() if entry.hospital not in self.retired:
+                for marker in self.markers:
+                    if 0 < marker.epochs == entry.epochs:
+                        marker.scores.setdefault(entry.hospital, entry.thousandths)
+            case Admit() if self.is_stopped:
+                pass
             case Admit() if entry.hospital not in self.sites and not self.is_closing:
                 self.job = self.job.grown(
                     [*self.job.admitted, entry.studies], self.job.added_servers
@@ -157,9 +167,30 @@ class Replay:
             case Prune():
                 self._prune(entry.snapshot)
         self.fewest_hosts = min(self.fewest_hosts, self.hosts_of(self.servers_at("serving")))
+        if not (self.is_closing or self.is_stopped) and self._is_out_of_patience():
+            self._world.seen["stopped early"] += 1
+            self.is_stopped = True
+            for site in self.sites.values():
+                site.untrained = set(sorted(site.untrained)[: self.job.in_flight])
         if not self.is_closing and not self._steps_left():
             self.is_closing = True
-            self._mark()
+            self._mark(self._epochs_marked + 1 if self.is_stopped else self.job.epochs)
+
+    def end_entry(self) -> None:
+        """An epoch's snapshot comes after a whole group commit."""
+        if self.job.training.keeps_best and not (self.is_closing or self.is_stopped):
+            done = self.job.epochs * len(self.steps) // (len(self.steps) + self._steps_left())
+            if done > self._epochs_marked:
+                self._epochs_marked = done
+                self._mark(done)
+
+    def _is_out_of_patience(self) -> bool:
+        if not (patience := self.job.training.patience):
+            return False
+        sites = {name for marker in self.markers for name in marker.scores} - self.retired
+        known = ([marker.scores.get(name) for name in sites] for marker in self.markers)
+        sums = [sum(scores) for scores in known if scores and None not in scores]
+        return len(sums) > patience and max(sums[-patience:]) <= max(sums[:-patience])
 
     def servers_at(self, *stages: str) -> list[str]:
         return [name for name, (stage, _) in self.stages.items() if stage in stages]
@@ -356,9 +387,10 @@ class Replay:
         self.needed -= {step.save.blob for step in steps}
         self.needed |= set(filter(None, [closing.sum_blob, closing.state_blob]))
 
-    def _mark(self) -> None:
+    def _mark(self, epochs: int = 0) -> None:
         states = {name: site.states[-1] for name, site in self.sites.items()}
         self.markers.append(Marker(len(self.steps), len(self.versions) - 1, states))
+        self.markers[-1].epochs = epochs if self.job.training.keeps_best else 0
 
     def _file(self, part: Part) -> None:
         marker = self.markers[part.snapshot]

@@ -22,6 +22,7 @@ LATE_TRIM_SEEDS = range(3, 1 << 62, 50)  # which begin with a fault against trim
 DRAINING_SEEDS = range(16, 1 << 62, 100)  # likewise, on shared hosts
 LARGE_SEEDS = range(125, 1 << 62, 250)  # which have 40 hospitals and 16 servers
 MIRRORED_SEEDS = range(10_000_000, 20_000_000)  # whose coordinator prunes by itself
+BEST_EPOCH_SEEDS = range(20_000_000, 30_000_000)  # which may stop early. A third have mirrors.
 STALL_COST_S = {"hospital": 2.0, "trunk": 5.0}
 RESUME_S = 15.0  # from the end of the last fault to the next saved step
 FINISH_S = 90.0  # and to the end of the job
@@ -47,7 +48,9 @@ def simulate(seed: int, tracing: bool = False) -> Result:
     shape = Shape.draw(world.chance, stalled_in(seed), seed in LARGE_SEEDS)
     if seed % 10 == ON_SHARED_HOSTS:
         shape = shape.crowded(world.chance)
-    if seed in MIRRORED_SEEDS:
+    if seed in BEST_EPOCH_SEEDS and not shape.stalled:
+        shape = shape.keeping_its_best(world.chance)
+    if seed in MIRRORED_SEEDS or seed in BEST_EPOCH_SEEDS[::3]:
         shape = shape.mirrored(world.chance)
     if is_against_trimming := seed in LATE_TRIM_SEEDS or seed in DRAINING_SEEDS:
         shape = shape.trimming_closely(world.chance)

@@ -112,6 +112,16 @@ class Shape:
             constants=self.constants | constants,
         )
 
+    def keeping_its_best(self, chance: random.Random) -> "Shape":
+        """With the same steps in more epochs. Scores are luck, so patience may soon be spent."""
+        job, epochs = self.job, chance.randint(3, 12)
+        training = msgspec.structs.replace(
+            job.training, keep_best=True, patience=chance.choice([None, 1, 1, 2])
+        )
+        studies = tuple(max(1, count * job.epochs // epochs) for count in job.studies)
+        job = msgspec.structs.replace(job, studies=studies, epochs=epochs, training=training)
+        return dataclasses.replace(self, job=job)
+
     def trimming_closely(self, chance: random.Random) -> "Shape":
         """If it has hosts, there are two, and each can spare a server."""
         close = {"trunk.log.reader.TRIM_ENTRIES": 1, "trunk.log.reader.TRIM_EVERY_S": 0.2}

@@ -11,7 +11,7 @@ import pytest
 
 from tests.repository import ROOT
 from tests.simulation.nemesis import POINTS
-from tests.simulation.run import LARGE_SEEDS, MIRRORED_SEEDS, simulate
+from tests.simulation.run import BEST_EPOCH_SEEDS, LARGE_SEEDS, MIRRORED_SEEDS, simulate
 
 SEEDS = range(630)  # raise it with each new kind of fault, or the others strike less often
 
@@ -94,6 +94,12 @@ def test_seeds_with_mirrors_and_a_bounded_history_keep_the_promises() -> None:
     assert seen["history pruned by the coordinator"]
     assert seen["hospital went on from its mirror"]
     assert seen["mirror unreachable"]
+
+
+def test_seeds_that_keep_their_best_epoch_and_stop_early_keep_the_promises() -> None:
+    results = list(map(simulate, BEST_EPOCH_SEEDS[:70]))
+    assert {result.seed: result.failure for result in results if result.failure} == {}
+    assert sum("stopped early" in result.seen for result in results) >= 5
 
 
 def test_some_seeds_are_as_large_as_the_main_job() -> None:

@@ -94,10 +94,13 @@ class OwnParts:
         return True
 
     async def read(self, snapshot: int) -> bytes | None:
-        """None if it is lost."""
-        part = await self._files.read(snapshot) if await self.restore(snapshot) else None
-        is_whole = part and self._store.digest(part) == self._store.state.parts[snapshot]
-        return part if is_whole else None
+        """From its marker's record, or else from its file. None only if both are damaged."""
+        store, marker = self._store, self._store.marker(snapshot)
+        part = marker.states[-1] if marker else await self._files.read(snapshot)
+        if part and store.digest(part) == store.state.parts[snapshot]:
+            return part
+        log.warning("cannot read its part of snapshot %d, and so does not score it", snapshot)
+        return None
 
     async def _file(self, snapshot: int) -> None:
         state = self._store.state
