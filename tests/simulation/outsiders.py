@@ -68,7 +68,10 @@ class Operator:
 
         async def admit() -> None:
             await self._insist(
-                lambda: name in replay.sites or replay.is_closing or replay.is_stopped, orders.admit, name, studies
+                lambda: name in replay.sites or replay.is_closing or replay.is_stopped,
+                orders.admit,
+                name,
+                studies,
             )
             if name in replay.sites:
                 self._alliance.welcome(name)
