@@ -409,14 +409,14 @@ These were **looser**:
 
 | test | change | now |
 |---|---|---|
-| a hospital files its part only once it could restart from there | It was deleted with `test_dropped_entries.py`, but its rule remains and has nothing to do with the ledger. With the rule taken out, the 39 tests nearest to it passed. | Open. |
-| `test_fence.py` | Two of its four tests were not about the fence. One refused a ledger that is a single entry behind, and one tried a failed member last. | Open. |
-| a retired server closes no round | It was deleted with its rule, also from the simulator's and the audit's readings of the log. A retired server's `Save` is still refused. | Open. |
-| `test_strays.py` | The ledger healed by itself after nine kinds of stray write. `test_recover.py` needs the operator, as [was decided](recovery.md), and tries six kinds. A transaction, the alarm `CORRUPT` and a new seat are not tried. | Open. |
+| a hospital files its part only once it could restart from there | It was deleted with `test_dropped_entries.py`, but its rule remains and has nothing to do with the ledger. With the rule taken out, the 39 tests nearest to it passed. | Restored. |
+| `test_fence.py` | Two of its four tests were not about the fence. One refused a ledger that is a single entry behind, and one tried a failed member last. | Restored. |
+| a retired server closes no round | It was deleted with its rule, also from the simulator's and the audit's readings of the log. A retired server's `Save` is still refused. | The rule and its test are restored. Such a `Round` does land: in one play of the audit's `draining`, a coordinator's came just after its `Leave`. |
+| `test_strays.py` | The ledger healed by itself after nine kinds of stray write. `test_recover.py` needs the operator, as [was decided](recovery.md), and tries six kinds. A transaction, the alarm `CORRUPT` and a new seat are not tried. | All nine are tried again. |
 | a member sets aside a copy with entries that the new log lacks | It was deleted, and a member now deletes such a copy once it votes. Within the fault model those entries were never committed. Beyond it, a copy that an operator might have read is lost. | Unchanged. |
-| `test_seeds.py` | Three more kinds of fault share the same 560 seeds, so each old kind strikes about 92% as often. | Open. |
-| `test_scheduler.py`, a site that has stalled often | The limit is 0.99 s, and was 1.1 s. But the rule's floor of 1 s is gone, so the rule now gives 0.3 s there, and stalls could triple that unnoticed. | Open. |
-| drills that set no `lease_s` | Their lease was 10 s. It is now measured: 300 s at first, and at least 10 s. So a pause of 12 s need not outlast it, and `thin-links` no longer needed 9 s of 10 s. | The audit's schedules set 10 s again, except those that are written for measured leases. The drills of late `Save`s always set their own. |
+| `test_seeds.py` | Three more kinds of fault share the same 560 seeds, so each old kind strikes about 92% as often. | 630 seeds. |
+| `test_scheduler.py`, a site that has stalled often | The limit is 0.99 s, and was 1.1 s. But the rule's floor of 1 s is gone, so the rule now gives 0.3 s there, and stalls could triple that unnoticed. | The limit is 0.33 s. |
+| drills that set no `lease_s` | Their lease was 10 s. It is now measured: 300 s at first, and at least 10 s. So a pause of 12 s need not outlast it, and `thin-links` no longer needed 9 s of 10 s. | Fault tests and the audit's schedules set 10 s again, except those that are written for measured leases. |
 | the audit's `boundary` | `Ask`, `Activations` and `Join` could each carry any number, which could have been a loss or a label. | `Activations` must name exactly the bytes that it spares, and `Join` the hospital's true count. The lease is held to the job's, or to 10 s to an hour. |
 | the audit's `replicated`, now `final` | It asks for one disk, where it asked for two, as the protocol does. That is enough only if no committed entry is ever undone, which it checked only at heartbeats. | `never_undone` holds every entry that any server read to the final log. |
 | the audit's `no-ledger-disks`, `old-ledger-disks`; `test_supervisor.py`, every ledger disk lost | The run had to heal by itself. It must now stop, name `recover`, and then finish with nothing lost. | Unchanged: the promise is weaker, and [the ledger's page](../docs/ledger.md#beyond-the-fault-model) says so. |
@@ -464,3 +464,27 @@ Because the first review lost steps, another reviewer attacked its mends at 0b2c
 | A drain lost 81 saved steps when a machine failed afterwards. | The ledger was trimmed on the word of the draining server, which then left. This was older than the new ledger. | Trimming counts only the servers that stay. |
 | One flipped bit in the leader's database made a learner serve every later entry one position early. | A position is each etcd's own count of revisions. A shorter log still passes its checksums. | Before promotion, the learner must find a new entry at the revision that a voter gave it. |
 | Healthy members with large databases gave their etcds up as damaged. | Our new check read the file while etcd wrote it. | A failed check is repeated with etcd stopped for the read. |
+
+The same reader checked the changes from 0b2c9d5 to 30490e2, and found two that ask for less:
+
+| test | change | verdict |
+|---|---|---|
+| the audit's `boundary` | An `Ask` has two more numbers, which measure the link. | **Looser,** as the protocol is. The threat model names them, and no check can say that they carry nothing else. |
+| `test_shortages.py`, killed forks | It asked for exactly five forks, and now for one to `in_flight` + 1. | **Looser** in the count, since forks are now made on demand. None may be one that was killed, which is new. |
+| `test_lifecycle_guards.py`, `test_machine_guards.py`, `test_log_guards.py`: trimming | 5 for 6, and two new tests. | Stricter. The 6 counted a server that was draining, and a server must now have read what it trims. |
+| `test_disk.py` | It leaves out the entries of members that join. | As strict. Each flipped index is still held to the whole copy, with those entries. |
+| the oracle's snapshots, and a hospital that cannot rebuild | They are excused only if that hospital's history may have been pruned. | Stricter. |
+| `test_forks.py`, `test_starting.py` | Every pass has a fork, and the nursery imports PyTorch. | As strict. Rounds and scoring must have the same bits too. |
+| `test_callers.py`, `test_uplink.py`, `test_slow_passes.py` | They follow the new flow control. | As strict. The first lets its hostile hospital open four steps, as it did. |
+| the audit's reading of `Waive` and `Prune` | The author of those rules added them to it. | It lacked the rule for a snapshot that is not filed, and used the planned number of studies. Both are mended, and `waivers` checks the promise apart from the rule. |
+
+The auditor changed these of the audit's own checks:
+
+| check | change | why |
+|---|---|---|
+| `final` | A heartbeat may name an entry that `recover` later left out, if its sender had not written that entry and ended before the recovery. | That is what `recover` promises. Only `recovering` is excused so. |
+| `memory` | A server may write `generation.draft`, in a run that was recovered. | It keeps the operator's notice there. |
+| `exactly_once`, `boundary`, `payloads` | With a sparse cut, sizes and bytes are those that the audit makes from the whole tensors. | Without one, they are as before. |
+| `durable_at_the_trunk` | It counts machines too, and only the servers that counted at the time. | It used the fewest that the run ever came to have, so a run that ended with one server was never asked for two replicas. |
+| `replay` | It has the new bound on norms. | `wild-norms` passes that bound while most sites have not begun. |
+| the schedule `forks` | It also kills every fork of each server. | It had come to kill only the nursery. |

@@ -15,6 +15,7 @@ from tests.independent.reading import Reading
 from tests.independent.retraining import Retraining
 from tests.independent.schedules import SCHEDULES, play
 from tests.independent.sweep import BRIEF
+from tests.independent.tap import fields_of
 
 
 def lines(evidence: Evidence, role: str, what: str, kind: str | None = None) -> list[dict]:
@@ -47,7 +48,7 @@ def rewrite_saves(evidence: Evidence, how) -> None:
     """At every server, and with a hash chain to match."""
     chain_hash, forged = bytes.fromhex(digest(evidence.run.encode())), []
     for _, entry in max(evidence.logs.values(), key=len):
-        if entry and (fields := msgspec.msgpack.decode(entry))[0] == "GroupCommit":
+        if (fields := fields_of(entry))[0] == "GroupCommit":
             for save in (each for each in fields[1] if each[0] == "Save"):
                 how(save)
             entry = msgspec.msgpack.encode(fields)
@@ -109,7 +110,8 @@ def send_half_a_payload(evidence: Evidence) -> None:
 def insert(evidence: Evidence, *entries: list) -> None:
     """Just after `Begin`. It breaks the hash chain too."""
     for log in evidence.logs.values():
-        log[1:1] = [(b"", msgspec.msgpack.encode(entry)) for entry in entries]
+        at = 1 + [fields_of(entry)[0] for _, entry in log].index("Begin")
+        log[at:at] = [(b"", msgspec.msgpack.encode(entry)) for entry in entries]
 
 
 def forget_a_server(evidence: Evidence) -> None:

@@ -115,6 +115,7 @@ def told_everything(evidence: Evidence, reading: Reading, _):
 
 
 def in_order(evidence: Evidence, reading: Reading, _):
+    most = 0
     for name, history in evidence.histories.items():
         decided = [step.step_id for step in reading.decided if step.hospital == name]
         for verb, events in (("submitted", {"submitted"}), ("reported", {"saved", "refused"})):
@@ -126,8 +127,11 @@ def in_order(evidence: Evidence, reading: Reading, _):
         for line in history:
             steps = in_flight.setdefault(line["step_id"].rpartition("/")[0], set())
             (steps.add if line["event"] == "submitted" else steps.discard)(line["step_id"])
+            most = max(most, len(steps))
             if len(steps) > evidence.job.in_flight:
                 yield f"{name} had {len(steps)} steps in flight at {line['step_id']}"
+    if most < evidence.job.in_flight:  # as a hospital may choose
+        yield Note(f"no hospital had more than {most} steps in flight")
 
 
 def replay(evidence: Evidence, reading: Reading, retraining: Retraining):
