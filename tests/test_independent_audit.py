@@ -121,7 +121,8 @@ def forget_a_server(evidence: Evidence) -> None:
 def drain_unheeded(evidence: Evidence) -> None:
     insert(evidence, ["Drain", "trunk-1", 0])
     for log in evidence.logs.values():
-        log.append((b"", msgspec.msgpack.encode(["Leave", "trunk-1", 2])))
+        since = 1 + [fields_of(entry)[0] for _, entry in log].index("Drain")
+        log.append((b"", msgspec.msgpack.encode(["Leave", "trunk-1", since])))
 
 
 def revoke_unheeded(evidence: Evidence) -> None:
