@@ -773,3 +773,4 @@ before it had noted that marker as durable. It then waited for that for good. It
 
 - **Symptom.** Seed 20000064, before the change was released. One read of a snapshot's file failed for a moment, and the hospital took the part for lost.
 - **Fix.** It scores the weights in the marker's record, and reads the file only if that record is damaged.
+- **And again.** In seed 20000463 a hospital that was admitted shared a score before its first `Join` had landed, so the log ignored it. It now waits for that.

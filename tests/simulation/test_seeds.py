@@ -97,7 +97,7 @@ def test_seeds_with_mirrors_and_a_bounded_history_keep_the_promises() -> None:
 
 
 def test_seeds_that_keep_their_best_epoch_and_stop_early_keep_the_promises() -> None:
-    results = list(map(simulate, BEST_EPOCH_SEEDS[:70]))
+    results = list(map(simulate, [*BEST_EPOCH_SEEDS[:70], 20_000_463]))  # which once failed
     assert {result.seed: result.failure for result in results if result.failure} == {}
     assert sum("stopped early" in result.seen for result in results) >= 5
 

@@ -100,11 +100,11 @@ def plots(values: Floats, labels: Floats) -> list[Plot]:
     roc = "ROC curve", "1 - specificity", "Sensitivity", alarms, np.r_[0, found]
     precision = "Precision and recall", "Sensitivity", "Positive predictive value"
     calibration = f"Calibration, in {count} equal groups", "Mean probability", "Share positive"
-    chance, precisions = ((0.0, prevalence), (1.0, prevalence)), curve.precision
+    chance, precisions = [((0.0, prevalence), (1.0, prevalence))], curve.precision
     return [
-        Plot(*roc, "line", ((0, 0), (1, 1)), is_of_shares=True),
+        Plot(*roc, "line", [((0, 0), (1, 1))], is_of_shares=True),
         Plot(*precision, np.r_[0, found], np.r_[precisions[0], precisions], "steps", chance, True),
-        Plot(*calibration, said, seen, "marks", ((0, 0), (most, most))),
+        Plot(*calibration, said, seen, "marks", [((0, 0), (most, most))]),
     ]
 
 

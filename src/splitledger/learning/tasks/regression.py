@@ -91,9 +91,7 @@ class Regression(Task):
         measures = self.measure(predictions, labels, findings)
         for finding, errors in zip(findings, (predictions - labels).T, strict=True):
             if finding in measures and len(errors := errors[~np.isnan(errors)]) > 1:
-                bias, margin = float(errors.mean()), 1.96 * float(errors.std(ddof=1))
-                limits = {"lower_limit": bias - margin, "upper_limit": bias + margin}
-                measures[finding].others.update(limits)
+                measures[finding].others.update(_agreement(errors))
         return measures
 
     def plots(
@@ -150,14 +148,24 @@ def _measure(values: Floats, labels: Floats) -> Measure:
     return Measure(float(np.abs(errors).mean()), counts, others)
 
 
+def _agreement(errors: Floats) -> dict[str, float]:
+    bias, margin = float(errors.mean()), 1.96 * float(errors.std(ddof=1))
+    return {"bias": bias, "lower_limit": bias - margin, "upper_limit": bias + margin}
+
+
 def _plots(values: Floats, labels: Floats) -> list[Plot]:
-    if not (known := ~np.isnan(labels)).any():
+    if (known := ~np.isnan(labels)).sum() < 2:
         return []
     values, labels = values[known], labels[known]
     low, high = float(labels.min()), float(labels.max())
     agreement = "Predicted against true", "Label", "Prediction", labels, values
-    errors = "Bland-Altman plot", "Mean of label and prediction", "Prediction minus label"
+    levels = [((low, at), (high, at)) for at in _agreement(values - labels).values()]
+    errors = (
+        "Bland-Altman, with bias and limits",
+        "Mean of label and prediction",
+        "Prediction minus label",
+    )
     return [
-        Plot(*agreement, "dots", ((low, low), (high, high))),
-        Plot(*errors, (labels + values) / 2, values - labels, "dots", ((low, 0), (high, 0))),
+        Plot(*agreement, "dots", [((low, low), (high, high))]),
+        Plot(*errors, (labels + values) / 2, values - labels, "dots", levels),
     ]

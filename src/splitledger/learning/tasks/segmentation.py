@@ -96,7 +96,7 @@ class Segmentation(Task):
             has = labels[:, number] > 0
             (predicted, right), true = predictions[has, number].T, labels[has, number]
             most, size = float(np.max(true, initial=1)), "True size, in pixels"
-            dice, equal = 2 * right / (predicted + true), ((0.0, 0.0), (most, most))
+            dice, equal = 2 * right / (predicted + true), [((0.0, 0.0), (most, most))]
             return [
                 Plot("Overlap in each study", size, "Dice", true, dice, "dots"),
                 Plot("Size in each study", size, "Predicted size", true, predicted, "dots", equal),

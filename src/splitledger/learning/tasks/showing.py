@@ -1,5 +1,6 @@
 """How a task tells `splitledger evaluate` what its figures mean and what to draw, as plain data."""
 
+from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
 import numpy as np
@@ -22,5 +23,5 @@ class Plot(NamedTuple):
     x: np.ndarray  # for bars, their names
     y: np.ndarray
     style: Literal["line", "steps", "marks", "dots", "bars"] = "line"
-    guide: tuple[Point, Point] | None = None  # a dashed line through these, to compare with
+    guides: Sequence[tuple[Point, Point]] = ()  # the ends of dashed lines, to compare with
     is_of_shares: bool = False  # both axes run from 0 to 1

@@ -140,13 +140,13 @@ def _draw(axes: Axes, plot: Plot) -> None:
         axes.bar_label(axes.bar(plot.x, plot.y, color=_INK))
         axes.tick_params(axis="x", labelrotation=45 if len(plot.x) > 3 else 0)
     elif plot.style == "dots":
-        axes.scatter(plot.x, plot.y, s=8, color=_INK, alpha=0.4, linewidths=0)
+        axes.scatter(plot.x, plot.y, s=12, color=_INK, alpha=0.6, linewidths=0)
     else:
         form = "o-" if plot.style == "marks" else "-"
         drawn = "steps-pre" if plot.style == "steps" else "default"
         axes.plot(plot.x, plot.y, form, color=_INK, markersize=4, drawstyle=drawn)
-    if plot.guide:
-        axes.plot(*zip(*plot.guide, strict=True), "--", color=_GUIDE, linewidth=1)
+    for guide in plot.guides:
+        axes.plot(*zip(*guide, strict=True), "--", color=_GUIDE, linewidth=1)
     if plot.is_of_shares:
         axes.set(xlim=(-0.02, 1.02), ylim=(-0.02, 1.02))
     axes.set(title=plot.title, xlabel=plot.x_label, ylabel=plot.y_label)
