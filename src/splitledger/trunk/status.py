@@ -28,7 +28,7 @@ class Inspection:
     _load: Callable[[], float]
     _holds_all: Callable[[], bool]  # the replicas and snapshots that it should
     _waits: Waits
-    _disk: Callable[[], Disk | None]
+    _disk: Callable[[], Disk | None] = lambda: None
 
     def __post_init__(self) -> None:
         self._members: dict[str, tuple[str, float]] = {}  # what each waits for, and when it said so
