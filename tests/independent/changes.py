@@ -27,6 +27,8 @@ def obeyed(evidence: Evidence, reading: Reading, _):
                 is_logged = words[0] in reading.retired
             case "prune":
                 is_logged = reading.pruned > 0
+            case "stop":
+                is_logged = bool(reading.left_with)
             case "recover":  # which writes nothing in the log
                 is_logged = True
             case "snapshot":

@@ -86,6 +86,7 @@ class Reading:
         self._waived: Counter[str] = Counter()
         # For each of the coordinator's prunings, the steps that each hospital had then waived.
         self.waived_by: dict[int, dict[str, int]] = {}
+        self.left_with: dict[str, int] = {}  # how many batches each may train in all, by a `Stop`
         has_begun = False
         for position, (_, entry) in enumerate(self.entries, start=1):
             self._position = position
@@ -128,7 +129,8 @@ class Reading:
         return sum(self._steps_of(name) - self._counts[name] for name in active)
 
     def _steps_of(self, hospital: str) -> int:
-        return self._job.epochs * math.ceil(self.studies[hospital] / self._job.batch_size)
+        planned = self._job.epochs * math.ceil(self.studies[hospital] / self._job.batch_size)
+        return min(planned, self.left_with.get(hospital, planned))
 
     def _decide(self, step: list, save: Save | None) -> None:
         (hospital, *cursor), batch = step
@@ -221,7 +223,7 @@ class Reading:
         return [server for server, (at, _) in self._stages.items() if at == stage]
 
     def _admit(self, hospital: str, studies: int) -> None:
-        if hospital == f"hospital-{len(self.cursors)}" and not self.is_trained:
+        if hospital == f"hospital-{len(self.cursors)}" and not (self.is_trained or self.left_with):
             assert studies == self._job.planned_of(hospital)
             self.cursors[hospital], self.studies[hospital] = (0, 0), studies
             self._count("admit", hospital)
@@ -275,6 +277,11 @@ class Reading:
             read = (step.save.version for step in self.saved[through[-1].steps :])
             self.pruned = max(self.pruned, min([through[-1].rounds, *read]))
             self._count("prune", self.pruned)
+
+    def _stop(self) -> None:
+        for name in () if self.left_with or self.is_trained else self.cursors.keys() - self.retired:
+            ends = [batch + 1 for hospital, batch in self._batches if hospital == name]
+            self.left_with[name] = max([self._counts[name] + self._job.in_flight, *ends])
 
     def _pause(self, number: int) -> None:
         if number == len(self.pauses) and not (self.pauses and self.pauses[-1][1] == math.inf):

@@ -59,6 +59,9 @@ def exactly_once(evidence: Evidence, reading: Reading, retraining: Retraining):
     job = evidence.job
     for name, epoch in itertools.product(job.hospitals, range(job.epochs + 1)):
         due = evidence.studies[name] if epoch < job.epochs else 0
+        if name in reading.left_with:
+            batches = -(-evidence.studies[name] // job.batch_size)
+            due = min(due, max(0, reading.left_with[name] - epoch * batches) * job.batch_size)
         is_due = reading.is_finished and name not in reading.retired
         if trained[name, epoch] > due or (is_due and trained[name, epoch] < due):
             yield f"{name} trained {trained[name, epoch]} of {due} studies in epoch {epoch}"

@@ -238,6 +238,10 @@ SCHEDULES = {
         "empty_the_mirror hospital-2; wipe hospital-2,"
         "0.6 unmount_the_mirrors 12 & wait 1; wipe hospital-0, 0.9 kill coordinator 1",
     ),
+    "stopping": Schedule(
+        _CHANGING + "epochs = 4",
+        orders="0.02 kill hospital-2 20 & say stop & wait 2; kill trunk-* 0; wipe hospital-1",
+    ),
     # Two of many hospitals sleep until they are retired, while one coordinator follows another.
     "many-sites": Schedule(
         f"studies = {[1] * 4 + [65] * 40}\nepochs = 5\nin_flight = 1\ntrunk_servers = 6\n"

@@ -23,7 +23,7 @@ BRIEF = (
     *("own-scans", "fast", "named-leases", "late-saves", "zombies", "twins", "pruning"),
     *("admitting", "sleeper", "miscounted", "wild-norms", "forks", "two-disks", "wrong-disks"),
     *("killed-launcher", "no-disks", "relapses", "growing", "stale-files", "slow-rebuild"),
-    *("no-disks-by-hand", "mirrors", "native"),
+    *("no-disks-by-hand", "mirrors", "native", "stopping"),
 )
 
 
