@@ -35,7 +35,7 @@ _RECORDS_STEP_BYTES = 1000  # at a hospital: its history, its egress record and 
 _JOURNAL_BYTES = 4 << 20  # SQLite's
 _SERVER_BYTES = 80 << 20  # a server's own process and its rounds' fork, beside its nursery
 _UNEVEN = 1.5  # times its share of the open steps, at the busiest server
-_ROUND_STATES = 6  # that a coordinator has in memory: a few versions, and the one that it makes
+_ROUND_STATES = 12  # in a coordinator's memory: a few versions, and the copies in its rounds' fork
 _ROUND_SUMS = 16  # and as many arrays of the weights' size, to add up, store and serve
 
 
@@ -78,7 +78,8 @@ class Estimate:
         busiest = math.ceil(_UNEVEN * self._open_steps / job.trunk_servers)
         passes = min(limit_bytes // pass_bytes, busiest, self._open_steps)
         rounds_bytes = _ROUND_STATES * self._state_bytes + _ROUND_SUMS * self._weights_bytes
-        return self._memory_with(passes * pass_bytes + rounds_bytes) + _SERVER_BYTES
+        _, nursery_bytes = self._start
+        return _SERVER_BYTES + nursery_bytes + passes * pass_bytes + rounds_bytes
 
     def hospital_disk_bytes(self, hospital: str) -> int:
         """Without its scans and their cache."""
@@ -92,12 +93,8 @@ class Estimate:
     def hospital_memory_bytes(self) -> int:
         job = self._job
         step_bytes = job.batch_size * self._network.hospital_study_bytes + 3 * self._own_state_bytes
-        return self._memory_with(job.in_flight * step_bytes)
-
-    def _memory_with(self, training_bytes: int) -> int:
-        """Training uses again what a node has freed after its start."""
-        started_bytes, peak_bytes = self._start
-        return max(peak_bytes, started_bytes + training_bytes)
+        started_bytes, peak_bytes = self._start  # training uses again what the start has freed
+        return max(peak_bytes, started_bytes + job.in_flight * step_bytes)
 
     @functools.cached_property
     def _start(self) -> tuple[int, int]:
