@@ -395,9 +395,9 @@ real processes. None came from an entry that a bootstrap of three sound members 
 | Both losses were silent at the hospital. | A hospital kept the log's hash only in its checkpoint, which may be 32 facts behind its history. | The hash is written with the history. |
 | A compaction that was held up across a bootstrap trimmed entries that no server had. | The request names a revision, and no cluster. | The cluster is checked on the request's own connection. |
 | A server that a recovery went without could write into the new log. | The generation was checked after the write. | Each entry names its generation, and others are void. |
-| One flipped bit made a member's copy seem trimmed. | The reader believed the first entry that it found. | It compares that with etcd's own note of the last compaction. |
+| One flipped bit made a member's copy seem trimmed. | The reader believed the first entry that it found. | [It no longer reads the database.](etcds-database.md) |
 | A member that was short of memory ended. | NumPy started a thread for each core, and an `etcd --version` that died was taken for bad input. | Members pin their threads, and that error passes. |
-| One byte that rotted in the leader's database spread to each member that joined. | A member counted as repaired once it voted, whatever it had copied. | A learner's copy is checked before it is promoted, and a running member's every 10 s. |
+| One byte that rotted in the leader's database spread to each member that joined. | A member counted as repaired once it voted, whatever it had copied. | [No database is copied any more.](etcds-database.md) |
 | No bootstrap finished with 250 MB of untrimmed entries. | The first write had a fixed deadline. | The deadline grows with the write. |
 
 ## The fault tests, after the ledger got four members
@@ -462,8 +462,9 @@ Because the first review lost steps, another reviewer attacked its mends at 0b2c
 | finding | cause | what changed |
 |---|---|---|
 | A drain lost 81 saved steps when a machine failed afterwards. | The ledger was trimmed on the word of the draining server, which then left. This was older than the new ledger. | Trimming counts only the servers that stay. |
-| One flipped bit in the leader's database made a learner serve every later entry one position early. | A position is each etcd's own count of revisions. A shorter log still passes its checksums. | Before promotion, the learner must find a new entry at the revision that a voter gave it. |
-| Healthy members with large databases gave their etcds up as damaged. | Our new check read the file while etcd wrote it. | A failed check is repeated with etcd stopped for the read. |
+| One flipped bit in the leader's database made a learner serve every later entry one position early. | A position is each etcd's own count of revisions. A shorter log still passes its checksums. | [No database is copied or read any more.](etcds-database.md) |
+| Healthy members with large databases gave their etcds up as damaged. | Our new check read the file while etcd wrote it. | That check is gone, for the same reason. |
+| A bootstrap with 250 MB of entries did not finish on a saturated machine. | The first guest saw the others still waiting for the log, and gave up at once. | Only an etcd that has voted is given up at once. |
 
 The same reader checked the changes from 0b2c9d5 to 30490e2, and found two that ask for less:
 

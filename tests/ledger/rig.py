@@ -31,9 +31,10 @@ MEMBERS = A, B, C, D = ["ledger-0", "ledger-1", "ledger-2", "ledger-3"]
 RUN_MEMBER = """
 import asyncio, logging, sys, msgspec
 from splitledger.config.node import NodeConfig
-from splitledger.ledger.member.process import run_member
+from splitledger.ledger.member import process
+process.LONGEST_RAFT_LOG = int(sys.argv[2]) if sys.argv[2:] else process.LONGEST_RAFT_LOG
 logging.basicConfig(level="INFO", format="%(asctime)s %(message)s")
-asyncio.run(run_member(msgspec.json.decode(sys.argv[1], type=NodeConfig)))
+asyncio.run(process.run_member(msgspec.json.decode(sys.argv[1], type=NodeConfig)))
 """
 
 
@@ -94,14 +95,17 @@ class Rig:
         for name in [*MEMBERS, *self.addresses, "hospital-0"]:
             authorities.issue(name, self.credentials(name).folder, [host])
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.options: list[str] = []  # for `RUN_MEMBER`
         self.clients: list[EtcdLedger] = []
         self.servers = [Server(self, name) for name in self.addresses]
 
     def credentials(self, name: str) -> Credentials:
         return Credentials(self.folder / "credentials" / name)
 
-    def client(self, name: str = "trunk-0", generation: int = 0) -> EtcdLedger:
-        addresses = [member.client for member in self.members.values()]
+    def client(
+        self, name: str = "trunk-0", generation: int = 0, members: list[str] = MEMBERS
+    ) -> EtcdLedger:
+        addresses = [self.members[member].client for member in members]
         tls = self.credentials(name).client_context()
         self.clients.append(EtcdLedger(addresses, tls, generation))
         return self.clients[-1]
@@ -126,7 +130,7 @@ class Rig:
     def start(self, *names: str) -> None:
         for name in names:
             config = msgspec.json.encode(self.config(name)).decode()
-            self.start_program(name, [sys.executable, "-c", RUN_MEMBER, config])
+            self.start_program(name, [sys.executable, "-c", RUN_MEMBER, config, *self.options])
 
     def start_program(self, name: str, command: list[str]) -> None:
         with contextlib.suppress(FileNotFoundError):

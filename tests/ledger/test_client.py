@@ -130,20 +130,14 @@ async def test_a_damaged_disk_never_reads_as_other_entries(tmp_path: Path) -> No
         whole = read_copy(folder)
         assert whole.entries[: len(rig.servers[0].log)] == rig.servers[0].log
 
-        database, wal = folder / "member/snap/db", min(folder.glob("member/wal/*.wal"))
-        wal.write_bytes(wal.read_bytes().rstrip(b"\0") + bytes(16))
-        content = database.read_bytes()  # etcd 3.5 reserves 16 MiB of zeros after what it uses
-        database.write_bytes(content[: len(content.rstrip(b"\0")) + (1 << 18)])
-        shorter = 0
-        for path in (database, wal):
-            content = path.read_bytes()
-            for at in range(0, len(content), 101):
-                path.write_bytes(content[:at] + bytes([content[at] ^ 16]) + content[at + 1 :])
-                with contextlib.suppress(DamagedError):
-                    if copy := read_copy(folder):
-                        assert copy.entries == whole.entries[copy.trimmed : copy.position]
-                        shorter += copy.position < whole.position
-            path.unlink()  # so that the write-ahead log is read from its start
+        wal = min(folder.glob("member/wal/*.wal"))
+        content, shorter = wal.read_bytes().rstrip(b"\0") + bytes(16), 0
+        for at in range(0, len(content), 7):
+            wal.write_bytes(content[:at] + bytes([content[at] ^ 1 << at % 8]) + content[at + 1 :])
+            with contextlib.suppress(DamagedError):
+                if copy := read_copy(folder):
+                    assert (copy.trimmed, copy.entries) == (0, whole.entries[: copy.position])
+                    shorter += copy.position < whole.position
         assert shorter
 
 

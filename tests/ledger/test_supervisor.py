@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import itertools
 import random
-import re
 import signal
 import socket
 import sys
@@ -34,7 +33,7 @@ from tests.ledger.rig import (
     until,
     waited,
 )
-from tests.ledger.test_client import append, trim
+from tests.ledger.test_client import append
 
 LOSSES = [Rig.wipe, Rig.roll_back, Rig.damage]
 
@@ -226,49 +225,18 @@ async def test_a_disk_that_cannot_be_read_for_a_while_is_not_taken_for_lost(tmp_
 
 
 @waited
-async def test_a_database_that_rots_under_a_running_leader_is_given_up(tmp_path: Path) -> None:
-    """Or each member that joins would be handed a copy of it."""
+async def test_a_cluster_whose_raft_log_has_grown_long_is_renewed(tmp_path: Path) -> None:
     async with running_rig(tmp_path) as rig:
-        await rig.commit(b"sound" * 100)
-        await rig.until_repaired()
-        leader = await rig.leader()
-        (database,) = rig.state(leader).glob("etcd-*/member/snap/db")
-        await until(lambda: b"sound" in database.read_bytes())
-        with database.open("r+b") as file:
-            for found in re.finditer(b"(sound){100}", file.read()):
-                file.seek(found.start())
-                file.write(b"rusty")
-        await until(lambda: "its database is damaged" in rig.output(leader))
-        await rig.until_repaired()
-        await rig.assert_log(b"sound" * 100)
-
-
-@waited
-async def test_a_learner_that_numbers_entries_differently_is_not_promoted(tmp_path: Path) -> None:
-    """One flipped bit in the leader's note of its last compaction, which no checksum covers."""
-    async with running_rig(tmp_path) as rig:
-        ledger = rig.client()
-
-        async def fill() -> None:
-            for _ in range(450):
-                await append(ledger, b"filler")
-
-        await asyncio.gather(*(fill() for _ in range(24)))  # so that a learner gets a snapshot
-        await trim(ledger, 10_000)
-        await rig.until_repaired()
-        leader = await rig.leader()
-        (database,) = rig.state(leader).glob("etcd-*/member/snap/db")
-        await until(lambda: b"finishedCompactRev" in database.read_bytes())
-        await asyncio.sleep(0.5)  # in which etcd ends its last write to it
-        with database.open("r+b") as file:
-            for found in re.finditer(b"finishedCompactRev", file.read()):
-                file.seek(found.end() + 5)
-                file.write(b"\1")
-        joiner = next(name for name in MEMBERS if name != leader)
-        rig.kill(joiner)
-        rig.start(joiner)
-        await until(lambda: "giving up" in rig.output(joiner) or "voting" in rig.output(joiner))
-        assert "voting" not in rig.output(joiner)
+        rig.kill(*MEMBERS)
+        rig.options = ["1000"]
+        rig.start(*MEMBERS)
+        committed: list[bytes] = []
+        writes = asyncio.create_task(keep_writing(rig, committed))
+        await until(lambda: all(rig.output(name).count("voting") >= 3 for name in MEMBERS))
+        await stop(writes)
+        assert any("time to renew" in rig.output(name) for name in MEMBERS)
+        await rig.assert_log()
+        assert len(committed) > 500 and set(committed) <= set(rig.servers[0].log)
 
 
 @waited
@@ -371,7 +339,7 @@ async def test_the_ledger_is_back_well_within_15_s_of_a_blackout(tmp_path: Path)
 
 @pytest.mark.drill
 @waited
-async def test_a_bootstrap_from_a_member_that_caught_up_by_snapshot(tmp_path: Path) -> None:
+async def test_a_bootstrap_from_a_member_that_caught_up_from_far_behind(tmp_path: Path) -> None:
     async with running_rig(tmp_path) as rig:
         rig.kill(A)
         committed: list[bytes] = []
@@ -383,7 +351,6 @@ async def test_a_bootstrap_from_a_member_that_caught_up_by_snapshot(tmp_path: Pa
         await stop(writes)
         await rig.commit(b"last")
         rig.kill(A, B, C)
-        assert list(rig.state(A).glob("etcd-*/member/snap/*.snap"))
         rig.wipe(B)
         rig.start(A, B, D)
         await rig.assert_log(b"last")

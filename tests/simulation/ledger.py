@@ -102,14 +102,6 @@ class FakeGateway(Gateway):
 
         return await self._ask(read, learners_too=True)
 
-    async def read_entry(self, revision: int) -> bytes | None:
-        def read(etcd: Etcd, reply: Reply) -> None:
-            is_there = etcd.state.compacted <= revision <= etcd.state.revision
-            place = revision - layout.BOOTSTRAP_REVISION - 1
-            reply(etcd.cluster.values[place] if is_there else MemberError("no such revision"))
-
-        return await self._ask(read, learners_too=True)
-
     async def status(self) -> Status:
         def read(etcd: Etcd, reply: Reply) -> None:
             reply(Status(etcd.header, etcd.leader.seat if etcd.leader else 0))

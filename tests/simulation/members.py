@@ -152,7 +152,6 @@ def supervisors_in(world: World) -> Iterator[None]:
             "Path": _Path,
             "files_in": _Path.glob,
             "make_folder": _Path.make_folder,
-            "database_is_whole": lambda *_: True,  # here a disk is damaged only while it is stopped
             "read_copy": _Path.read_copy,
             "read_line": lambda path: path.files.get(path.name),
             "write_durably": _Path.write,
@@ -192,7 +191,7 @@ async def _running(_: None, flags: tuple["_Path", etcd.Cluster]) -> AsyncIterato
     world.note(member.host, "starts an etcd, to", "bootstrap" if cluster.token else "join")
     starting = own.call_later(world.about(0.1), member.log.seat, child, *cluster)
     try:
-        yield SimpleNamespace(pid=0, wait=lambda: asyncio.shield(child.has_exited))
+        yield SimpleNamespace(wait=lambda: asyncio.shield(child.has_exited))
     finally:
         world.note(member.host, "has no etcd")
         starting.cancel()

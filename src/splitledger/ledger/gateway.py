@@ -67,9 +67,10 @@ class Peer(Struct, rename={"id": "ID", "urls": "peerURLs", "learner": "isLearner
     learner: bool = False
 
 
-class Status(Struct):
+class Status(Struct, rename="camel"):
     header: Header
     leader: int = 0
+    raft_index: int = 0
 
 
 class _Done(Struct):
@@ -137,12 +138,6 @@ class Gateway:
         if [each.mod_revision for each in reply.kvs] != [BOOTSTRAP_REVISION]:
             raise SpoiltError(f"{self.address}: a stray write has changed {key!r}")
         return reply.kvs[0].value
-
-    async def read_entry(self, revision: int) -> bytes | None:
-        """As this member has it, whether or not it votes. It raises if it has not come so far."""
-        request = {"key": LOG_KEY, "revision": revision, "serializable": True}
-        reply = await self._call("kv/range", request, _Range)
-        return next((each.value for each in reply.kvs if each.mod_revision == revision), None)
 
     async def compact(self, revision: int, cluster_id: int) -> None:
         """A revision means another position in another cluster, and the request can name none.

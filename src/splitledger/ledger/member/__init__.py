@@ -6,6 +6,6 @@ rules.py              when a bootstrap is safe, and from which copy of the log; 
 seats.py              how a member changes its identity while every commit still needs three
 recovery_endpoint.py  how waiting members talk to each other
 disk.py               what earlier etcds have left on this disk
-formats.py            etcd's file formats, which disk.py reads
+formats.py            the format of etcd's write-ahead log, which disk.py reads
 etcd.py               finding, configuring and starting the etcd program
 """

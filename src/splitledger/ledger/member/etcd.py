@@ -32,9 +32,9 @@ _TUNING = {
     "heartbeat-interval": 100,
     "pre-vote": "true",  # a member that was cut off does not unseat the leader on its return
     "strict-reconfig-check": "false",  # it would keep a returning member out for 5 s
-    "snapshot-count": 10_000,
-    "max-snapshots": 2,
-    "max-wals": 2,
+    # Never. etcd would then discard its write-ahead log, and catch a member up by sending it a copy
+    # of its database, which has no checksums. process.py renews the cluster instead.
+    "snapshot-count": 1 << 60,
     "quota-backend-bytes": -1,  # trimming bounds the database. An alarm would stop refusals too.
     "max-request-bytes": 1 << 30,  # a bootstrap carries all that is not trimmed
     "logger": "zap",

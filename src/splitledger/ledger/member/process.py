@@ -2,7 +2,8 @@
 
 An etcd is given up when it exits, or when it has failed to commit for a while. Giving one up is
 always safe. It is also how we end the connections of a node that has been revoked, which etcd
-checks for only when one is made.
+checks for only when one is made. And since etcd keeps all of Raft's log (etcd.py), all the members
+give theirs up when that has grown long, and bootstrap a new cluster that begins without it.
 
 A member takes no part in the run's log, and asks the trunk servers nothing about it. It hears from
 them only what the operator has signed: the revoked certificates, and the ledger's generation.
@@ -21,7 +22,6 @@ import aiohttp
 from splitledger.concurrency import Waits, now_s, race, stop
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import (
-    CHECK_DATABASE_EVERY_S,
     CHECK_IN_EVERY_S,
     ETCDS_APART_S,
     LONGEST_MEMBER_PATIENCE_S,
@@ -46,7 +46,7 @@ from splitledger.ledger.member.seats import Admission
 from splitledger.ledger.member.supervisor import Supervisor
 from splitledger.process import ThreadWorkers, say_waiting, waiting_path
 from splitledger.protocol.messages import MAX_WAITING_CHARACTERS, Addresses, CheckIn
-from splitledger.protocol.ports import Args, LinkError
+from splitledger.protocol.ports import LinkError
 from splitledger.storage.files import exclusive
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.trust import Trust
@@ -54,8 +54,8 @@ from splitledger.transport.upkeep import keep_up
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
-_Check = Callable[[], Awaitable[bool]]
 
+LONGEST_RAFT_LOG = 100_000  # entries, which take some 20 minutes under the main job
 _SLOWEST_BYTES_PER_S = 1 << 20  # at which etcd takes the entries that a bootstrap carries
 
 
@@ -207,32 +207,24 @@ class _Member:
                 self._failed_to_start = not settling.done()
                 return f"it exited with status {status}"
 
-            async def is_whole() -> bool:
-                return await self._outlast_errors(
-                    lambda: self._at_disk.run(self._disk.is_whole, folder, child.pid)
-                )
-
-            settling = asyncio.create_task(self._settle(way_in, folder, is_whole))
+            settling = asyncio.create_task(self._settle(way_in, folder))
             noting = asyncio.create_task(self._keep_noting())
             try:
                 useless = self._until_useless(settling)
-                return await race(
-                    exited(), useless, self._until_damaged(is_whole), self._until_revoking()
-                )
+                return await race(exited(), useless, self._until_revoking())
             finally:
                 await stop(settling, noting)
 
-    async def _settle(self, way_in: Invitation | Admission, folder: Path, is_whole: _Check) -> None:
+    async def _settle(self, way_in: Invitation | Admission, folder: Path) -> None:
         """Makes the new etcd a voter that holds the log, and only then clears the old ones."""
         if isinstance(way_in, Invitation):
             values = layout.bootstrap_values(way_in.bootstrap, way_in.carried)
             writing_s = len(values[layout.CARRIED_KEY]) / _SLOWEST_BYTES_PER_S
             await self._insist(lambda: self._own.bootstrap(values), writing_s)
         else:
-            await self._through_any(seats.check_learner, way_in, self._own_by_address)
-            while not await is_whole():
-                await asyncio.sleep(MEMBER_RETRY_S)
-            await self._through_any(seats.be_promoted, self._config.name, way_in)
+            await self._insist(lambda: seats.require_taken(way_in, self._own_by_address))
+            others = itertools.cycle(self._others.values())
+            await self._insist(lambda: seats.be_promoted(self._config.name, way_in, next(others)))
         # etcd may answer a write just before it is in the local log, but not the write after it.
         await self._insist(self._own.probe)
         await self._insist(self._own.probe)
@@ -241,23 +233,6 @@ class _Member:
         log.info("voting")
         self._patience_s = MEMBER_PATIENCE_S
         self._say_waiting(None)
-
-    async def _through_any(
-        self, call: Callable[[*Args, Gateway], Awaitable[None]], *args: *Args
-    ) -> None:
-        """Tries through one other member after another, until it succeeds."""
-        others = itertools.cycle(self._others.values())
-        await self._insist(lambda: call(*args, next(others)))
-
-    async def _until_damaged(self, is_whole: _Check) -> str:
-        """etcd has no checksums of its own, and hands its database as it is to each that joins."""
-        took_s = 0.0
-        while True:
-            await asyncio.sleep(max(CHECK_DATABASE_EVERY_S, 20 * took_s))
-            began_s = now_s()
-            if not await is_whole():
-                return "its database is damaged"
-            took_s = now_s() - began_s
 
     async def _keep_noting(self) -> None:
         """How far the log has come, so that the loss of every state folder at once is noticed."""
@@ -272,16 +247,20 @@ class _Member:
     async def _until_useless(self, settling: asyncio.Task[None]) -> str:
         """Probes our etcd until one of the reasons to give it up holds, and returns that."""
         while True:
-            if not await self._briefly(self._own.probe) and (why := await self._outlast_stall()):
+            is_stalled = not await self._briefly(self._own.probe)
+            if is_stalled and (why := await self._outlast_stall(has_voted=settling.done())):
                 return why
             if settling.done():
                 self._say_waiting(None)
             peers = await self._briefly(self._own.peers)
             if peers and not seats.are_in_order(peers, self._config.members):
                 return "its cluster has other members than this node's file names"
+            status = await self._briefly(self._own.status)
+            if status and status.raft_index > LONGEST_RAFT_LOG:
+                return "it is time to renew the cluster"
             await asyncio.sleep(LOOK_S)
 
-    async def _outlast_stall(self) -> str | None:
+    async def _outlast_stall(self, has_voted: bool) -> str | None:
         """Returns None once our etcd commits again, or else why it is not worth waiting for."""
         since_s = now_s() - self._patience_s / 3
         while True:
@@ -295,7 +274,8 @@ class _Member:
                 return None
             if theirs and own and theirs != own.header.cluster_id:
                 return "the others have bootstrapped a new cluster"
-            if len(waiting) > len(self._config.members) - QUORUM:
+            # The other guests of a new cluster may only be slow to receive the log.
+            if has_voted and len(waiting) > len(self._config.members) - QUORUM:
                 return f"it cannot commit, as {' and '.join(waiting)} are waiting"
             # It may only lag behind the others. If none commits, a new cluster is the quicker way.
             patiences = 4 if theirs else 1 if waiting else 2

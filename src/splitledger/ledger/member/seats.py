@@ -6,23 +6,19 @@ not all are there, and a member gives a seat up only once it has a newer one tha
 
 1. It *parks* its old seat, by giving that an address at which nothing listens. etcd does not let
    two seats have one address. A parked seat still counts towards the majority.
-2. It adds a learner at its own address, starts an etcd there, checks it, and has it promoted.
+2. It adds a learner at its own address, starts an etcd in that seat, and has it promoted.
 3. It removes the seats that it has parked.
 
 A request may land at any later time, also from a process that has died. Each names one seat, so a
 late one can park or remove only a seat that was already out of date.
 """
 
-import asyncio
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from splitledger.concurrency import now_s
 from splitledger.config.job import MEMBERS
 from splitledger.config.node import Member
-from splitledger.config.timing import RETRY_SOON_S
 from splitledger.ledger.gateway import Gateway, MemberError, Peer
-from splitledger.ledger.layout import add_checksum
 
 
 class Admission(NamedTuple):
@@ -75,21 +71,10 @@ async def be_admitted(name: str, members: Mapping[str, Member], through: Gateway
     return Admission(seats, own, parked)
 
 
-async def check_learner(admission: Admission, at_its_address: Gateway, voter: Gateway) -> None:
-    """Raises unless the learner is at the member's address, and numbers entries as the voters do.
-
-    Each etcd counts revisions for itself, going on from the database that the leader has sent it.
-    If that was damaged, every later entry would be at the wrong position. So we write an entry that
-    says nothing, and look for it at the revision that a voter gave it.
-    """
+async def require_taken(admission: Admission, at_its_address: Gateway) -> None:
+    """etcd would promote a learner that has yet to start, or that is on a replaced machine."""
     if (await at_its_address.status()).header.member_id != admission.own:
         raise MemberError(f"{at_its_address.address} leads to another machine")
-    marker = add_checksum(b"seat %x at %.3f" % (admission.own, now_s()))
-    revision = (await voter.append(marker)).revision
-    while (await at_its_address.status()).header.revision < revision:
-        await asyncio.sleep(RETRY_SOON_S)
-    if await at_its_address.read_entry(revision) != marker:
-        raise MemberError("the learner has been sent a damaged database")
 
 
 async def be_promoted(name: str, admission: Admission, through: Gateway) -> None:
