@@ -13,8 +13,10 @@ from pathlib import Path
 import psutil
 
 from splitledger.concurrency import now_s
+from splitledger.ledger.member.process import LONGEST_RAFT_LOG
 from splitledger.protocol.ports import LedgerUnavailableError
-from tests.ledger.rig import MEMBERS, A, Rig, running_rig, until
+from tests.ledger.rig import MEMBERS, A, B, Rig, running_rig, until
+from tests.ledger.test_client import append, trim
 
 APPENDS_PER_S = 100  # about what the main job makes
 ENTRY_BYTES = 200
@@ -23,7 +25,7 @@ ENTRY_BYTES = 200
 async def load(rig: Rig, count: int, per_s: int = APPENDS_PER_S) -> list[float]:
     """Appends at a steady rate, from every server in turn. Returns each append's time."""
 
-    async def append(index: int) -> float:
+    async def timed(index: int) -> float:
         since_s = now_s()
         with contextlib.suppress(LedgerUnavailableError):
             await rig.servers[index % len(rig.servers)].ledger.append(bytes(ENTRY_BYTES))
@@ -32,7 +34,7 @@ async def load(rig: Rig, count: int, per_s: int = APPENDS_PER_S) -> list[float]:
     appends, since_s = [], now_s()
     for index in range(count):
         await asyncio.sleep(since_s + index / per_s - now_s())
-        appends.append(asyncio.create_task(append(index)))
+        appends.append(asyncio.create_task(timed(index)))
     return await asyncio.gather(*appends)
 
 
@@ -57,7 +59,7 @@ async def until_all_have_read(rig: Rig) -> float:
     return now_s() - since_s
 
 
-async def cost(rig: Rig, what: str, fault: Callable[[str], None], repeats: int = 8) -> None:
+async def cost(rig: Rig, what: str, fault: Callable[[str], None], repeats: int = 5) -> None:
     """From a fault, which is given the leader's name, until every server has read a new entry."""
     costs = []
     for _ in range(repeats):
@@ -70,6 +72,33 @@ async def cost(rig: Rig, what: str, fault: Callable[[str], None], repeats: int =
         rig.start(*set(MEMBERS) - set(rig.processes))
         rig.signal(signal.SIGCONT, *MEMBERS)
     print(f"{what}: median {statistics.median(costs):.1f} s, worst {max(costs):.1f} s")
+
+
+async def with_a_long_raft_log(rig: Rig) -> None:
+    """Just short of the length at which the cluster is renewed, and then beyond it."""
+
+    async def fill(count: int) -> None:
+        async def write() -> int:
+            return max([await append(ledger, bytes(600)) for _ in range(count // 64)])
+
+        await trim(ledger, max(await asyncio.gather(*(write() for _ in range(64)))) - 1000)
+
+    ledger, bootstraps = rig.client(), rig.output(B).count("bootstrapping")
+    for _ in range(19):
+        await fill(LONGEST_RAFT_LOG // 20)
+    rss_bytes = psutil.Process(rig.processes[B].pid).children()[0].memory_info().rss
+    rig.kill(A)
+    rig.start(A)
+    since_s = now_s()
+    await rig.until_voting(A)
+    print(f"long log: voting again after {now_s() - since_s:.1f} s; {rss_bytes >> 20} MiB an etcd")
+    await fill(LONGEST_RAFT_LOG // 25)
+    longest_s = 0.0
+    while rig.output(B).count("bootstrapping") == bootstraps or rig.waiting(B):
+        since_s = now_s()
+        await append(ledger, b"")
+        longest_s = max(longest_s, now_s() - since_s)
+    print(f"renewal: no append for {longest_s:.1f} s")
 
 
 async def main(folder: Path) -> None:
@@ -95,6 +124,10 @@ async def main(folder: Path) -> None:
         await cost(rig, "blackout", lambda _: restart(*MEMBERS))
         print(f"{len(rig.servers[0].log)} entries, none trimmed")
         await rig.assert_log()
+        for server in rig.servers:
+            await server.stop()
+        await rig.until_repaired()
+        await with_a_long_raft_log(rig)
 
 
 if __name__ == "__main__":
