@@ -774,3 +774,13 @@ before it had noted that marker as durable. It then waited for that for good. It
 - **Symptom.** Seed 20000064, before the change was released. One read of a snapshot's file failed for a moment, and the hospital took the part for lost.
 - **Fix.** It scores the weights in the marker's record, and reads the file only if that record is damaged.
 - **And again.** In seed 20000463 a hospital that was admitted shared a score before its first `Join` had landed, so the log ignored it. It now waits for that.
+
+## Members were slow to leave a cluster that could not commit
+
+- **Symptom.** Two members that restarted went unnoticed by the other two for 2.6 s. And on dc61aeb, beside a member whose etcd
+  never starts, saving had not resumed after 15 s in three simulated runs of four: the others sat in failed clusters by turns.
+- **Cause.** A member asked who was waiting only between probes, which each took 1.3 s to fail. dc61aeb then let it ignore the answer
+  until it had voted, because the guests of a new cluster also wait while they receive a large log.
+- **Fix.** It asks every half second while a probe is unanswered. It overlooks only a member that still has the nonce which the
+  invitation names, since no other can come into that cluster. Beside the broken member, saving resumed after 3 to 8 s in 48 runs.
+  Before dc61aeb it took 10 to 12 s.

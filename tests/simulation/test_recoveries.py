@@ -135,3 +135,18 @@ def test_a_server_with_an_empty_disk_finds_the_log_among_many_silent_servers(
         server.come_up()
         run_for(alliance, 1.5)
         assert server.disk.records.whole(("log", 1))
+
+
+@pytest.mark.parametrize("struck", range(4))
+def test_two_members_that_restart_are_soon_noticed_by_the_other_two(struck: int) -> None:
+    """They once went unnoticed until two probes had each run out of time, after 2.6 s."""
+    with training_at_length(servers=3) as alliance:
+        members = alliance.members
+        run_for(alliance, 1)
+        etcds = [member.etcd for member in members]
+        for member in members[struck], members[struck - 1]:
+            member.go_down(power=False)
+            member.come_up()
+        run_for(alliance, 1.5)
+        assert sum(etcd.runs for etcd in etcds) < 2
+        assert saves_within(alliance, RESUME_S)

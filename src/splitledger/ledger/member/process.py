@@ -210,7 +210,7 @@ class _Member:
             settling = asyncio.create_task(self._settle(way_in, folder))
             noting = asyncio.create_task(self._keep_noting())
             try:
-                useless = self._until_useless(settling)
+                useless = self._until_useless(way_in, settling)
                 return await race(exited(), useless, self._until_revoking())
             finally:
                 await stop(settling, noting)
@@ -244,11 +244,12 @@ class _Member:
                 await self._at_disk.run(self._disk.note_reached, position)
             await asyncio.sleep(NOTE_REACHED_EVERY_S)
 
-    async def _until_useless(self, settling: asyncio.Task[None]) -> str:
+    async def _until_useless(
+        self, way_in: Invitation | Admission, settling: asyncio.Task[None]
+    ) -> str:
         """Probes our etcd until one of the reasons to give it up holds, and returns that."""
         while True:
-            is_stalled = not await self._briefly(self._own.probe)
-            if is_stalled and (why := await self._outlast_stall(has_voted=settling.done())):
+            if why := await race(self._outlast_any_stall(), self._until_outnumbered(way_in)):
                 return why
             if settling.done():
                 self._say_waiting(None)
@@ -260,9 +261,21 @@ class _Member:
                 return "it is time to renew the cluster"
             await asyncio.sleep(LOOK_S)
 
-    async def _outlast_stall(self, has_voted: bool) -> str | None:
-        """Returns None once our etcd commits again, or else why it is not worth waiting for."""
-        since_s = now_s() - self._patience_s / 3
+    async def _until_outnumbered(self, way_in: Invitation | Admission) -> str:
+        """One that still waits with the nonce that was invited may only be slow to get the log."""
+        invited = way_in.nonces if isinstance(way_in, Invitation) else {}
+        while True:
+            await asyncio.sleep(LOOK_S)
+            nonces = await self._endpoints.nonces(list(self._others))
+            waiting = [member for member, nonce in nonces.items() if nonce != invited.get(member)]
+            if len(waiting) > len(self._config.members) - QUORUM:
+                return f"it cannot commit, as {' and '.join(waiting)} are waiting"
+
+    async def _outlast_any_stall(self) -> str | None:
+        """Returns None once our etcd commits, or else why it is not worth waiting for."""
+        since_s = now_s()
+        if await self._briefly(self._own.probe):
+            return None
         while True:
             committed, own, theirs, waiting = await asyncio.gather(
                 self._briefly(self._own.probe),
@@ -274,9 +287,6 @@ class _Member:
                 return None
             if theirs and own and theirs != own.header.cluster_id:
                 return "the others have bootstrapped a new cluster"
-            # The other guests of a new cluster may only be slow to receive the log.
-            if has_voted and len(waiting) > len(self._config.members) - QUORUM:
-                return f"it cannot commit, as {' and '.join(waiting)} are waiting"
             # It may only lag behind the others. If none commits, a new cluster is the quicker way.
             patiences = 4 if theirs else 1 if waiting else 2
             if (stalled_s := now_s() - since_s) >= patiences * self._patience_s:
