@@ -13,10 +13,12 @@ from splitledger.protocol.messages import Health, Report, Request
 from splitledger.protocol.scheduler import (
     FEWEST_RUNNING,
     OVERDUE_TIMES,
+    Means,
     Running,
     Scheduler,
     Situation,
     Waiting,
+    offer,
     schedule,
 )
 from splitledger.protocol.state import State
@@ -71,11 +73,11 @@ def test_no_more_steps_run_than_the_servers_offer_or_the_job_bears() -> None:
     assert not starting(situation(EQUALS, credits={"here": 0}))
 
 
-def test_an_overdue_step_holds_no_credit_nor_do_the_later_steps_of_its_site() -> None:
+def test_an_overdue_step_holds_no_credit() -> None:
     running = [runs("hospital-0", NOW_S), runs("hospital-0", NOW_S + OVERDUE_S)]
     now = situation(EQUALS, running=running, most_running=2)
     assert not starting(now, NOW_S + 0.9 * OVERDUE_S)
-    assert len(starting(now, NOW_S + 1.1 * OVERDUE_S)) == 2
+    assert len(starting(now, NOW_S + 1.1 * OVERDUE_S)) == 1
 
 
 def test_no_site_runs_more_than_in_flight_over_all_servers_and_incarnations() -> None:
@@ -93,6 +95,23 @@ def test_one_site_cannot_fill_the_credits_against_another() -> None:
 def test_a_sites_steps_start_in_the_order_in_which_they_asked() -> None:
     waiting = [Waiting("here", request("large")) for _ in range(3)]
     assert next(iter(schedule(situation(UNEVEN, waiting=waiting), NOW_S))) == waiting[0]
+
+
+@pytest.mark.parametrize(
+    ("change", "credits"),
+    [
+        ({}, 8),
+        ({"passes": 2}, 3),
+        ({"computing_s": 2.0}, 2),
+        ({"steps_behind": 33}, 0),
+        ({"is_draining": True}, 0),
+        ({"coordinates": 8}, 4),
+        ({"coordinates": 20}, 0),
+    ],
+)
+def test_a_server_offers_fewer_credits_for_each_thing_that_it_lacks(change, credits) -> None:
+    own = Means(8, passes=9, computing_s=0.9, steps_behind=32, is_draining=False, coordinates=0)
+    assert offer(own._replace(**change), lease_s=10, staleness_steps=32) == credits
 
 
 # In proportion to work left.
@@ -232,40 +251,11 @@ def test_a_new_coordinator_counts_the_steps_that_run_already() -> None:
     assert Server().report(0.0, [request("hospital-0")], running=[request("hospital-1")]) == []
 
 
-def test_a_new_coordinator_does_not_take_the_end_of_a_step_for_the_whole() -> None:
-    server = Server()
-    server.report(0.0, running=[request("hospital-0")])
-    server.report(0.01)
-    assert holds_its_credit(server, 0.02, for_s=STEP_S)
-
-
 def test_a_server_that_has_failed_is_given_no_steps() -> None:
     server = Server()
     server.report(0.0, [request("hospital-0"), request("hospital-1")])
     server.scheduler.forget("here")
     assert not server.scheduler.decide(server.state, now_s=10.0)
-
-
-def test_a_site_that_hangs_does_not_take_the_credit_twice_running() -> None:
-    server, hung, again = Server(), request(A), request(A)
-    server.state = State.initial(Job(studies=(32_000, 16_000)), "run")
-    assert server.report(0.0, [request("hospital-1")])
-    assert server.report(0.1, [hung, healthy := request("hospital-1")]) == [hung]
-    assert server.report(0.2, [healthy, again], running=[hung]) == []
-    overdue_s = 0.2 + OVERDUE_TIMES * 0.1  # as the first step took 0.1 s
-    assert server.report(overdue_s, [healthy, again], running=[hung]) == [healthy]
-
-
-def test_a_site_whose_step_is_lost_with_its_server_need_not_wait_for_another_turn() -> None:
-    job, server = Job(studies=(320_000, 32)), Server()
-    server.state = State.initial(job, "run")
-    large, lost, again = request("hospital-0"), request("hospital-1"), request("hospital-1")
-    server.scheduler.note("gone", Report(Health(0, True), 9, [lost], [], [], []), 0.0)
-    assert server.report(0.0) == [lost]
-    server.scheduler.forget("gone")
-    report = Report(Health(0, True), 9, [again], [large], [], [])
-    server.scheduler.note("here", report, 0.1)
-    assert server.scheduler.decide(server.state, 0.1)
 
 
 def holds_its_credit(server: Server, since_s: float, for_s: float) -> bool:

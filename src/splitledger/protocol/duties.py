@@ -12,8 +12,6 @@ import math
 
 from splitledger.protocol.machines import Machines
 
-_UNBURDENED_SERVERS = 16  # among so many, the coordinator has no time left for passes
-
 
 def line_of(coordinator: str, ready: list[str]) -> list[str]:
     first = ready.index(coordinator) if coordinator in ready else 0
@@ -33,10 +31,3 @@ def partial_aggregator_of(server: str, line: list[str], machines: Machines) -> s
     from_the_end = len(line) - 1 - line.index(server)
     in_turn = (line[-1 - (from_the_end + turn) % count] for turn in range(count))
     return min(in_turn, key=lambda each: each != server and machines.count([each, server]) == 1)
-
-
-def credits_of(server: str, usual: int, line: list[str]) -> int:
-    """Every step waits for the coordinator, so that offers fewer credits as the line grows."""
-    if line[:1] != [server]:
-        return usual
-    return max(0, math.ceil(usual * (1 - len(line) / _UNBURDENED_SERVERS)))

@@ -15,17 +15,17 @@ coordinator runs `schedule`, which hands them out by four rules:
 4. **Where it asked, unless that server is full,** because on a long link only a connection in
    constant use runs at full speed. A server at which steps take longer than most is full sooner.
 
-A step that takes far longer than most is *overdue*, and so are the later steps of its site. They
-hold no credit. With that and rule 3, nobody waits for a site that is stalled or slow.
+A step that takes far longer than most is *overdue*. It holds no credit, and its site sets no
+pace in rule 3. So nobody waits for a site that is stalled or slow.
 
 What is *usual* is what the median site does. Each site has one voice in that, however many steps it
 runs, so no site can lengthen the time for which it may hold a credit, or the others' spacings.
 
-`Scheduler` keeps the books for it, from what the servers report. Outside this file, a step can wait
-for three more things:
+Each server runs `offer`. `Scheduler` keeps the books for `schedule`, from what the servers report.
+journal/fewer-rules.md says what each rule is worth. Outside this file, a step can wait for two more
+things:
 
 - before it asks, for its hospital to have fewer than `in_flight` open (`hospital/node.py`);
-- for the ledger: the coordinator hands out no credit while its group commits are backed up;
 - once it has a credit, for memory at its server (`budget.py`). Its lease begins with that.
 """
 
@@ -45,6 +45,7 @@ OVERDUE_TIMES = 3  # as long as steps usually take
 FULL = 1.5  # a server runs up to this many steps for each of its credits, before any is sent away
 HEADROOM = 0.9  # of the usual cycle, so that an estimate that is a little high costs no speed
 EASY = 0.1  # of a lease: going forward or backward in no more than this is no threat to it
+UNBURDENED_SERVERS = 16  # among so many, the coordinator has no time left for passes
 FEWEST_RUNNING = 8  # that a job allows, however little staleness it bears
 _SAMPLES = 5  # of each site
 _LEAST_S = 0.001
@@ -59,7 +60,6 @@ class Running(NamedTuple):
     server: str
     step: StepId
     since_s: float
-    is_timed: bool = True  # or it began earlier, on another coordinator's credit
 
     @property
     def hospital(self) -> str:
@@ -71,7 +71,7 @@ class Situation(NamedTuple):
 
     waiting: list[Waiting]
     running: list[Running]
-    credits: Mapping[str, int]  # that each server offers: see `TrunkServer._credits_to_offer`
+    credits: Mapping[str, int]  # that each server offers: see `offer`
     most_running: int  # the job's cap, of rule 1
     in_flight: int  # each site's cap, of rule 1
     batches: Mapping[str, Batches]
@@ -81,28 +81,41 @@ class Situation(NamedTuple):
     cycle_s: float  # how often a usual site could start a step, as its link and `in_flight` allow
 
 
+class Means(NamedTuple):
+    """What a server knows of itself."""
+
+    credits: int  # how many steps its processors can usefully work on at once
+    passes: int  # how many fit its memory
+    computing_s: float  # what going forward or backward has lately taken there
+    steps_behind: int  # saved steps that its version of the trunk lacks
+    is_draining: bool
+    coordinates: int  # how many servers, itself included, or 0
+
+
+def offer(own: Means, lease_s: float, staleness_steps: int) -> int:
+    """The credits that a server offers. `lease_s` is the longest that a step can have."""
+    if own.is_draining or own.steps_behind > staleness_steps:
+        return 0
+    credits = min(own.credits, own.passes + 1)  # one may be awaiting its vote
+    # Fewer while its own computing is slow, or it would end no step within its lease.
+    credits = math.ceil(credits / max(1.0, own.computing_s / (EASY * lease_s)) ** 2)
+    # Every step waits for the coordinator, so that offers fewer the more servers it has.
+    return max(0, math.ceil(credits * (1 - own.coordinates / UNBURDENED_SERVERS)))
+
+
 def schedule(now: Situation, now_s: float) -> dict[Waiting, str]:
     """The steps that are to start, each with its server. One that is sent away must ask again."""
-    overdue_before_s = now_s - OVERDUE_TIMES * now.step_s
-    slow = {step.hospital for step in now.running if step.since_s < overdue_before_s}
-    overdue = [step for step in now.running if step.hospital in slow]
+    overdue = [step for step in now.running if now_s - step.since_s > OVERDUE_TIMES * now.step_s]
     free = min(now.most_running, sum(now.credits.values())) - len(now.running) + len(overdue)
     if free <= 0 or not any(now.credits.values()):
         return {}
-    # Here an overdue step counts twice, since its server may be what is slow.
-    loads = collections.Counter(step.server for step in now.running + overdue)
+    loads = collections.Counter(step.server for step in now.running)
     # A server that is idle gets another chance, however slow it was.
     shares, starts = {**now.credits, **{server: _share_of(server, now) for server in loads}}, {}
-    for step in _due(now, slow, now_s)[:free]:
+    for step in _due(now, {step.hospital for step in overdue}, now_s)[:free]:
         starts[step] = server = _place(step, loads, shares)
         loads[server] += 1
     return starts
-
-
-def bearable(credits: int, computing_s: float, lease_s: float) -> int:
-    """Fewer while a server's own computing is slow, or it would end no step within its lease."""
-    strain = max(1.0, computing_s / (EASY * lease_s))
-    return math.ceil(credits / strain**2)
 
 
 def _due(now: Situation, slow: set[str], now_s: float) -> list[Waiting]:
@@ -174,21 +187,19 @@ class Scheduler:
     def note(self, server: str, report: Report, now_s: float) -> None:
         self._reports[server], answered = report, self._answered[server]
         for ticket in answered.keys() - {each.ticket for each in report.waiting + report.running}:
-            if (ended := answered.pop(ticket)) and ended.is_timed:
+            if ended := answered.pop(ticket):
                 self._note_duration(ended, now_s)
         for request in report.running:
-            answered.setdefault(request.ticket, Running(server, request.step, now_s, False))
+            answered.setdefault(request.ticket, Running(server, request.step, now_s))
 
     def forget(self, server: str) -> None:
         self._reports.pop(server, None)
-        for lost in filter(None, self._answered.pop(server, {}).values()):
-            self._started_s[lost.hospital] = -math.inf  # so it need not wait for another turn
+        self._answered.pop(server, None)
         self._step_s_at.pop(server, None)
 
     def decide(self, state: State, now_s: float) -> dict[Waiting, str]:
         batches = state.batches_by_hospital()
         self._step_s = self._steps.among(batches)
-        self._put_back_the_overdue(now_s)
         starts = schedule(self._situation(state, batches), now_s)
         for (asked_at, request), server in starts.items():
             hospital, running = request.step.hospital, None
@@ -197,14 +208,6 @@ class Scheduler:
                 self._cycles.note(hospital, request.cycle_us / 1e6)
             self._answered[asked_at][request.ticket] = running
         return starts
-
-    def _put_back_the_overdue(self, now_s: float) -> None:
-        """A hung site's spacing counts from when its step fell overdue, or it would go first."""
-        for answered in self._answered.values():
-            for step in filter(None, answered.values()):
-                if (overdue_s := step.since_s + OVERDUE_TIMES * self._step_s) < now_s:
-                    started_s = self._started_s.get(step.hospital, overdue_s)
-                    self._started_s[step.hospital] = max(started_s, overdue_s)
 
     def _note_duration(self, ended: Running, now_s: float) -> None:
         """One step says little of its server, since its site may be what is slow."""

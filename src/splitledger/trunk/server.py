@@ -11,7 +11,6 @@ from splitledger.config.node import role_of
 from splitledger.config.timing import ANSWER_S, LONGEST_LEASE_S, RETRY_SOON_S
 from splitledger.protocol import messages
 from splitledger.protocol.budget import Budget, bytes_for_passes
-from splitledger.protocol.duties import credits_of
 from splitledger.protocol.entries import Begin, Retire, Score
 from splitledger.protocol.generations import FIRST_GENERATION, Generation
 from splitledger.protocol.messages import Done, Message, Propose
@@ -27,7 +26,7 @@ from splitledger.protocol.ports import (
     Workers,
 )
 from splitledger.protocol.rights import may_open, may_propose
-from splitledger.protocol.scheduler import bearable
+from splitledger.protocol.scheduler import Means, offer
 from splitledger.trunk.aggregation.aggregator import Aggregator
 from splitledger.trunk.aggregation.pruning import Pruning
 from splitledger.trunk.aggregation.snapshots import Snapshots
@@ -118,8 +117,8 @@ class TrunkServer:
         pass_bytes = model.held_bytes(job.batch_size)
         limit_bytes = bytes_for_passes(job.trunk_memory_mib << 20, pass_bytes, weights_bytes)
         budget = Budget(limit_bytes, 0.5 if len(job.hospitals) > 1 else 1.0, job.in_flight)
-        self._credits = min(credits, limit_bytes // pass_bytes + 1)  # one may be awaiting its vote
-        self._lease_s = job.lease_s or LONGEST_LEASE_S
+        self._credits = credits
+        self._most_passes = limit_bytes // pass_bytes
         self._admission = admission = Admission(budget, job.usual_lease_s)
         self._shares = shares = Shares(job.in_flight)
         proposals = Proposals(archive, reader, attachment.hand_in, self._tasks)
@@ -274,16 +273,19 @@ class TrunkServer:
         await channel.send(Done())
 
     def _credits_to_offer(self) -> int:
-        """Zero while a step would start on weights that are too stale already."""
         state, peers = self._state, self._peers
-        is_stale = state.saved - self._versions.newest.steps > state.staleness_steps
-        if is_stale or peers.is_draining(self._name):
-            return 0
-        usual = bearable(self._credits, self._passes.computing_s, self._lease_s)
-        return credits_of(self._name, usual, peers.line)
+        own = Means(
+            self._credits,
+            self._most_passes,
+            self._passes.computing_s,
+            steps_behind=state.saved - self._versions.newest.steps,
+            is_draining=peers.is_draining(self._name),
+            coordinates=len(peers.line) if peers.line[:1] == [self._name] else 0,
+        )
+        return offer(own, self._job.lease_s or LONGEST_LEASE_S, state.staleness_steps)
 
     def _load(self) -> float:
-        return len(self._attachment.steps) / self._credits
+        return len(self._attachment.steps) / min(self._credits, self._most_passes + 1)
 
     def _holds_all(self) -> bool:
         return self._repair.settled and self._snapshots.held == len(self._state.snapshots)

@@ -139,9 +139,7 @@ class Coordinator:
 
     async def _schedule(self) -> None:
         while True:
-            # A step that started now would spend its lease queueing for a group commit.
-            is_backed_up = len(self._entries) > MOST_ENTRIES
-            starts = {} if is_backed_up else self._scheduler.decide(self._state, now_s())
+            starts = self._scheduler.decide(self._state, now_s())
             answers: dict[str, dict[int, str]] = collections.defaultdict(dict)
             for (asked_at, request), server in starts.items():
                 answers[asked_at][request.ticket] = server
