@@ -97,7 +97,8 @@ def test_each_is_named_with_its_fix_and_loses_nothing(tmp_path: Path) -> None:
     job = make_scans(tmp_path, "--hospitals", 1, "--studies", 64, "--epochs", 10).read_text()
     shutil.copy(EXAMPLES / "networks/small.py", tmp_path)
     size = ("trunk_servers = 1", "in_flight = 1", "lease_s = 2")
-    with Kits(tmp_path, *size, job, "[network]", 'build = "small:build"', 'path = "."') as kits:
+    network = ("[network]", 'build = "small:build"', 'path = "."', 'cut = "float32"')
+    with Kits(tmp_path, *size, job, *network) as kits:
         kits.provision("--trial")
         a_wrong_cut_shape(kits)
         kits.start(*kits.job.members, SERVER)
