@@ -35,9 +35,11 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | speed | we chose | over |
 |---|---|---|
 | [One scheduler](scheduler.md) | credits from one place, taken before any weights are read | sixteen rules that each saw a part |
+| [Fewer rules](fewer-rules.md) | delete the six that no scene, test or seed needs | keeping every repair |
 | [One coordinator](coordinator.md) | a coordinator named in the log | duties that each server derives |
 | [Transport](transport.md) | OpenSSL on our own buffers, and two loops in C | Python's `ssl`; gRPC |
 | [Waits that never ended](endless-waits.md) | no lease where nothing is saved; a timed trial pass names the lease | smaller batches for scoring; advice from the link alone |
+| [Measured leases](measured-leases.md) | a hospital times its own steps, and a long lease binds nobody else | a value worked out beforehand; leases that are extended |
 | [Public TLS](public-tls.md) | one C module on the system's OpenSSL | Intel's AES as a provider; private bindings; `ssl`; pyOpenSSL's public calls |
 | [Workers](workers.md) | a large server forks a process for each pass that it computes at once | threads alone |
 | [Long links](long-links.md) | keep to the connection that is up to speed, and ask ahead | overlapping uploads; larger buffers |

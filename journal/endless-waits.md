@@ -52,4 +52,4 @@ all four steps begin together. That is for the hospital's flow control to mend, 
 | closing a round | No. Each coordinator gets as long as all before it had. |
 | `preflight`'s probe | It is not retried. It says that it broke off if 256 KiB take over 30 s there and back. |
 | a head that takes longer than `timing.reclaim_s`, while memory is short | Yes. The hospital does not stop, but says so and names a value. |
-| a lease that is too short for the servers' own disks and links | Yes. A trial pass stores nothing, so it fits. The hospital says where to look, but names no value. |
+| a lease that is too short for the servers' own disks and links | Yes. A trial pass stores nothing, so it fits. The hospital says where to look, but names no value. [Measured leases](measured-leases.md) have since mended this. |
