@@ -115,7 +115,7 @@ class Hospital:
             job, model, workers, store, boundary, link, servers, home, changed, waits
         )
         self._rebuilder = Rebuilder(job, model, workers, state, boundary, home, waits)
-        self._refusals = Refusals(changed, waits, lambda: self._attempts.head_s)
+        self._refusals = Refusals(changed, waits, lambda: self._attempts.head_s, bool(job.lease_s))
         self._gauge = LeaseGauge(job.lease_s)
         self._overruns = Overruns(job, model, workers, state, boundary, home, waits)
         self._parts = OwnParts(name, ports.parts, store, home, changed, waits)

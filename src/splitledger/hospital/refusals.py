@@ -26,7 +26,10 @@ class UntrainableError(FatalError):
 
 
 class Refusals:
-    def __init__(self, changed: Signal, waits: Waits, head_s: Callable[[], float]) -> None:
+    def __init__(
+        self, changed: Signal, waits: Waits, head_s: Callable[[], float], is_lease_set: bool
+    ) -> None:
+        self._is_lease_set = is_lease_set
         self._head_s = head_s
         self._changed = changed
         self._waits = waits
@@ -66,12 +69,14 @@ class Refusals:
             await self._changed.until(is_training)
             saved = self._saved
             if not await self._changed.until(has_moved_on, quiet_until_s - now_s()):
-                why = f"the last was refused as {self._in_a_row[-1]}" if self._in_a_row else _SLOW
+                last = self._in_a_row[-1] if self._in_a_row else None
+                why = f"the last was refused as {last}{self._fix_for(last)}" if last else _SLOW
                 with self._waits.on(f"a step to be saved ({why})"):
                     await self._changed.until(has_moved_on)
 
     def _fix_for(self, reason: Reason) -> str:
-        """`overruns.py` advises on leases."""
+        if reason == "lease-expired" and self._is_lease_set:  # `overruns.py` then finds a value
+            return ": if that lasts, remove or raise `lease_s` in every job file"
         if reason == "hospital-silent":
             needed_s = min(math.ceil(2 * max(self._head_s(), timing().reclaim_s)), SERVER_SILENCE_S)
             return (
