@@ -66,4 +66,16 @@ and within what its link can carry, and a server keeps [its memory budget](room.
 
 ## On real processes
 
-REAL
+The machine had three to seven times as much work as cores, so real jobs could not tell single rules apart. We compared only the
+six deleted rules together, in steps a second. The small job has six uneven sites, three servers and 1,500 steps of
+`examples/networks/small.py`, and pauses a site and then a server. The paced job has four sites of the stand-in at 500 Mbit/s.
+
+| | with the six rules | without them |
+|---|---|---|
+| the small job, one run after another | 27.6, 24.6, 24.0 | 22.0, 19.9, 22.6 |
+| the paced job, one run after another | 5.2, 4.3, 3.6, 2.2 | 6.3, 4.6, 5.4 |
+| the small job, both at the same time, with the hospitals' new flow control | 13.1, 14.7, 17.2, 9.7, 10.5 | 13.6, 14.6, 14.9, 9.9, 10.5 |
+
+The first two rows disagree, and the machine's load changed from run to run. So we ran both versions side by side, and four
+of the five pairs are within 4%. The other is 13% slower without the rules. The median staleness differed by one step at most.
+The main job has not been measured with and without these rules.
