@@ -3,7 +3,7 @@
 **The problem.** [The scheduler](scheduler.md) replaced sixteen rules, and then grew a repair for each seed that failed. Later
 changes had made some repairs needless, and nobody knew which. A server's credits were decided in three files.
 
-**The decision.** We switched each rule off in turn. Six changed nothing that we could measure, and are deleted. The five that
+**The decision.** We switched each rule off in turn. Six changed little or nothing, and are deleted. The five that
 set a server's credits are now one function, `offer` in `protocol/scheduler.py`.
 
 ## How
@@ -74,8 +74,10 @@ six deleted rules together, in steps a second. The small job has six uneven site
 |---|---|---|
 | the small job, one run after another | 27.6, 24.6, 24.0 | 22.0, 19.9, 22.6 |
 | the paced job, one run after another | 5.2, 4.3, 3.6, 2.2 | 6.3, 4.6, 5.4 |
-| the small job, both at the same time, with the hospitals' new flow control | 13.1, 14.7, 17.2, 9.7, 10.5 | 13.6, 14.6, 14.9, 9.9, 10.5 |
+| the small job, both at the same time, with the hospitals' new flow control | 13.1, 14.7, 17.2, 9.7, 10.5, 19.6 | 13.6, 14.6, 14.9, 9.9, 10.5, 18.1 |
 
 The first two rows disagree, and the machine's load changed from run to run. So we ran both versions side by side, and four
-of the five pairs are within 4%. The other is 13% slower without the rules. The median staleness differed by one step at most.
+of the six pairs are within 4%. The others are 13% and 8% slower without the rules, so a small cost on an overloaded machine is
+not ruled out. The median staleness differed by one step at most. Beside the last three pairs ran a version that kept only the
+rule for a site's later steps, which made 9.6, 10.2 and 19.9. That is the first rule to try again if a cost shows.
 The main job has not been measured with and without these rules.
