@@ -59,6 +59,12 @@ async def test_payloads_arrive_whole_and_the_peer_is_named(bench: Bench) -> None
             assert await echoed(network, payload) == CLIENT.encode() + payload
 
 
+@pytest.fixture
+def _as_if_far(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("splitledger.transport.tls.is_local", lambda _: False)
+
+
+@pytest.mark.usefixtures("_as_if_far")
 @on_real
 async def test_a_paced_payload_takes_its_time(bench: Bench) -> None:
     async with bench.served_by(echo) as network, network.dial(SERVER) as channel:
@@ -69,6 +75,7 @@ async def test_a_paced_payload_takes_its_time(bench: Bench) -> None:
         assert now_s() - began_s > 0.5  # no load on this machine can make it quicker
 
 
+@pytest.mark.usefixtures("_as_if_far")
 @on_real
 async def test_a_pace_ends_with_its_conversation(bench: Bench) -> None:
     async with bench.served_by(echo) as network:

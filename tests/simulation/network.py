@@ -80,8 +80,9 @@ class End:
             return 0.0
         return (self._world.now_s - self._quiet_since_s) * self.process.clock_rate
 
-    def pace(self, bytes_s: int) -> None:
-        """Nothing queues on these wires."""
+    def pace(self, bytes_s: int, queue_s: float = 0.0) -> None:
+        """Payloads have no weight on these wires, so there is no rate to limit."""
+        self._patience_s += queue_s
 
     async def send(self, message: Message, payload: Buffer = b"") -> None:
         if self._mid_send or not self.process.alive:

@@ -126,6 +126,7 @@ class Attempts:
         ask = self._store.signer.signed(Ask(step, self._store.state.position, may_move, *terms))
         try:
             async with self._boundary.exchange(server, studies, attempt.lease_s) as exchange:
+                exchange.pace(crossing.up_pace_bytes_s, self._link.queue_s)
                 asked_s = now_s()
                 if redirect := await exchange.ask(ask):
                     return redirect
@@ -160,7 +161,7 @@ class Attempts:
         with self._link.queued(crossing):
             attempt.next_may_ask.set()
             turn = functools.partial(self._link.until_its_turn, crossing)
-            await exchange.upload(activations, crossing.up_pace_bytes_s, turn)
+            await exchange.upload(activations, turn)
             self._link.note_sent(crossing)
             features = await exchange.features()
         with declined_if_non_finite():

@@ -160,6 +160,7 @@ class Exchange:
         self._cut, self._studies = cut, studies
         self._gradient_bytes = 0  # known once the activations are
         self._feature_bytes = studies * cut.feature_bytes
+        self.pace = channel.pace
         self.is_granted = False
         self.upload_s = self.download_s = 0.0  # as their receivers timed them
         # What the server says that it read and computed, once the pass has turned back.
@@ -177,15 +178,12 @@ class Exchange:
         reach("hospital.granted")
         return None
 
-    async def upload(
-        self, activations: Parcel, pace_bytes_s: int = 0, turn: Turn | None = None
-    ) -> None:
+    async def upload(self, activations: Parcel, turn: Turn | None = None) -> None:
         cut, sent_bytes = self._cut, memoryview(activations.data).nbytes
         if len(cut.split(activations.data)) != self._studies:
             raise _stopped(Activations)
         self._gradient_bytes = cut.gradient_bytes(self._studies, sent_bytes)
         spared_bytes = self._studies * cut.activation_bytes - sent_bytes
-        self._channel.pace(pace_bytes_s)
         await self._outlet.send(Activations(spared_bytes), activations, turn)
         reach("hospital.uploaded")
 

@@ -5,7 +5,7 @@ the payloads of the other, so both run in fits and starts, and every small messa
 too. This keeps the queues short instead (journal/flow-control.md):
 
 - Whoever receives a payload times it. The best recent rates of a direction give its speed.
-- Payloads are *paced* just below that speed. Now and then one is not, to find any more.
+- Payloads are *paced* just below that speed. Now and then one goes faster, to find any more.
 - Uploads follow a timetable: each begins as the last byte of the one before is due to leave.
 - A step asks when the bytes ahead of it will last only until its grant has come.
 - No more steps are open than can finish within their leases, judging by the last that was saved.
@@ -18,17 +18,19 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from splitledger.concurrency import Signal, now_s
-from splitledger.config.timing import UNPACED_EVERY_S, timing
+from splitledger.config.timing import LONGEST_QUEUE_S, PROBE_EVERY_S, timing
 from splitledger.protocol.steps import MOST_NUMBER
 
 PACE = 0.95  # of the measured speed
+GENTLE_PROBE = 1.25  # times the pace
 SLOW = 0.65  # of the rate of a good payload: one below that met a narrower place than this link
 ASKS_AHEAD = 3  # times the quickest recent ask, as most take longer
 HITCHES = 1.1  # times the best case is how long a step takes a site that runs flat out
 LEASE_SHARE = 0.75  # that steps are planned to use. The rest is for a link that falters.
 _REMEMBERED = 256  # payloads. So many, since too high a pace costs less than too low a one.
 _LATELY = 64  # payloads, or asks
-_FEWEST = 8  # payloads to go by. The first say little, as their connections are new.
+_PACED_IN_A_ROW = 8  # payloads at least, between two that look for more speed
+_QUEUED_BYTES = 3 << 20  # in both directions together, at worst
 _LEAST_S = 1e-4
 
 
@@ -37,11 +39,17 @@ class _Direction:
 
     def __init__(self) -> None:
         self._rates = collections.deque[float](maxlen=_REMEMBERED)  # in bytes a second
-        self._unpaced_s = -math.inf
+        self._measured_s = 0.0  # the time that those took, and all before them
+        self._probed_s, self._paced = -math.inf, _PACED_IN_A_ROW  # the first may have stalled
 
-    def note(self, bytes_s: float) -> bool:
+    def note(self, size_bytes: int, took_s: float) -> bool:
         """Returns whether this payload was slow."""
+        bytes_s = size_bytes / max(took_s, _LEAST_S)
+        if took_s > PROBE_EVERY_S / 8 and bytes_s > 1.15 * self.bytes_s:
+            self._rates.clear()  # so long a payload is no error of measurement: the link has grown
+            self._measured_s = -took_s
         self._rates.append(bytes_s)
+        self._measured_s += took_s
         lately = sorted(list(self._rates)[-_LATELY:])
         return bytes_s < SLOW * lately[len(lately) * 3 // 4]
 
@@ -54,11 +62,18 @@ class _Direction:
     def last_bytes_s(self) -> float:
         return self._rates[-1] if self._rates else math.inf
 
-    def paced(self, bytes_s: float) -> int:
-        """The limit for the next payload, which is `bytes_s` or 0 for none."""
-        if len(self._rates) < _FEWEST or now_s() - self._unpaced_s >= UNPACED_EVERY_S:
-            self._unpaced_s = now_s()
+    def paced(self, bytes_s: float, is_thin: bool) -> int:
+        """The limit for the next payload, or 0 for none.
+
+        The first payloads have none, and say little, as their connections are new. On a thin link a
+        later one without a limit would fill the queue for seconds.
+        """
+        if self._measured_s < PROBE_EVERY_S:
             return 0
+        self._paced += 1
+        if self._paced > _PACED_IN_A_ROW and now_s() - self._probed_s >= PROBE_EVERY_S:
+            self._probed_s, self._paced = now_s(), 0
+            bytes_s *= GENTLE_PROBE if is_thin else math.inf
         return math.ceil(bytes_s) if bytes_s < MOST_NUMBER else 0
 
 
@@ -101,10 +116,16 @@ class Link:
     def plan(self, size_bytes: int) -> Crossing:
         """Downloads begin as often as uploads do, so a slower pace would only make them overlap."""
         up_bytes_s, down_bytes_s = self._up.bytes_s, self._down.bytes_s
-        paces = self._up.paced(up_bytes_s), self._down.paced(max(up_bytes_s, down_bytes_s))
+        up_pace = self._up.paced(up_bytes_s, self._is_thin)
+        down_pace = self._down.paced(max(up_bytes_s, down_bytes_s), self._is_thin)
         upload_s = size_bytes / (self._up.last_bytes_s if self._is_thin else up_bytes_s)
         cycle_s = max(upload_s, size_bytes / down_bytes_s, self._step_s / self._in_flight)
-        return Crossing(size_bytes, *paces, upload_s, HITCHES * cycle_s)
+        return Crossing(size_bytes, up_pace, down_pace, upload_s, HITCHES * cycle_s)
+
+    @property
+    def queue_s(self) -> float:
+        """How long a keepalive may wait, as no pace holds back a new connection's first burst."""
+        return min(_QUEUED_BYTES / min(self._up.bytes_s, self._down.bytes_s), LONGEST_QUEUE_S)
 
     def note_ask(self, took_s: float) -> None:
         self._asks_s.append(took_s)
@@ -137,8 +158,11 @@ class Link:
 
     def note_crossed(self, crossing: Crossing, upload_s: float, download_s: float) -> None:
         self._is_thin = upload_s > timing().reclaim_s / 2
-        up, down = (crossing.size_bytes / max(each, _LEAST_S) for each in (upload_s, download_s))
-        crossing.were_slow = self._up.note(up), self._down.note(down)
+        size_bytes = crossing.size_bytes
+        crossing.were_slow = (
+            self._up.note(size_bytes, upload_s),
+            self._down.note(size_bytes, download_s),
+        )
 
     def note_saved(self, took_s: float, longest_stage_s: float, lease_s: float) -> None:
         """Each further step can hold one up for as long as it takes in its busiest stage."""

@@ -88,8 +88,11 @@ class Channel(Protocol):
 
     def silent_s(self) -> float: ...
 
-    def pace(self, bytes_s: int) -> None:
-        """For the rest of the conversation, this end sends no faster. 0 is no limit."""
+    def pace(self, bytes_s: int, queue_s: float = 0.0) -> None:
+        """For the rest of the conversation this end sends no faster, unless `bytes_s` is 0.
+
+        It also bears silence for `queue_s` longer, as keepalives may wait so long behind payloads.
+        """
 
     async def send(self, message: Message, payload: Buffer = b"") -> None: ...
 

@@ -55,6 +55,7 @@ class TlsChannel:
         self.payload_bytes_received = 0
         self.handshake_cpu_s = 0.0
         self._carried_bytes = self._pace_bytes_s = 0
+        self._queue_s = 0.0
         self._socket = connection
         self._loop = asyncio.get_running_loop()
         self._heard_s = self._spoke_s = self._loop.time()
@@ -132,7 +133,8 @@ class TlsChannel:
                     return 0.0  # it has spoken, and we are the ones to be slow
         return self._loop.time() - self._heard_s
 
-    def pace(self, bytes_s: int) -> None:
+    def pace(self, bytes_s: int, queue_s: float = 0.0) -> None:
+        self._queue_s = queue_s
         if bytes_s != self._pace_bytes_s:
             self._pace_bytes_s = bytes_s
             self._socket.limit_rate(bytes_s)
@@ -333,7 +335,7 @@ class TlsChannel:
 
         A node that was itself paused thus reads what came meanwhile before it blames the peer.
         """
-        left_s = self._heard_s + self.patience_s - self._loop.time()
+        left_s = self._heard_s + self.patience_s + self._queue_s - self._loop.time()
         if left_s <= 0:
             raise LinkError(f"{self.peer or 'the peer'} has been silent for {self.patience_s} s")
         return left_s

@@ -132,9 +132,13 @@ def without_delay(connection: socket.socket) -> socket.socket:
     return connection
 
 
+def is_local(connection: socket.socket) -> bool:
+    return ipaddress.ip_address(connection.getpeername()[0]).is_loopback
+
+
 def unpaced_if_local(connection: socket.socket) -> socket.socket:
     """Within one machine nothing is congested, and BBR's timers are a tenth of a payload's cost."""
     with contextlib.suppress(OSError):
-        if ipaddress.ip_address(connection.getpeername()[0]).is_loopback:
+        if is_local(connection):
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
     return connection

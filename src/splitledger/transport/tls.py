@@ -19,6 +19,7 @@ from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.release import RELEASE
+from splitledger.transport.routes import is_local
 from splitledger.transport.session import Session, Sessions, sessions_with
 
 PUMPED_BYTES = 1 << 21  # less is not worth waking a thread for
@@ -140,6 +141,8 @@ class TlsSocket:
     def limit_rate(self, bytes_s: int) -> None:
         """The kernel is to space its packets so. That needs no privilege, and 0 lifts the limit."""
         with contextlib.suppress(OSError):  # it is closed, or this kernel cannot
+            if is_local(self._plain):  # where there is no queue to keep short
+                return
             self._plain.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, bytes_s or -1)
             if bytes_s and _may_widen_buffers():
                 self._plain.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SEND_BUFFER_BYTES // 2)
