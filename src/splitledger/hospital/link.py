@@ -102,7 +102,7 @@ class Link:
         self._up, self._down = _Direction(), _Direction()
         self._asks_s = collections.deque[float](maxlen=_LATELY)
         self._is_thin = False  # the last upload was too long for another step to wait out
-        self._step_s = 0.0  # what the last saved step took, without its wait for a credit
+        self._step_s = 0.0  # what a step takes, by the last that was saved, if credits are free
         self._queue: list[Crossing] = []  # of the open steps, from their grants to their features
         self._changed = Signal()
 
@@ -120,7 +120,7 @@ class Link:
         down_pace = self._down.paced(max(up_bytes_s, down_bytes_s), self._is_thin)
         upload_s = size_bytes / (self._up.last_bytes_s if self._is_thin else up_bytes_s)
         cycle_s = max(upload_s, size_bytes / down_bytes_s, self._step_s / self._in_flight)
-        return Crossing(size_bytes, up_pace, down_pace, upload_s, HITCHES * cycle_s)
+        return Crossing(size_bytes, up_pace, down_pace, upload_s, cycle_s)
 
     @property
     def queue_s(self) -> float:
@@ -166,7 +166,7 @@ class Link:
 
     def note_saved(self, took_s: float, longest_stage_s: float, lease_s: float) -> None:
         """Each further step can hold one up for as long as it takes in its busiest stage."""
-        self._step_s = took_s + min(self._asks_s, default=0.0)
+        self._step_s = HITCHES * (took_s + min(self._asks_s, default=0.0))
         spare_s = max(0.0, LEASE_SHARE * lease_s - took_s)
         self.most_steps = min(self._in_flight, 1 + int(spare_s / max(longest_stage_s, _LEAST_S)))
 
