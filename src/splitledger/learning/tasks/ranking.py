@@ -93,7 +93,7 @@ def plots(values: Floats, labels: Floats) -> list[Plot]:
     values, has = known
     curve, prevalence = _curve(values, has), float(has.mean())
     alarms, found = np.r_[0, curve.false_alarms / curve.false_alarms[-1]], curve.sensitivity
-    count = max(1, min(_GROUPS, len(has) // _FEWEST_IN_A_GROUP))
+    count = max(2, min(_GROUPS, len(has) // _FEWEST_IN_A_GROUP))
     groups = np.array_split(np.argsort(values), count)
     said, seen = (np.array([each[group].mean() for group in groups]) for each in (values, has))
     most = float(max(said.max(), seen.max()))
