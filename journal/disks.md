@@ -38,9 +38,54 @@ cost a whole rebuild, or the hospital, if history is pruned. So the hospital sta
 the mirror is compared beside that. Whenever the mirror turns out to have more, the hospital copies it and starts again.
 A share that hangs holds up nothing, and there is no timeout to choose.
 
+`python -m benchmarks.mirror` deletes a hospital's state folder after 5,000 steps of the stand-in, with history pruned. From
+the kill until new steps were saved took 9.0, 5.6 and 6.3 s, the start of the process included.
+
+All figures on this page are from one 32-core machine that was busy with other work, at a load of 40 to 225.
+
+## Rebuilding without a mirror
+
+We expected the limit to be the one server that made each old version of the trunk again. But a rebuild used only about 60% of
+the link at 100 Mbit/s too, where that server had a second to spare for each step. The steps in flight all began at once, so
+they went up together and then came down together, and each direction stood idle in turn. Now they upload one after another.
+
+Steps also go to all servers, but in runs: one server takes all that read the same checkpoint of the trunk. Dealt out one by
+one, every server would make every version. We did not measure that change by itself.
+
+The table has the share of the link's speed that `python -m benchmarks.rebuild --mbit-s N` reached, with a round trip of 20 ms.
+
+| link | before | after | load |
+|---|---|---|---|
+| 100 Mbit/s | 67%, 71%, 62% | 98%, 100%, 96% | 140 |
+| 200 Mbit/s | | 95%, 93%, 97% | 115 |
+| 300 Mbit/s | 61%, 58% | 71%, 83%, 76% | 60 before, 200 after |
+| 1 Gbit/s | about 3 steps a second, or 40%, on another occasion | 67%, 70%, 73% | 85 |
+
+**The target of 80% is missed on the quick links.** At 1 Gbit/s a step is on the link for 134 ms each way. With four in flight,
+the link stays full only if the rest of a step takes under 270 ms, and on this machine it took about 500. A rebuild cannot keep
+more in flight than the training did, since each step needs the weights from four steps before. We have not measured it on an
+idle machine, or over a real long link, where the uploads are not paced as those of training are.
+
+## The size
+
+`python -m benchmarks.disks` trains DenseNet-121 for 2,000 steps with `history_mib = 2048`, while a trunk server, a hospital and a
+ledger member each lose their disk. In two runs, no server ever held more than 1,502 MiB of history, or 2,231 MiB in its whole
+state folder. Unpruned, the history would have been 6,650 MiB. `verify` passed after both.
+
 ## Estimates
 
 Sizes on disk follow from the trunk's weights and the job. For memory we first took this process's own size and added what
 training holds. That gave 506 MiB for a hospital with DenseNet-121, which took 1,207. Every node trains the whole network
 once as it starts, to compare its arithmetic with the others', and that is a hospital's peak. So the estimate now does the
 same in its own process, and measures the result.
+
+The table gives the estimate and then the peak of the worst node, in MiB, from one run each (`python -m benchmarks.disks --job`).
+The counts of states and passes in a server's memory were fitted to these same runs, and no other network has tested them.
+
+| job | server's disk | server's memory | hospital's disk | hospital's memory |
+|---|---|---|---|---|
+| the stand-in, 600 steps | 289 and 278 | 781 and 909 | 5 and 4 | 513 and 578 |
+| `examples/small-network.toml` | 60 and 58 | 555 and 595 | 5 and 4 | 369 and 419 |
+| DenseNet-121, as above | 2,250 and 2,231 | 3,070 and 3,418 | 6 and 6 | 1,020 and 1,204 |
+
+The estimate of time is only a lower limit, and on this machine a poor one: these runs took 4 to 35 times as long.
