@@ -66,3 +66,26 @@ def test_a_share_that_hangs_does_not_keep_a_hospital_from_ending(tmp_path: Path)
             assert visit(tmp_path, "present", heard=7) == 7
     finally:
         answers.set()
+
+
+def test_a_marker_that_rots_is_written_again_while_the_hospital_trains(tmp_path: Path) -> None:
+    marker = tmp_path / f"run.{SITE}" / "marker-0"
+
+    async def train() -> None:
+        job, model = mock.Mock(steps_of=lambda _: 9), mock.Mock(initial_state=lambda: b"seed")
+        with contextlib.closing(SqliteRecords(tmp_path, Waits())) as records:
+            store, files = Store(SITE, "run", job, model, b"secret", records), files_in(tmp_path)
+            own = mirror.Mirror(
+                SITE, "run", job, files, records, store, mock.Mock(), Signal(), Waits()
+            )
+            store.state.parts[0] = b"digest"
+            await store.checkpoint(0)
+            await own.finish()
+            whole = marker.read_bytes()
+            marker.write_bytes(whole[:-1])
+            store.state.heard += 1
+            await store.checkpoint()
+            await own.finish()
+            assert marker.read_bytes() == whole
+
+    asyncio.run(train())

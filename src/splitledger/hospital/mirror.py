@@ -14,6 +14,7 @@ tells the log that it will never ask to compute them again. That lets the server
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import re
 from dataclasses import dataclass
@@ -52,6 +53,7 @@ class Mirror:
         self.has_joined = False  # from then on, only a process that is fenced can be behind
         self._mirrored = self._waived = 0  # steps
         self._written: set[str] = set()  # by this process, and so known to be durable
+        self._turns = itertools.count()
         self._copying = asyncio.Lock()
         self._is_failing = False
 
@@ -68,13 +70,14 @@ class Mirror:
 
     async def keep_waiving(self) -> None:
         """Without a mirror only if the job says so, as the state disk is then the only copy."""
-        disks = self._job.disks
+        disks, store = self._job.disks, self._store
         while True:
             await asyncio.sleep(MIRROR_EVERY_S)
-            is_unmirrored = disks.prune_unmirrored and not self._files
-            steps = self._store.state.applied if is_unmirrored else self._mirrored
+            steps = self._mirrored
+            if disks.prune_unmirrored and not self._files:
+                steps, store.is_checkpoint_wanted = store.checkpointed_steps, True
             if disks.history_mib and steps > self._waived:
-                await self._home.waive(self._store.signer.signed(Waive(self._hospital, steps)))
+                await self._home.waive(store.signer.signed(Waive(self._hospital, steps)))
                 self._waived = steps
 
     async def consult(self) -> None:
@@ -132,8 +135,9 @@ class Mirror:
         state = _decode(own)
         newest = f"checkpoint-{state.heard}"
         written, self._written = self._written & set(names), set()  # after an error, all again
-        if newest in written and not await self._read(files, newest):
-            written.clear()
+        for name in newest, self._marker_in_turn(state):
+            if name in written and not await self._read(files, name):
+                written.clear()  # what harmed one may have harmed others
         for snapshot in state.parts:
             name = f"marker-{snapshot}"
             if name not in written and (marker := self._store.marker(snapshot)):
@@ -146,6 +150,11 @@ class Mirror:
         for heard, name in _checkpoints(names):
             if heard < state.heard:
                 await files.remove(name)
+
+    def _marker_in_turn(self, state: HospitalState) -> str:
+        """One is read back with each copy, as it is written only once and may rot."""
+        snapshots = sorted(state.parts)
+        return f"marker-{snapshots[next(self._turns) % len(snapshots)]}" if snapshots else ""
 
     async def _write(self, files: MirrorFiles, name: str, data: bytes) -> None:
         await files.write(name, self._seal(name, data) + data)

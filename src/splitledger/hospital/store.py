@@ -39,6 +39,7 @@ class Store:
             self.state = self._before(MOST_SNAPSHOTS)
         self._checkpointed = self.state.heard
         self._is_rewound = False
+        self.checkpointed_steps = 0  # in the last checkpoint that this process has made durable
         self.is_checkpoint_wanted = False  # sooner than usual, for the mirror
         self.last_marker = -1  # the snapshot whose marker it last put on the disk
 
@@ -100,10 +101,11 @@ class Store:
         decided = ("gradients", _key(state.incarnation, state.sequence))
         keys = [] if self._is_rewound else [("checkpoint", 0)]
         keys += [] if snapshot is None else [("markers", snapshot)]
-        stored = encode(state)
+        stored, steps = encode(state), state.applied
         rows = [(*key, stored) for key in keys]
         await self._records.write(rows, drop_below=None if self._is_rewound else decided)
-        self.is_checkpoint_wanted = False
+        if not self._is_rewound:
+            self.checkpointed_steps, self.is_checkpoint_wanted = steps, False
         if snapshot is not None:
             self.last_marker = snapshot
 
