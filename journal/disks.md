@@ -70,7 +70,8 @@ idle machine, or over a real long link, where the uploads are not paced as those
 
 `python -m benchmarks.disks` trains DenseNet-121 for 2,000 steps with `history_mib = 2048`, while a trunk server, a hospital and a
 ledger member each lose their disk. In two runs, no server ever held more than 1,502 MiB of history, or 2,231 MiB in its whole
-state folder. Unpruned, the history would have been 6,650 MiB. `verify` passed after both.
+state folder. Unpruned, the history would have been 6,650 MiB. `verify` passed after both, and
+`replay` of the second, from the seed, was identical at every party.
 
 ## Estimates
 
@@ -89,3 +90,9 @@ The counts of states and passes in a server's memory were fitted to these same r
 | DenseNet-121, as above | 2,250 and 2,231 | 3,070 and 3,418 | 6 and 6 | 1,020 and 1,204 |
 
 The estimate of time is only a lower limit, and on this machine a poor one: these runs took 4 to 35 times as long.
+
+## What a review found
+
+A marker was written to the mirror once and then trusted. If it rotted there, a later loss of the state disk cost that
+snapshot's part for good. One marker is now read back with each copy. And a hospital with no mirror waived the steps that it had
+applied, although those of a rebuild are on no disk until the next checkpoint. It now waives only what a checkpoint has.
