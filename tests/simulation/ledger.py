@@ -104,7 +104,7 @@ class FakeGateway(Gateway):
 
     async def status(self) -> Status:
         def read(etcd: Etcd, reply: Reply) -> None:
-            reply(Status(etcd.header, etcd.leader.seat if etcd.leader else 0))
+            reply(Status(etcd.header, etcd.leader.seat if etcd.leader else 0, etcd.applied))
 
         return await self._ask(read, learners_too=True)
 

@@ -194,6 +194,7 @@ async def _running(_: None, flags: tuple["_Path", etcd.Cluster]) -> AsyncIterato
         yield SimpleNamespace(wait=lambda: asyncio.shield(child.has_exited))
     finally:
         world.note(member.host, "has no etcd")
+        world.seen["cluster renewed"] += own.alive and child.applied > process.LONGEST_RAFT_LOG
         starting.cancel()
         child.exit()
 

@@ -69,6 +69,8 @@ class Shape:
         constants = {}
         for names, values in _CONSTANTS.items():
             constants |= dict.fromkeys(names, choice(values))
+        if not stalled:  # a renewal keeps every hospital waiting, which is no stall's cost
+            constants["ledger.member.process.LONGEST_RAFT_LOG"] = choice([300] + [100_000] * 3)
         length = choice([1] * 9 + [4])
         job = _stall_job(chance, stalled) if stalled else _job(chance, 400 * length)
         return cls(

@@ -27,6 +27,7 @@ RECOVERIES = [
     "a hospital says what it waits for",
     "a ledger says what it waits for",
     "a trunk says what it waits for",
+    "cluster renewed",
     "command cut short",
     "command given twice",
     "coordinator elected",
