@@ -130,6 +130,15 @@ def test_a_server_replaces_its_killed_forks(tmp_path: Path) -> None:
         assert 0 < len(successors) <= kits.job.in_flight + 1  # and one that is still being freed
 
 
+def test_a_server_replaces_its_paused_forks(tmp_path: Path) -> None:
+    with started(tmp_path, 640_000) as kits:
+        for fork in workers_of(psutil.Process(kits.processes["trunk-0"].pid)):
+            fork.suspend()
+        goal = kits.saved_by("hospital-0") + 50
+        wait_until(lambda: kits.saved_by("hospital-0") >= goal, within_s=120)
+        assert "which has been stopped" in kits.said_by("trunk-0")
+
+
 def test_a_server_that_can_fork_no_more_ends_so_that_it_is_started_again(tmp_path: Path) -> None:
     with started(tmp_path, 640_000, threads=5) as kits:
         server = kits.processes["trunk-0"]

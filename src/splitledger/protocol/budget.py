@@ -25,10 +25,12 @@ from splitledger.config.timing import FIRST_LEASE_S, timing
 ROUND_COPIES = 56  # of the trunk's weights: the most that summing and closing rounds hold at once
 
 
-def bytes_for_passes(budget_bytes: int, pass_bytes: int, weights_bytes: int) -> int:
+def bytes_for_passes(
+    budget_bytes: int, pass_bytes: int, weights_bytes: int, rounds_bytes: int = 0
+) -> int:
     """Rounds may take a quarter on top of the budget, and another out of it if they need to."""
     quarter = budget_bytes // 4
-    given_up = min(quarter, max(0, ROUND_COPIES * weights_bytes - quarter))
+    given_up = min(quarter, max(0, rounds_bytes + ROUND_COPIES * weights_bytes - quarter))
     return max(pass_bytes, budget_bytes - given_up)
 
 

@@ -9,6 +9,7 @@ All forks come from the *nursery* (`nursery.py`), a program that has the trunk's
 has built the network. A call here only passes the work on, and blocks until it is done.
 """
 
+import asyncio
 import collections
 import contextlib
 import functools
@@ -21,7 +22,9 @@ import socket
 import subprocess
 import sys
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import NoReturn
 
 import numpy as np
 from msgspec.structs import replace
@@ -47,6 +50,8 @@ from splitledger.trunk.nursery import Answer, Built, Order, Setup, receive, send
 log = logging.getLogger(__name__)
 
 FORK_BYTES = 12 << 20  # that a fork takes, whatever it computes
+ROUNDS_FORK_BYTES = 48 << 20  # that the fork for rounds takes, with its lines' buffers
+_LOOK_S = 0.5
 _ERRORS = {each.__name__: each for each in (ModelError, NonFiniteError, BadInputError, FatalError)}
 
 
@@ -65,6 +70,7 @@ class ForkedTrunk(Adding):
                 pass_fds=[theirs.fileno()],
                 preexec_fn=dying_with_us(),
             )
+        self._nursery_pid = process.pid
         self.close = weakref.finalize(self, _end, process, self._nursery)
         with contextlib.suppress(ConnectionError):  # which `_built` will find too
             send(self._nursery, Setup(job, started_as), start or b"")
@@ -115,6 +121,20 @@ class ForkedTrunk(Adding):
             return fork.ask(Order("advance", facts=facts), state, total)[1]
         finally:
             self._idle["rounds"].append(fork)
+
+    async def keep_ending_the_stopped(self) -> NoReturn:
+        """A call cannot be cancelled, so a paused fork would keep its step's credit for good.
+
+        One that is seen stopped only once may be waking from a pause of the whole server.
+        """
+        before: set[int] = set()
+        while True:
+            await asyncio.sleep(_LOOK_S)
+            for pid in before & (stopped := set(_stopped_in_family(self._nursery_pid))):
+                log.warning("ends its process %d, which has been stopped", pid)
+                with contextlib.suppress(OSError):
+                    os.kill(pid, signal.SIGKILL)
+            before = stopped
 
     @functools.cached_property
     def _built(self) -> tuple[Built, bytes]:
@@ -213,6 +233,16 @@ class _ForkedPass:
         answer, gradient = self._slot.fork.ask(Order("backward"), feature_gradient)
         self.gradient_norm = answer.gradient_norm
         return self._slot.data[: answer.size_bytes], gradient
+
+
+def _stopped_in_family(parent: int) -> Iterator[int]:
+    family = [parent]
+    with contextlib.suppress(OSError):
+        family += map(int, Path(f"/proc/{parent}/task/{parent}/children").read_text().split())
+    for pid in family:
+        with contextlib.suppress(OSError):
+            if Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].startswith("T"):
+                yield pid
 
 
 def _error_in(answer: Answer, words: bytes) -> Exception:

@@ -24,7 +24,7 @@ from splitledger.storage.ownership import own_records
 from splitledger.storage.room import Gauge
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.upkeep import keep_up
-from splitledger.trunk.forks import ForkedTrunk
+from splitledger.trunk.forks import ROUNDS_FORK_BYTES, ForkedTrunk
 from splitledger.trunk.server import ServerPorts, TrunkServer
 
 log = logging.getLogger(__name__)
@@ -82,12 +82,19 @@ async def run_server(config: NodeConfig) -> None:
                 waits,
                 generation,
                 gauge.read,
+                ROUNDS_FORK_BYTES,
             )
             credits = config.credits or 2 * at_once
             server = TrunkServer(config.name, config.run, job, terms, model, credits, ports)
             network.trust.has_left = lambda name: name in server.archive.state.retired
             later = revocations.until_later_than(*generation.rank)
-            await race(server.run(), keep_up(network, waits), gauge.run(), later)
+            await race(
+                server.run(),
+                model.keep_ending_the_stopped(),
+                keep_up(network, waits),
+                gauge.run(),
+                later,
+            )
 
     async def serve(waits: Waits) -> None:
         with contextlib.closing(TlsNetwork(credentials, config.servers, config.listen)) as network:

@@ -65,6 +65,7 @@ class ServerPorts:
     waits: Waits
     generation: Generation = FIRST_GENERATION  # of the ledger
     disk: Callable[[], messages.Disk | None] = lambda: None  # as it was lately, for the console
+    rounds_bytes: int = 0  # that computing rounds takes, whatever the trunk's size
 
 
 class TrunkServer:
@@ -115,7 +116,9 @@ class TrunkServer:
 
         # Steps.
         pass_bytes = model.held_bytes(job.batch_size)
-        limit_bytes = bytes_for_passes(job.trunk_memory_mib << 20, pass_bytes, weights_bytes)
+        limit_bytes = bytes_for_passes(
+            job.trunk_memory_mib << 20, pass_bytes, weights_bytes, ports.rounds_bytes
+        )
         budget = Budget(limit_bytes, 0.5 if len(job.hospitals) > 1 else 1.0, job.in_flight)
         self._credits = credits
         self._most_passes = limit_bytes // pass_bytes
