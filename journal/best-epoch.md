@@ -6,9 +6,12 @@ These options were weighed by reasoning, and only the chosen ones were built.
 ## Which weights are an epoch's
 
 Each hospital scored its own weights when it ended an epoch of its own. Those moments differ from site to site, and nothing kept the
-weights, so no such score belongs to a model that anyone can load. A snapshot does. So the log now marks a snapshot when an epoch's share
-of all steps is saved, just as it marks the final one, and hospitals score that. What a hospital has yet to score is in its
+weights, so no such score belongs to a model that anyone can load. A snapshot does. So the log now marks a snapshot when the last site
+has ended an epoch, just as it marks the final one, and hospitals score that. What a hospital has yet to score is in its
 checkpoint. Otherwise a crash would leave an epoch without one site's score, and that epoch could never be the best.
+
+At first an epoch was a share of all the job's steps. A hostile review then kept the larger of two hospitals away for 22 s. The smaller one
+used up the patience alone, and the run ended with 5 of the larger one's 640 steps.
 
 On PneumoniaMNIST, dealt to three hospitals, one run with `epochs = 30` and `patience = 3` stopped after 993 of its 2,280 steps. Its best epoch,
 the ninth, had a held-out AUROC of 0.942, and its last had 0.933. The same studies chose the epoch, so part of that gain is luck.

@@ -29,7 +29,7 @@ def test_kits_train_with_keys_made_on_site(tmp_path: Path) -> None:
         wait_until(lambda: "ledger-1: does not answer" in splitledger("status", kits.root).stdout)
         wait_until(lambda: ": leader\n" in splitledger("status", kits.root).stdout)
         kits.processes["ledger-2"].terminate()
-        waits = "trunk-0: waiting for the ledger"
+        waits = "trunk-0, trunk-1: waiting for the ledger"
         wait_until(lambda: waits in splitledger("status", kits.root).stdout)
         second = splitledger("start", kits.kit("trunk-0"), status=2)
         assert "is in use by another process. Stop that one" in second.stderr

@@ -240,6 +240,7 @@ def test_run_refuses_a_wrong_cut_before_it_writes_anything(tmp_path) -> None:
 def test_the_digest_covers_the_whole_package_and_runs_none_of_it(tmp_path) -> None:
     (tmp_path / "theirs").mkdir()
     (tmp_path / "theirs" / "__init__.py").write_text("raise SystemExit")
+    (tmp_path / "theirs" / "models.py").write_text("raise SystemExit")
     choice = NetworkChoice(build="theirs.models:build", path=str(tmp_path))
     before = code_digest(choice)
     (tmp_path / "theirs" / "layers.py").write_text("WIDTH = 1")

@@ -50,6 +50,14 @@ def test_each_epoch_gets_one_snapshot_and_the_last_is_the_final_one() -> None:
     assert marks == [Marked(n - 1, 4 * n, n == 10, n) for n in range(1, 11)]
 
 
+def test_no_epoch_passes_while_a_hospital_is_away() -> None:
+    """Or the others would use up the run's patience alone."""
+    train(state := begun(), 20, hospitals=(A,))
+    assert not state.snapshots
+    train(state, 2, hospitals=(B,))
+    assert [each.epochs for each in state.snapshots] == [1]
+
+
 def test_a_job_that_does_not_keep_its_best_marks_no_epoch_and_heeds_no_score() -> None:
     train(state := begun(replace(JOB, training=Training())), 20)
     assert score(state, A, *range(10)) == [] and len(state.snapshots) == 1 and best(state) == []

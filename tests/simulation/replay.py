@@ -179,7 +179,9 @@ class Replay:
     def end_entry(self) -> None:
         """An epoch's snapshot comes after a whole group commit."""
         if self.job.training.keeps_best and not (self.is_closing or self.is_stopped):
-            done = self.job.epochs * len(self.steps) // (len(self.steps) + self._steps_left())
+            sites = [site for name, site in self.sites.items() if name not in self.retired]
+            counts = [(len(site.states) - 1, len(site.untrained)) for site in sites]
+            done = min(self.job.epochs * saved // (saved + left) for saved, left in counts)
             if done > self._epochs_marked:
                 self._epochs_marked = done
                 self._mark(done)

@@ -347,8 +347,9 @@ class State(msgspec.Struct):
         return [Marked(len(self.snapshots) - 1, self.saved, final, epochs)]
 
     def _mark_an_epoch(self) -> list[Fact]:
-        """Sites go at their own pace, so an epoch of the run is a share of all its steps."""
-        done = self.epochs * self.saved // (self.saved + self.steps_left)
+        """An epoch of the run ends when the last site ends its own, so none is left out of it."""
+        sites = self.batches_by_hospital().values()
+        done = min(self.epochs * each.saved // each.total for each in sites)
         if done <= self.epochs_marked:
             return []
         self.epochs_marked = done
