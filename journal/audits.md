@@ -489,3 +489,14 @@ The auditor changed these of the audit's own checks:
 | `durable_at_the_trunk` | It counts machines too, and only the servers that counted at the time. | It used the fewest that the run ever came to have, so a run that ended with one server was never asked for two replicas. |
 | `replay` | It has the new bound on norms. | `wild-norms` passes that bound while most sites have not begun. |
 | the schedule `forks` | It also kills every fork of each server. | It had come to kill only the nursery. |
+
+## A hostile review of mirrors, leases, forks and stopping early
+
+A third reviewer read the changes that followed, and attacked the ledger once more. No saved step was lost within the fault model.
+
+| finding | cause | what changed |
+|---|---|---|
+| A flipped bit in a running member's write-ahead log went unnoticed, so that the next lost disk was the second. | Nothing read that log back. | A member reads it back every 30 s. |
+| One hospital's absence of 22 s let the other end the run early. | An epoch was a share of all steps, whoever trained them. | An epoch ends when the last site ends its own. |
+| A damaged marker in a mirror was never written again. | The hospital trusted the file's name. | It reads one marker back at each turn. |
+| Pausing one server's forks stopped every hospital. | A pass could not be ended while its fork did not answer. | The nursery ends a fork that has been paused. |

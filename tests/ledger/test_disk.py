@@ -53,3 +53,18 @@ async def test_a_database_that_rots_under_the_leader_reaches_no_other_member(
         alone = rig.client(members=[joiner])
         assert await append(alone, b"next") > position
         assert await read(alone, position - 1, position) == [b"sound" * 100]
+
+
+@waited
+async def test_a_member_whose_log_rots_while_it_runs_makes_a_new_copy(tmp_path: Path) -> None:
+    """Or its disk would be lost with nobody knowing, and the next loss would be the second."""
+    async with running_rig(tmp_path) as rig:
+        await rig.commit(b"sound" * 100)
+        await rig.until_repaired()
+        with min(rig.state(A).glob("etcd-*/member/wal/*.wal")).open("r+b") as file:
+            file.seek(file.read(1 << 20).index(b"sound"))
+            file.write(b"rusty")
+        await until(lambda: "its log is damaged" in rig.output(A))
+        await until(lambda: rig.output(A).count("voting") > 1)
+        [folder] = rig.state(A).glob("etcd-*")
+        assert b"sound" * 100 in read_copy(folder).entries

@@ -91,6 +91,7 @@ ETCDS_APART_S = 0.15  # those of a new cluster start one after another
 REVOKING_APART_S = 8.0  # members start afresh one after another, so that three are always voting
 CHECK_IN_EVERY_S = 2.0  # a member tells a server what it waits for
 NOTE_REACHED_EVERY_S = 5.0
+CHECK_OWN_LOG_EVERY_S = 30.0
 
 # An operator.
 ORDER_PATIENCE_S = 60.0

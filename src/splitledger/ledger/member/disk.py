@@ -71,6 +71,10 @@ class Disk:
         remembers = best is not None or (epoch > 0 and not self._damaged)
         return Found(best, epoch, remembers, _number_in(self._reached_path))
 
+    def count_entries(self, folder: Path) -> int:
+        """How much of Raft's log could be read back. It may be asked while etcd runs."""
+        return len(read_raft_log(folder / "member" / "wal"))
+
     def note_epoch(self, epoch: int) -> None:
         write_durably(self._epoch_path, with_checksum(b"%d" % epoch))
 

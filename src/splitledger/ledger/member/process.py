@@ -23,6 +23,7 @@ from splitledger.concurrency import Waits, now_s, race, stop
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import (
     CHECK_IN_EVERY_S,
+    CHECK_OWN_LOG_EVERY_S,
     ETCDS_APART_S,
     LONGEST_MEMBER_PATIENCE_S,
     LOOK_S,
@@ -211,7 +212,9 @@ class _Member:
             noting = asyncio.create_task(self._keep_noting())
             try:
                 useless = self._until_useless(way_in, settling)
-                return await race(exited(), useless, self._until_revoking())
+                return await race(
+                    exited(), useless, self._until_damaged(folder), self._until_revoking()
+                )
             finally:
                 await stop(settling, noting)
 
@@ -233,6 +236,15 @@ class _Member:
         log.info("voting")
         self._patience_s = MEMBER_PATIENCE_S
         self._say_waiting(None)
+
+    async def _until_damaged(self, folder: Path) -> str:
+        """etcd never reads its own log back, and one bad record would void all that follow it."""
+        while True:
+            committed = (await self._insist(self._own.status)).raft_index
+            await asyncio.sleep(CHECK_OWN_LOG_EVERY_S)
+            with contextlib.suppress(OSError):
+                if await self._at_disk.run(self._disk.count_entries, folder) < committed:
+                    return "its log is damaged on the disk"
 
     async def _keep_noting(self) -> None:
         """How far the log has come, so that the loss of every state folder at once is noticed."""
