@@ -500,3 +500,41 @@ A third reviewer read the changes that followed, and attacked the ledger once mo
 | One hospital's absence of 22 s let the other end the run early. | An epoch was a share of all steps, whoever trained them. | An epoch ends when the last site ends its own. |
 | A damaged marker in a mirror was never written again. | The hospital trusted the file's name. | It reads one marker back at each turn. |
 | Pausing one server's forks stopped every hospital. | A pass could not be ended while its fork did not answer. | The nursery ends a fork that has been paused. |
+
+## The last changes to the fault tests
+
+Someone who wrote none of them read the changes to the fault tests from 30490e2 to 54c46b9, and the simulator's from 0b2c9d5.
+No test had been skipped or marked to fail, and no model had changed. These were **looser**:
+
+| test | change | now |
+|---|---|---|
+| `test_recover.py`, a stray transaction | The ledger had to notice it unaided. The test now restarts every member first, because only a bootstrap notices it. | Unchanged. No step is lost, but the run stops at the next bootstrap or renewal, and not at once. |
+| `test_disk.py`, a database that rots under the leader | That member had to be replaced. It now stays, and the test read only from another member. | A reader that tries the rotten member first must get the true entry too. |
+| `test_seeds.py`, seed 20,000,463 | It is there for a `Score` that was sent before the first `Join`. A later draw changed what every such seed plays, and it now passes with that mend taken out. | Unchanged, so that mend has no test. |
+| the audit's reading of the log | It passed over any entry that began with `seat`, also after members had stopped writing those. | Only an empty entry is passed over. |
+| the audit's `final` and `never_undone` | They excuse an entry that `recover` left out, if its reader had ended before that and had not written it. | Unchanged, since `recover` promises no more. No run without `recover` is excused. |
+
+These tested only a **mechanism that is gone**:
+
+| test | mechanism | what covers the behaviour now |
+|---|---|---|
+| two tests in `test_disk.py`; the database's half of `test_client.py`'s flipped bits | Reading etcd's database. | A copy must be read although its database has been overwritten. |
+| a learner that numbers entries differently; the snapshot's file in the drill of a member that is far behind | Catching a member up with a copy of the database. | With the same flipped bits, the member that joins must number entries rightly. |
+| three tests and one assertion in `test_scheduler.py` | [Six scheduling rules](fewer-rules.md). | The simulator's limits of 2 s and 5 s are the same, and so is its test of a site that hangs in every step. |
+
+These are **as strict**, or stricter:
+
+| test | change | why |
+|---|---|---|
+| `test_client.py`, flipped bits in the write-ahead log | Every 7th byte, where it was every 101st, and no copy may seem trimmed. | Stricter. |
+| renewal, a log that rots while its member runs, paused forks, a marker that rots, two members that restart | They are new. | Stricter. |
+| `test_mistakes.py`, `test_network.py`, `test_uplink.py`, `test_slow_passes.py`, the simulator's stalls | They pin the whole cut, a distant peer or the lease of 10 s, or follow new arguments. | They keep the workload that they had. |
+| `test_provision.py` | Two servers must be named as waiting, and not one. | Stricter. |
+| the simulator's limits of time | A gap of exactly the limit now fails, and near misses are printed. | Stricter. The limits are the same. |
+| the simulator's faults and oracle | They gain mirrors, two faults against trimming, epochs and renewals, and six planted bugs. | Stricter. Seeds that time a stall have no renewal, and no simulated disk rots while its etcd runs. |
+| the audit's `memory` | A server may write `generation.draft`. | As strict. The name must match exactly, in a run that was recovered. |
+| the audit's `exactly_once`, `boundary` and `payloads` | They know sparse cuts and `stop`. | As strict. The audit works out each size and each count for itself. |
+| the audit's `durable_at_the_trunk`, `waivers`, its reading of `Prune`, and the schedule `forks` | They ask for more, or strike more. | Stricter. |
+| the audit's `replay` | It has the new bound on norms. | As strict. That is the protocol's rule, and every weight must still match bit for bit. |
+
+`tests.ledger.measure` now repeats each fault 5 times, where it was 8. It asserts no time, but its worst case is of fewer tries.

@@ -251,8 +251,7 @@ def tap_disk(notebook: Notebook) -> None:
 
 
 def fields_of(entry: bytes) -> list:
-    """A member that joins the ledger writes an entry which says nothing, as an empty one does."""
-    return msgspec.msgpack.decode(entry) if entry and entry[:5] != b"seat " else ["Nothing"]
+    return msgspec.msgpack.decode(entry) if entry else ["Nothing"]
 
 
 def tap_ledger(notebook: Notebook) -> None:

@@ -53,6 +53,8 @@ async def test_a_database_that_rots_under_the_leader_reaches_no_other_member(
         alone = rig.client(members=[joiner])
         assert await append(alone, b"next") > position
         assert await read(alone, position - 1, position) == [b"sound" * 100]
+        rotten_first = rig.client(members=[leader, joiner])
+        assert await read(rotten_first, position - 1, position) == [b"sound" * 100]
 
 
 @waited
