@@ -80,3 +80,49 @@ from their folders, which on separate machines are elsewhere. It now asks the se
   runbook has this symptom, and the next.
 - `preflight` warns of a drained or retired server that is still in the node file.
 - A hospital's replay sent most of its steps to one server of three.
+
+## A second newcomer: from a clone to an evaluation
+
+The aim was that a researcher gets from a clone to `evaluate`'s page within 15 minutes, with their own model and files, from the
+docs alone. The trial was made on b15888b, on 32 cores that other work kept at a load of 47 to 72.
+
+**What they brought.** One `nn.Module` with two convolutions, BatchNorm, dropout, `F.relu`, `.view()` and one `self.pool` that
+runs twice. 1,200 PneumoniaMNIST pictures as PNG, in three folders with the hospitals' own names, and tables in NIH's layout. The
+patients, of two pictures each, were made up, and so was a second finding. The scores therefore say nothing clinical.
+
+| stage | minutes and seconds from the clone |
+|---|---|
+| the README and six pages read; `make install` begun | 0:20 |
+| installed, with the model and the script for the files written meanwhile | 1:45 |
+| `cuts`, and two attempts at `run` that were refused | 2:05 |
+| two epochs trained: 72 steps, and a held-out AUROC of 0.937 | 2:22 |
+| `evaluate` has written three pages | 2:29 |
+
+The newcomer was a language model, which reads and types in seconds, pip's packages came from a local mirror, and etcd was
+installed already. So this shows that the commands take about two and a half minutes, and not how long a person needs. The
+seven pages have about 9,500 words, which would take a person more than the 15 minutes. The README now has the whole way in one section.
+
+`splitledger.train` and `splitledger.evaluate` worked at the first attempt, in 25 s together. A cut that does not exist, a wrong
+column's name and a missing picture were each refused before training, with the place and the fix, and exit status 2.
+
+| what happened | the mend |
+|---|---|
+| The README's "job of your own" was synthetic, and it had no link to the pages on networks and scans. The tutorial has three modules, and the page on networks has no files. The job had to be pieced together from four pages. | The README has a whole model, its job and the commands up to `evaluate`. A test types them. |
+| The cut was after `pool`, which runs twice. `cuts` left that layer out and showed other cuts, without a word on either. Only `run` said why. | `cuts` says both, and the page on networks has the case. |
+| Where `F.relu` goes at a cut had to be guessed. | The same page says. |
+| Folders cannot keep the hospitals' own names. | The docs say so, and show a link. |
+| `labels = "Data_Entry.csv"` is not looked for in `folder`, though the default is. | The docs and the error say where the path starts. |
+| `run` ended with "The report is report.json", which is not the clinical report. | It also names `evaluate`. |
+| "0.925 at the worst" did not say of what. | "At the worst hospital". |
+| A misspelt finding got a line that was not marked as a warning, and was trained as absent everywhere. | The line is marked, and says what follows. It is still not refused, since a site may lack a rare finding. |
+| A row with 30 positives and 10 negatives was marked "fewer than 10 patients of some kind". | The note says that the table counts studies. |
+| The calibration slope was 6.6, and the page explained only slopes below 1. | It explains both. |
+| "Snapshot 0" read like the untrained model. | The docs explain it. The output is the same. |
+| The same job and seed gave an AUROC of 0.937, and then 0.957. | The page on evaluating says why. |
+| The example in Python had no `cut_after`, and its `report["best"]` is `None` without `patience`. | It has the key, and says so. |
+
+Our first example for the README ran, but its held-out AUROC was 0.36, from a pooled network and two epochs on 320 studies a hospital.
+The present example scored 0.89 in one run.
+
+Left as it is: `run` speaks of "portable kernels" without explaining them. Its progress line said "hospital-0 and 4 others yet to
+finish" of three hospitals, as it counts the servers too. A mistake that all hospitals share is printed once for each.

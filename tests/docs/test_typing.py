@@ -103,6 +103,7 @@ def test_the_guides_to_running_an_alliance(tmp_path: Path) -> None:
 
 def test_the_other_pages(tmp_path: Path) -> None:
     instead = {r"studies = \[[^]]*\]": "studies = [320]", r"--faults \d+": "--faults 2"}
+    instead["--studies 1280"] = "--hospitals 1 --studies 320"
     with Reader(tmp_path, instead) as reader:
         (reader.desk / "benchmarks").symlink_to(ROOT / "benchmarks")
         for path in (reader.desk / "examples").glob("*.toml"):

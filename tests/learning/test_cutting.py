@@ -241,6 +241,11 @@ def test_cuts_offers_a_cut_when_the_jobs_does_not_exist_and_attacks_on_request(t
     assert not first["clipped"]["scan_likeness"]
 
 
+def test_cuts_says_so_when_it_passes_over_the_jobs_cut(tmp_path) -> None:
+    job = write_job(tmp_path, "studies = [64]", table_for("none", ("relu", "wide")))
+    assert 'cut_after = ["relu", "wide"] cannot be used' in splitledger("cuts", job).stdout
+
+
 def test_a_cluster_replays_skips_and_several_tensors_through_lost_disks(tmp_path) -> None:
     cut_after = ("net.down_2.convs.conv_0", "net.upcat_2")  # two tensors cross, and one skips
     run = train(

@@ -102,8 +102,10 @@ def cuts(
             attacks[pair[0]] = weighing.attack(job, pair, steps)
     if as_json:
         print(json.dumps(describe(found, attacks)))
-    else:
-        show(describe(found, attacks))
+        return
+    if (given := job.network.cut_after) and given != found.chosen:
+        print(f"The job's cut_after = {json.dumps(given)} cannot be used. These cuts can.\n")
+    show(describe(found, attacks))
 
 
 @app.command(rich_help_panel=_PANEL)

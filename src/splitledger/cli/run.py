@@ -44,6 +44,7 @@ def run(
     print(*summary(write_report(folder)), sep="\n")
     asyncio.run(write_page(folder, folder.page))
     print(f"The report is {folder.report}. For a browser, there is {folder.page}.")
+    print(f"For each finding's figures with intervals, and plots: splitledger evaluate {root}")
 
 
 @app.command(rich_help_panel=_PANEL)

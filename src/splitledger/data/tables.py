@@ -103,7 +103,7 @@ class Table:
             )
             if len(unseen) == len(self._findings):
                 raise BadInputError(words)
-            log.warning(words)
+            log.warning("Warning: %s No study here will count as positive for it.", words)
         return column
 
     def _column(self, key: str) -> str:
@@ -154,7 +154,8 @@ def _read(table: Path) -> tuple[list[str], list[tuple[int, Row]]]:
     except OSError as error:
         raise BadInputError(
             f"{table}: {error.strerror}. Put the scans and their labels there, or say where they "
-            "are with `folder` and `labels` in `[scans]`: see docs/scans.md."
+            "are with `folder` and `labels` in `[scans]`. Both paths start at the folder of the "
+            "file that names them: see docs/scans.md."
         ) from None
     except (UnicodeDecodeError, csv.Error):
         raise BadInputError(f"{table}: not CSV in UTF-8. Save it as that.") from None

@@ -64,8 +64,8 @@ def describe(metric: str, summary: dict[str, Any]) -> list[str]:
             totals.update(own[finding])
     lines.insert(
         0,
-        f"Held-out {metric}: {summary['mean']:.3f}, and {summary['worst']:.3f} at the worst, over "
-        f"{covered} finding(s) with {_spelt(totals)}.",
+        f"Held-out {metric}: {summary['mean']:.3f}, and {summary['worst']:.3f} at the worst "
+        f"hospital, over {covered} finding(s) with {_spelt(totals)}.",
     )
     enough = f"{_spelt(dict.fromkeys(totals, LEAST_STUDIES))} at every hospital"
     if not sound["findings"]:
@@ -73,7 +73,7 @@ def describe(metric: str, summary: dict[str, Any]) -> list[str]:
     elif len(sound["findings"]) < covered:
         lines.append(
             f"Over those with {enough} ({', '.join(sound['findings'])}): "
-            f"{sound['mean']:.3f}, and {sound['worst']:.3f} at the worst."
+            f"{sound['mean']:.3f}, and {sound['worst']:.3f} at the worst hospital."
         )
     return lines
 

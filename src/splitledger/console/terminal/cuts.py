@@ -51,6 +51,7 @@ def show(described: dict[str, Any]) -> None:
             if "refused" in row:
                 print(f"Not after {row['layer']}: {row['refused']}.")
         print()
+    print("A layer that runs more than once cannot be cut after, and is not listed.")
     print("A step sends those MiB to the trunk, and gets as many back.")
     print("The hospital's work is its share of the multiplications.")
     if any(row.get("scan_likeness") for row in described["first"]):

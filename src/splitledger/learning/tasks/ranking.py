@@ -38,7 +38,8 @@ _GLOSSARY = {
     ),
     "calibration_slope": Figure(
         "Calibration slope",
-        "It is 1 if the probabilities can be taken at their word. Below 1, they are too extreme.",
+        "It is 1 if the probabilities can be taken at their word. Below 1, they are too extreme. "
+        "Above 1, they lie too close together, as they often do after a short training.",
     ),
     "brier": Figure("Brier score", "The mean squared error of the probabilities. Lower is better."),
 }

@@ -11,7 +11,10 @@ from splitledger.results.evaluation.alliance import Pooled
 Table = list[list[str]]
 
 THIN = "†"
-THIN_MEANS = f"{THIN} Fewer than {LEAST_STUDIES} patients of some kind: too few to rely on."
+THIN_MEANS = (
+    f"{THIN} The table counts studies. One of this row's counts comes from fewer than "
+    f"{LEAST_STUDIES} patients: too few to rely on."
+)
 _MISSING = "–"
 
 
