@@ -30,7 +30,8 @@ CHOICES = {
 
 def at_hospitals(job: Job) -> dict[str, object]:
     with tempfile.TemporaryDirectory() as home:
-        write_toml(job_file := Path(home, "job.toml"), job)
+        disks = replace(job.disks, history_mib=4096, prune_unmirrored=True)  # changes no weight
+        write_toml(job_file := Path(home, "job.toml"), replace(job, disks=disks))
         splitledger("run", job_file, "--dir", Path(home, "run"))
         report = json.loads(Path(home, "run", "report.json").read_text())
     auroc = report["auroc"]

@@ -1,6 +1,6 @@
 """Times the ways in which several cores could share one pass of DenseNet-121's trunk.
 
-    python -m benchmarks.sharing portable|native|bfloat16 --threads 4 --slices 1
+    python -m benchmarks.sharing native --threads 4 --slices 1
 
 `--slices` cuts the batch into parts, each of which could have a core and a gradient of its own.
 """

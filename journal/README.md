@@ -41,7 +41,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Waits that never ended](endless-waits.md) | no lease where nothing is saved; a timed trial pass names the lease | smaller batches for scoring; advice from the link alone |
 | [Measured leases](measured-leases.md) | a hospital times its own steps, and a long lease binds nobody else | a value worked out beforehand; leases that are extended |
 | [Public TLS](public-tls.md) | one C module on the system's OpenSSL | Intel's AES as a provider; private bindings; `ssl`; pyOpenSSL's public calls |
-| [Workers](workers.md) | a large server forks a process for each pass that it computes at once | threads alone |
+| [Workers](workers.md) | every pass has a process of its own, and may have several threads | threads alone; forks that hold several passes; slices of a batch |
 | [Long links](long-links.md) | keep to the connection that is up to speed, and ask ahead | overlapping uploads; larger buffers |
 | [Shortages](shortages.md) | a spoilt thread or a lost fork is replaced | starting the whole node again |
 | [Memory](memory.md) | tcmalloc where it is installed | a heap of our own in C; keeping all freed memory, or an allowance |
@@ -67,6 +67,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Pace](pace.md) | a site that is ahead waits a little | priority in each server's queue |
 | [Synthetic studies](synthetic-studies.md) | moderately faint findings | two fainter kinds |
 | [Numerics](numerics.md) | only those savings that keep PyTorch's bits | quicker sums in another order |
+| [Native kernels](native-kernels.md) | a job may give the trunk its own numerics; the default is portable | native by default; MKL's products |
 | [Arithmetic](arithmetic.md) | PyTorch's own convolutions; products through oneDNN | filters' gradients or whole convolutions in C; OpenBLAS; tiles |
 | [Layouts](layouts.md) | channels last for each part that can take it | plain tensors everywhere; a setting |
 | [Plain modules](plain-modules.md) | a user's `nn.Module`s, made pure | copies of them; a lock round dropout |

@@ -784,3 +784,15 @@ before it had noted that marker as durable. It then waited for that for good. It
 - **Fix.** It asks every half second while a probe is unanswered. It overlooks only a member that still has the nonce which the
   invitation names, since no other can come into that cluster. Beside the broken member, saving resumed after 3 to 8 s in 48 runs.
   Before dc61aeb it took 10 to 12 s.
+
+## A paused fork held its step for good
+
+- **Symptom.** An independent review paused the forks of one server. Hospitals with one step in flight stopped, and nothing said why.
+- **Cause.** A call to a fork cannot be cancelled, so the step kept its credit after its lease had run out.
+- **Fix.** A server kills a fork that it sees stopped twice, half a second apart. A network that never returns from a pass still holds that pass.
+
+## A server with forks outgrew its budget
+
+- **Symptom.** With a budget of 256 MiB a server grew by 340 MiB, where 320 are allowed.
+- **Cause.** The budget counted each pass's fork, but not the fork that computes rounds.
+- **Fix.** The rounds' share of the budget includes 48 MiB for that fork.

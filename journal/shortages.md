@@ -9,6 +9,9 @@ systemd restarts.
 replaced, and so is a fork that has run short or has ended. The passes that they held are refused, and their
 hospitals train those batches again. `tests/faults/test_shortages.py` has each case on real processes.
 
+Since every pass and round has [a process of its own](workers.md#a-process-for-each-pass), no pool of threads is replaced any more. A hospital makes
+new threads whenever it starts again. The nursery is now a program of its own, and no longer a fork of the server.
+
 ## The causes
 
 | symptom | cause | fix |

@@ -5,7 +5,9 @@ its event loop filled first. But with `threads = 32` it did not finish 2,000 ste
 it, where eight servers took 43 s with their start. Passes at the usual niceness changed nothing, and nor did
 cores of its own.
 
-**The decision.** A server with more than four `threads` forks as many processes, which compute its passes
+**The decision.** Every pass has [a process of its own](#a-process-for-each-pass). The sections before that one describe the first design.
+
+**The first design.** A server with more than four `threads` forks as many processes, which compute its passes
 (`trunk/forks.py`). Connections, the budget and the lease stay with its one event loop.
 
 ## What fills first
