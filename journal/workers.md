@@ -60,3 +60,37 @@ second while `top` showed the loop's thread at 100% and no other above 11%. That
 of it in the interpreter, and spread over about a hundred callbacks. No single thing was over a tenth: a sixth of the
 callbacks are keepalives of steps that wait for a credit, and three signatures are checked. So the prototype was
 right that workers must own their connections. Until they do, run several servers on a large machine.
+
+## A process for each pass
+
+That left three ways to use a large machine: threads, forks, and several servers. We ran each with DenseNet-121 on 32 cores
+(`python -m benchmarks.networks densenet`; 619a2a0 is the last commit with the old ways, and its limits on threads were lifted by hand).
+[The results](../docs/results.md#real-networks-against-pytorchs-ddp) say why these figures are rough.
+
+| one server, portable, every run | studies a second |
+|---|---|
+| 32 threads | did not finish 96 steps in 220 s, with its start |
+| 32 forks that each hold up to four passes | 214 |
+| **a fork for each pass** | 185, 202 |
+
+Eight servers were no quicker than one. The two kinds of fork cannot be told apart by these runs, and the old kind may be a little quicker.
+We kept a fork for each pass, on servers of every size, for other reasons. A crash then costs exactly one step. No pass can fall back to the server's own
+process, which therefore needs no PyTorch and never replaces its threads. And the trunk can have [numerics of its own](native-kernels.md).
+We had hoped that the source would shrink, but the nursery as a program of its own took more lines than the old ways had.
+
+The first version copied the activations into the fork's slot, and a server with a budget of 256 MiB grew by about 520 MiB. Now the socket is read straight into the slot, and the
+budget counts 12 MiB for each fork. Even so a server takes about 230 MiB more than with threads, which shared what they had freed.
+
+## Several cores for one pass
+
+`python -m benchmarks.sharing native` times two ways. These are single runs on a busy machine.
+
+| a pass of DenseNet-121's trunk | seconds | CPU seconds |
+|---|---|---|
+| one thread | 1.41 | 1.41 |
+| four slices of 8 studies, one after another | 1.97 | 1.97 |
+| **four of PyTorch's threads** | 0.48 to 0.95 | 1.92 to 2.90 |
+| the same four threads on one core | 1.99, 2.21 | 1.99, 2.21 |
+
+Slices would change what BatchNorm computes, and each would have a gradient of 28 MB to add up. Threads gave the same bits on one core as on many, so the job fixes their number and a server
+supplies whatever cores it has. They cost a third more processor time at best, so the default is one.
