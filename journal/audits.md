@@ -510,7 +510,7 @@ No test had been skipped or marked to fail, and no model had changed. These were
 |---|---|---|
 | `test_recover.py`, a stray transaction | The ledger had to notice it unaided. The test now restarts every member first, because only a bootstrap notices it. | Unchanged. No step is lost, but the run stops at the next bootstrap or renewal, and not at once. |
 | `test_disk.py`, a database that rots under the leader | That member had to be replaced. It now stays, and the test read only from another member. | A reader that tries the rotten member first must get the true entry too. |
-| `test_seeds.py`, seed 20,000,463 | It is there for a `Score` that was sent before the first `Join`. A later draw changed what every such seed plays, and it now passes with that mend taken out. | Unchanged, so that mend has no test. |
+| `test_seeds.py`, seed 20,000,463 | It is there for a `Score` that was sent before the first `Join`. A later draw changed what every such seed plays, and it now passes with that mend taken out. | `test_snapshot_losses.py` scripts it. The mend is deleted, as no epoch now ends before every hospital has joined. |
 | the audit's reading of the log | It passed over any entry that began with `seat`, also after members had stopped writing those. | Only an empty entry is passed over. |
 | the audit's `final` and `never_undone` | They excuse an entry that `recover` left out, if its reader had ended before that and had not written it. | Unchanged, since `recover` promises no more. No run without `recover` is excused. |
 

@@ -773,7 +773,7 @@ before it had noted that marker as durable. It then waited for that for good. It
 
 - **Symptom.** Seed 20000064, before the change was released. One read of a snapshot's file failed for a moment, and the hospital took the part for lost.
 - **Fix.** It scores the weights in the marker's record, and reads the file only if that record is damaged.
-- **And again.** In seed 20000463 a hospital that was admitted shared a score before its first `Join` had landed, so the log ignored it. It now waits for that.
+- **And again.** In seed 20000463 a hospital that was admitted shared a score before its first `Join` had landed, so the log ignored it. That cannot happen now, as an epoch ends only when every hospital has ended its own.
 
 ## Members were slow to leave a cluster that could not commit
 
@@ -796,3 +796,12 @@ before it had noted that marker as durable. It then waited for that for good. It
 - **Symptom.** With a budget of 256 MiB a server grew by 340 MiB, where 320 are allowed.
 - **Cause.** The budget counted each pass's fork, but not the fork that computes rounds.
 - **Fix.** The rounds' share of the budget includes 48 MiB for that fork.
+
+## A mirror lacked a part whose marker was damaged
+
+- **Symptom.** Seed 20000756 of 54c46b9. A hospital's disk was damaged just after a snapshot, and lost 12 s later. Its mirror was
+  sound, but its part of that snapshot was gone.
+- **Cause.** The mirror copied a part only within its marker's record. The damage took that record and spared the part's file, so the
+  mirror passed over the snapshot, and the hospital still let the servers prune past it.
+- **Fix.** If the marker is damaged, the mirror keeps the part's file instead.
+- **Left.** If both are damaged in the seconds before they are mirrored, and the steps before them are pruned, that part is lost.

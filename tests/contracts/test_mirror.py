@@ -27,7 +27,7 @@ def visit(root: Path, disk: str, heard: int = 0, run: str = "run", has_joined: b
             store.state.heard = heard
             await store.checkpoint()
             own = mirror.Mirror(
-                SITE, run, job, files, records, store, mock.Mock(), Signal(), Waits()
+                SITE, run, job, files, records, mock.Mock(), store, mock.Mock(), Signal(), Waits()
             )
             own.has_joined = has_joined
             with contextlib.suppress(StartAgainError):
@@ -76,7 +76,7 @@ def test_a_marker_that_rots_is_written_again_while_the_hospital_trains(tmp_path:
         with contextlib.closing(SqliteRecords(tmp_path, Waits())) as records:
             store, files = Store(SITE, "run", job, model, b"secret", records), files_in(tmp_path)
             own = mirror.Mirror(
-                SITE, "run", job, files, records, store, mock.Mock(), Signal(), Waits()
+                SITE, "run", job, files, records, mock.Mock(), store, mock.Mock(), Signal(), Waits()
             )
             store.state.parts[0] = b"digest"
             await store.checkpoint(0)

@@ -29,7 +29,7 @@ from splitledger.hospital.home import HomeServer
 from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import Store
 from splitledger.protocol.entries import Waive, encode
-from splitledger.protocol.ports import MirrorFiles, Records, Row
+from splitledger.protocol.ports import MirrorFiles, Parts, Records, Row
 
 log = logging.getLogger(__name__)
 
@@ -44,6 +44,7 @@ class Mirror:
     _job: Job
     _files: MirrorFiles | None  # None if the hospital has no mirror
     _records: Records
+    _parts: Parts
     _store: Store
     _home: HomeServer
     _changed: Signal
@@ -115,7 +116,7 @@ class Mirror:
         return True
 
     async def _lacking(self, files: MirrorFiles, names: list[str], own: bytes | None) -> list[Row]:
-        """The records that the mirror has and the state disk has not."""
+        """The records that the mirror has and the state disk has not. Parts go back at once."""
         rows: list[Row] = []
         state = _decode(own) if own else None
         for heard, name in sorted(_checkpoints(names), reverse=True):
@@ -123,11 +124,15 @@ class Mirror:
                 state = _decode(data)
                 state.scored = False  # the scores were on the state disk too
                 rows.append(("checkpoint", 0, encode(state)))
-        for snapshot in state.parts if state else ():
+        for snapshot, digest in state.parts.items() if state else ():
             name = f"marker-{snapshot}"
             is_lacking = name in names and not self._store.marker(snapshot)
             if is_lacking and (data := await self._read(files, name)):
                 rows.append(("markers", snapshot, data))
+            name = f"part-{snapshot}"
+            is_lacking = name in names and not await self._whole_part(snapshot, digest)
+            if is_lacking and (data := await self._read(files, name)):
+                await self._parts.write(snapshot, data)
         return rows
 
     async def _copy(self, files: MirrorFiles, names: list[str], own: bytes) -> None:
@@ -135,14 +140,19 @@ class Mirror:
         state = _decode(own)
         newest = f"checkpoint-{state.heard}"
         written, self._written = self._written & set(names), set()  # after an error, all again
-        for name in newest, self._marker_in_turn(state):
+        for name in newest, *self._in_turn(state):
             if name in written and not await self._read(files, name):
                 written.clear()  # what harmed one may have harmed others
-        for snapshot in state.parts:
-            name = f"marker-{snapshot}"
-            if name not in written and (marker := self._store.marker(snapshot)):
+        for snapshot, digest in state.parts.items():
+            name, instead = f"marker-{snapshot}", f"part-{snapshot}"
+            if name in written or instead in written:
+                continue
+            if marker := self._store.marker(snapshot):
                 await self._write(files, name, encode(marker))
                 written.add(name)
+            elif part := await self._whole_part(snapshot, digest):  # the marker is damaged
+                await self._write(files, instead, part)
+                written.add(instead)
         if newest not in written:
             await self._write(files, newest, own)
         self._written = written | {newest}
@@ -151,10 +161,15 @@ class Mirror:
             if heard < state.heard:
                 await files.remove(name)
 
-    def _marker_in_turn(self, state: HospitalState) -> str:
-        """One is read back with each copy, as it is written only once and may rot."""
+    async def _whole_part(self, snapshot: int, digest: bytes) -> bytes | None:
+        part = await self._parts.read(snapshot)
+        return part if part and self._store.digest(part) == digest else None
+
+    def _in_turn(self, state: HospitalState) -> list[str]:
+        """One snapshot is read back with each copy, as it is written only once and may rot."""
         snapshots = sorted(state.parts)
-        return f"marker-{snapshots[next(self._turns) % len(snapshots)]}" if snapshots else ""
+        due = snapshots[next(self._turns) % max(1, len(snapshots)) :][:1]
+        return [f"{kind}-{snapshot}" for snapshot in due for kind in ("marker", "part")]
 
     async def _write(self, files: MirrorFiles, name: str, data: bytes) -> None:
         await files.write(name, self._seal(name, data) + data)

@@ -120,7 +120,7 @@ class Hospital:
         self._overruns = Overruns(job, model, workers, state, boundary, home, waits)
         self._parts = OwnParts(name, ports.parts, store, home, changed, waits)
         self._mirror = Mirror(
-            name, run, job, ports.mirror, ports.records, store, home, changed, waits
+            name, run, job, ports.mirror, ports.records, ports.parts, store, home, changed, waits
         )
         self._scorer = Scorer(
             name, job, policy, model, workers, store, self._parts, home, ports.diary, changed

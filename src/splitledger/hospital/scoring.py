@@ -73,8 +73,6 @@ class Scorer:
 
     def _due(self) -> list[tuple[int, int, int]]:
         """The snapshots of earlier epochs that can be scored, with their epochs and versions."""
-        if not self._state.key:  # the log ignores what it signs until its first `Join`
-            return []
         return [
             (snapshot, epochs, version)
             for snapshot, (epochs, version) in self._state.unscored.items()
