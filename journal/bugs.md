@@ -805,3 +805,7 @@ before it had noted that marker as durable. It then waited for that for good. It
   mirror passed over the snapshot, and the hospital still let the servers prune past it.
 - **Fix.** If the marker is damaged, the mirror keeps the part's file instead.
 - **Left.** If both are damaged in the seconds before they are mirrored, and the steps before them are pruned, that part is lost.
+
+**A hospital left the wrong server.** One slow path holds up a site's payloads to other servers too. The site left whichever server
+first had six slow payloads in a row, which was the one that it used most. In the simulator it left three sound servers and ended on
+the slow one, at half its speed. It now leaves the server with the largest share of slow payloads.

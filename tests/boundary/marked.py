@@ -106,15 +106,15 @@ def mark(folder: Path, node: str, is_leaky: bool) -> None:
 
 def spill(state: Path) -> None:
     """Makes a trunk server write activations to its disk."""
-    from splitledger.learning.trunk import Trunk
+    from splitledger.trunk.forks import ForkedTrunk
 
-    forward = Trunk.forward
+    forward = ForkedTrunk.forward
 
     def spilling(self, served: bytes, activations):
-        append(state / "spilt", b"odd" + activations[: 1 << 17])
+        append(state / "spilt", b"odd" + bytes(activations[: 1 << 17]))
         return forward(self, served, activations)
 
-    Trunk.forward = spilling
+    ForkedTrunk.forward = spilling
 
 
 if __name__ == "__main__":

@@ -44,6 +44,9 @@ class Witness:
     async def send(self, message, payload=b"") -> None:
         self.events.append(message)
 
+    def pace(self, *limits) -> None:
+        pass
+
     async def receive(self, expected) -> None:
         await asyncio.Future()
 

@@ -12,11 +12,13 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from splitledger.audit.baseline import baseline
 from splitledger.cluster.preparation import prepared
 from splitledger.config.folder import RunFolder
-from splitledger.config.job import load_job
+from splitledger.config.job import Job, load_job
+from splitledger.learning.network.building import network_of
 from tests.docs.examples import shrunk
 from tests.medmnist import write_npz
 from tests.repository import EXAMPLES
@@ -24,6 +26,7 @@ from tests.tasks.test_task_examples import GOALS as TASK_EXAMPLES
 
 TASKS = {f"tasks/{name}.{kind}" for name in TASK_EXAMPLES for kind in ("py", "toml")}
 WHOLE = {*TASKS, "densenet.toml", "networks/opacities.py"}
+BENCHMARKED = ("resnet", "vit")  # by benchmarks/accuracy.py, with no job file
 JOBS = sorted({str(path.relative_to(EXAMPLES)) for path in EXAMPLES.rglob("*.toml")} - WHOLE)
 
 
@@ -54,9 +57,17 @@ def test_the_demos_job(tmp_path: Path, cores: int) -> None:
         assert {event.action for event in job.event} == {"kill", "snapshot"}
 
 
+@pytest.mark.parametrize("name", BENCHMARKED)
+def test_a_network_of_the_benchmarks(name: str) -> None:
+    from benchmarks.accuracy import CHOICES
+
+    choice = replace(CHOICES[name], path=str(EXAMPLES / "networks"))
+    assert network_of(Job(studies=(4,), network=choice)).cut.activation_bytes > 0
+
+
 def test_no_other_file_is_left_out() -> None:
     modules = {load_job(EXAMPLES / name).network.build.partition(":")[0] for name in JOBS}
     known = {*JOBS, *(f"networks/{each}.py" for each in modules), "demo.py", "make_scans.py"}
-    known |= {*WHOLE, "tasks/make_studies.py"}
+    known |= {*WHOLE, "tasks/make_studies.py", *(f"networks/{name}.py" for name in BENCHMARKED)}
     files = (path for path in EXAMPLES.rglob("*.*") if path.suffix not in (".pyc", ".npz"))
     assert {str(path.relative_to(EXAMPLES)) for path in files} <= known

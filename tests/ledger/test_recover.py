@@ -93,10 +93,6 @@ def test_a_spoilt_ledger_is_replaced_with_nothing_lost(kits: Kits, kinds: list[s
     for kind in kinds:
         before = votes(kits)
         asyncio.run(write_astray(kind))
-        if kind == "a transaction":  # which readers take for an empty entry, but no bootstrap does
-            kits.until_more_saved(HOSPITAL)
-            kill(kits, *kits.job.members)
-            kits.start(*kits.job.members)
         wait_until(lambda: not any(each["ready"] for each in kits.status().values()))
         assert "The ledger is recovered" in recover(kits)
         until_all_vote_again(kits, before)

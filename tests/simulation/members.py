@@ -153,7 +153,7 @@ def supervisors_in(world: World) -> Iterator[None]:
             "files_in": _Path.glob,
             "make_folder": _Path.make_folder,
             "read_copy": _Path.read_copy,
-            "read_raft_log": lambda _: range(1 << 60),  # no disk rots here while its etcd runs
+            "_replay": lambda _: (None, 1 << 60),  # no disk rots here while its etcd runs
             "read_line": lambda path: path.files.get(path.name),
             "write_durably": _Path.write,
             "with_checksum": bytes,

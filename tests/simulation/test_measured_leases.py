@@ -66,7 +66,8 @@ def test_leases_shrink_so_that_a_hung_server_costs_only_the_usual_one(monkeypatc
         slow_down(monkeypatch, "replicas", by_s=1000)
         hung_s = world.now_s
         world.run(lambda: outcomes(alliance)["refused"] or world.now_s > 100)
-        assert USUAL_LEASE_S - 1 < world.now_s - hung_s < USUAL_LEASE_S + 1
+        on_its_clock_s = (world.now_s - hung_s) * alliance.servers[0].process.clock_rate
+        assert USUAL_LEASE_S - 1 < on_its_clock_s < USUAL_LEASE_S + 1
 
 
 @pytest.mark.parametrize(("passes", "hostile"), [(1, 1), (4, 2)])

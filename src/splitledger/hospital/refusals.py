@@ -70,7 +70,9 @@ class Refusals:
             saved = self._saved
             if not await self._changed.until(has_moved_on, quiet_until_s - now_s()):
                 last = self._in_a_row[-1] if self._in_a_row else None
-                why = f"the last was refused as {last}{self._fix_for(last)}" if last else _SLOW
+                # Its head may not have been timed yet, so a value for `reclaim_s` must wait.
+                fix = self._fix_for(last) if last and last != "hospital-silent" else ""
+                why = f"the last was refused as {last}{fix}" if last else _SLOW
                 with self._waits.on(f"a step to be saved ({why})"):
                     await self._changed.until(has_moved_on)
 

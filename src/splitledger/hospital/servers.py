@@ -59,10 +59,16 @@ class Servers:
         recent.append(were_slow)
         is_slow = any(sum(direction) == SLOW_STEPS for direction in zip(*recent, strict=True))
         if is_slow and now_s() - max(self._left_s.values(), default=-math.inf) > AVOID_S:
-            log.info("leaves %s for a while, as the path to it is slow", server)
-            self._left_s[server] = now_s()
-            recent.clear()
+            slowest = max(self._were_slow, key=self._share_of_slow_payloads)
+            log.info("leaves %s for a while, as the path to it is slow", slowest)
+            self._left_s[slowest] = now_s()
+            self._were_slow.clear()
         self._vacated.append(server)
+
+    def _share_of_slow_payloads(self, server: str) -> float:
+        """A slow path holds up the payloads to other servers too, but not every one of them."""
+        recent = self._were_slow[server]
+        return sum(map(sum, recent)) / max(len(recent), SLOW_STEPS // 2)
 
     def choose(self, named: str | None = None) -> str:
         wanted = named or (self._vacated.pop() if self._vacated else None)

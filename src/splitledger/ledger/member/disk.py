@@ -71,9 +71,12 @@ class Disk:
         remembers = best is not None or (epoch > 0 and not self._damaged)
         return Found(best, epoch, remembers, _number_in(self._reached_path))
 
-    def count_entries(self, folder: Path) -> int:
-        """How much of Raft's log could be read back. It may be asked while etcd runs."""
-        return len(read_raft_log(folder / "member" / "wal"))
+    def is_sound(self, folder: Path, committed: int) -> bool:
+        """Whether a running etcd's log could be read back as far as that index of Raft's."""
+        try:
+            return _replay(folder)[1] >= committed
+        except DamagedError:
+            return False
 
     def note_epoch(self, epoch: int) -> None:
         write_durably(self._epoch_path, with_checksum(b"%d" % epoch))
@@ -135,21 +138,29 @@ def _sync_tree(folder: Path) -> None:
 
 def read_copy(folder: Path) -> Copy | None:
     """All that etcd wrote to `folder`, committed or not. None if it never got the bootstrap."""
-    wal, store = folder / "member" / "wal", _Store()
-    raft_log = read_raft_log(wal)
-    for entry in raft_log:
-        store.apply(Fields(entry.request))
+    store, _ = _replay(folder)
     if store.constants:
-        return store.as_copy(raft_log[-1].term)
+        return store.as_copy()
+    wal = folder / "member" / "wal"
     if any(BOOTSTRAP_KEY in path.read_bytes() for path in files_in(wal, "*.wal")):
         raise DamagedError("it had a bootstrap, which cannot be read")
     return None
+
+
+def _replay(folder: Path) -> tuple["_Store", int]:
+    """Returns what Raft's log leads to, and how many entries that log has."""
+    store, raft_log = _Store(), read_raft_log(folder / "member" / "wal")
+    for entry in raft_log:
+        store.term = entry.term
+        store.apply(Fields(entry.request))
+    return store, len(raft_log)
 
 
 class _Store:
     """The part of etcd's state machine that layout.py uses."""
 
     def __init__(self) -> None:
+        self.term = 0  # Raft's, of the last entry
         self.constants: dict[bytes, bytes] = {}  # what the bootstrap wrote
         self._values: list[bytes] = []  # of the log's key, in the revisions after that
         self._trimmed = 0  # how many of those have been compacted
@@ -182,13 +193,13 @@ class _Store:
             is_alarm = Fields(request.blob(_ALARM)).number(_ALARM_ACTION) == _RAISE
             _require_ours(not is_alarm and kinds.keys().isdisjoint(_NEVER_OURS))
 
-    def as_copy(self, term: int) -> Copy:
+    def as_copy(self) -> Copy:
         bootstrap = layout.read_bootstrap(self.constants[BOOTSTRAP_KEY])
         entries = list(map(layout.strip_checksum, self._values[self._trimmed :]))
         if self._trimmed:
-            return Copy(bootstrap.epoch, term, bootstrap.position + self._trimmed, entries)
+            return Copy(bootstrap.epoch, self.term, bootstrap.position + self._trimmed, entries)
         carried = layout.read_carried(self.constants.get(CARRIED_KEY, b""))
-        return Copy(bootstrap.epoch, term, bootstrap.trimmed, carried + entries)
+        return Copy(bootstrap.epoch, self.term, bootstrap.trimmed, carried + entries)
 
 
 def _require_ours(is_ours: bool) -> None:

@@ -243,8 +243,8 @@ class _Member:
             committed = (await self._insist(self._own.status)).raft_index
             await asyncio.sleep(CHECK_OWN_LOG_EVERY_S)
             with contextlib.suppress(OSError):
-                if await self._at_disk.run(self._disk.count_entries, folder) < committed:
-                    return "its log is damaged on the disk"
+                if not await self._at_disk.run(self._disk.is_sound, folder, committed):
+                    return "its log is damaged on the disk, or spoilt by a stray write"
 
     async def _keep_noting(self) -> None:
         """How far the log has come, so that the loss of every state folder at once is noticed."""
