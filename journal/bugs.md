@@ -809,3 +809,9 @@ before it had noted that marker as durable. It then waited for that for good. It
 **A hospital left the wrong server.** One slow path holds up a site's payloads to other servers too. The site left whichever server
 first had six slow payloads in a row, which was the one that it used most. In the simulator it left three sound servers and ended on
 the slow one, at half its speed. It now leaves the server with the largest share of slow payloads.
+
+## A hospital gave up while it was copying from its mirror
+
+- **Symptom.** Seed 10202340 of a6df6e2. A hospital with a new, slow disk and a sound mirror stopped, saying that the history was pruned.
+- **Cause.** One task was still syncing the mirror's checkpoint when another read it, found nothing lacking, and took the mirror for useless.
+- **Fix.** The copy is written under the lock that both take.

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Iterator
+from typing import Any
 
 import pytest
 
@@ -11,7 +12,7 @@ from splitledger.config.training import Training
 from splitledger.hospital.node import Hospital
 from splitledger.protocol.entries import Admit, Join, Mark, Score, encode
 from tests.signing import signing_by_hashes
-from tests.simulation.disk import Harm
+from tests.simulation.disk import FakeRecords, Harm
 from tests.simulation.machines import Alliance
 from tests.simulation.shape import Shape
 from tests.simulation.test_recoveries import run_for
@@ -86,3 +87,28 @@ def test_a_hospital_that_comes_late_shares_its_score_only_once_it_has_joined(
         alliance.welcome("hospital-1")
         run_for(alliance, 4)
     assert landed[0] is Join and Score in landed
+
+
+def test_a_hospital_with_a_slow_new_disk_goes_on_from_its_mirror(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """It hears that the history is pruned while the mirror's checkpoint is still being synced."""
+    write = FakeRecords.write
+
+    async def slowly(self: FakeRecords, *args: Any, **more: Any) -> None:
+        await write(self, *args, **more)
+        await asyncio.sleep(2 if asyncio.get_running_loop() is hospital.process else 0)
+
+    disks, training = Disks(history_mib=1), Training(round_steps=1)
+    job = Job(studies=(3_200_000,), trunk_servers=3, disks=disks, training=training)
+    with serving(job, mirrors=("hospital-0",)) as alliance:
+        [hospital], replay = alliance.hospitals, alliance.oracle.replay
+        hospital.start()
+        run_for(alliance, 4)
+        assert replay.pruned
+        hospital.go_down(power=False)
+        hospital.disk.restore([{} for _ in hospital.disk.shelves])
+        monkeypatch.setattr(FakeRecords, "write", slowly)
+        hospital.come_up()
+        run_for(alliance, 10)
+        assert replay.sites[hospital.name].cursor[0] == 2

@@ -109,10 +109,10 @@ class Mirror:
                     log.warning("cannot use its mirror, and will keep trying: %s", error)
                 self._is_failing = True
                 return False
-        self._is_failing = False
-        if lacking:
-            await self._records.write(lacking)
-            raise StartAgainError("it has copied from its mirror what its state folder lacked")
+            self._is_failing = False
+            if lacking:  # under the lock, or `consult` would find nothing lacking, and give up
+                await self._records.write(lacking)
+                raise StartAgainError("it has copied from its mirror what its state folder lacked")
         return True
 
     async def _lacking(self, files: MirrorFiles, names: list[str], own: bytes | None) -> list[Row]:
