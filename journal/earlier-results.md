@@ -49,3 +49,41 @@ of its own then, on busier hosts, so the release's higher figures do not show a 
 
 **A leak that the allowance would hide.** Without arithmetic (`python -m benchmarks.control`) a server grew by 7 MiB over
 80,000 steps, and a ledger member by 21, both ever more slowly.
+
+## The main job on separate machines, before flow control
+
+These figures are of 68d97ae. Each run had 59 virtual machines: 16 trunk servers with 4 cores, 3 ledger members
+with 2, and 40 hospitals with 1 to 3, each on a link of 1 Gbit/s each way and with 20 ms added to its round trip. Their
+traffic went through tunnels that used their own cores, and speeds there drift by a tenth within an hour. There was one run of
+each kind, at the same time on two sets of machines, [set up with kits](../docs/machines.md) from `examples/alliance.toml`.
+
+In the second run a node lost power, was paused or lost all that it sent for 10 s, every 30 s. Of the 33 faults,
+17 struck servers (5 the coordinator), 9 ledger members and 7 hospitals.
+
+| | calm | with faults | target |
+|---|---|---|---|
+| from the first submission to the final snapshot | **16 min 41 s** | **17 min 1 s**, or 2% longer | 15 min: **missed**; 5% longer |
+| against only moving the bytes, at 6.48 steps a second | 15% longer | | 5%: **missed** |
+| saved, refused | 100,000, 0 | 100,000, 120 | |
+| from grant to outcome: median, 99th percentile | 0.51 s, 0.87 s | 0.51 s, 1.4 s | 1 s when calm |
+| from submission to outcome: median, 99th percentile | 1.0 s, 5.4 s | 1.0 s, 5.4 s | |
+| staleness: median, most | 56, 227 | 56, 243 | |
+| mean AUROC (pooled 0.906), and the worst site's | 0.906, 0.884 | 0.906, 0.887 | within 0.01 |
+| the longest gap at a healthy hospital | 2.2 s | 4.5 s | 3 s; 4 s: **missed** |
+| `verify`, by the operator and by each hospital | clean | clean | |
+
+![Steps a second and memory over the epoch](../docs/epoch.png)
+
+**The largest hospital sets the time.** It saved 5.6 steps a second, and [its link is why](long-links.md):
+the servers were a third busy. Thirty-two sites had finished after 14 min 20 s. Moving the bytes was timed for 25 s
+on the same link, just before the run.
+
+**One gap was over 3.5 s.** A site's very last step was lost with its server, and its next try then waited a second
+for its turn. The scheduler no longer makes it wait, but the run was not repeated.
+
+**One site's trouble does not reach the others.** In a third run, a middling site's link fell to 30 Mbit/s for 30 s,
+and another was paused for 30 s, three times each. Against the 30 s before and after, the other 38 changed their speed
+by 0.4% at most (target 3%). Twice, the sudden fall cost the slowed site a step's lease. The largest site was not
+tried: [in the simulator](scheduler.md#what-is-tested) the others then go a third faster.
+
+**Memory** is 485 MiB for a hospital and 586 for a server. Each grew by 10 to 20 MiB after the first 100 s.

@@ -1,5 +1,7 @@
 # Filling a long link
 
+Taking turns and asking ahead have since been replaced by [flow control](flow-control.md).
+
 **The problem.** The largest hospital has 5,625 steps, and its 1 Gbit/s link can carry 7.45 a second. On
 59 virtual machines with 20 ms between hospitals and servers it saved 3.6 to 4.0, while no processor was
 half busy. That is 24 minutes for an epoch that should take under 20.
