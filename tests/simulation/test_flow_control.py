@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from splitledger.config.job import Job
+from splitledger.hospital import link as hospital_link
 from splitledger.protocol.messages import Ask
 from tests.simulation.machines import Alliance
 from tests.simulation.network import End
@@ -93,3 +94,13 @@ def test_a_link_that_becomes_faster_is_filled_again(link: Link) -> None:
         link.alone_s = {"up": 0.15, "down": 0.15}
         steps_per_s(alliance, 10)
         assert steps_per_s(alliance, 10) * 0.15 >= 0.85
+
+
+def test_waiting_for_credits_does_not_lengthen_the_cycle_that_a_hospital_reports() -> None:
+    """The scheduler spaces steps by that cycle, so the wait would feed itself."""
+    link, cycles_s = hospital_link.Link(in_flight=4), []
+    for ask_s in [0.02] + [0.7] * 1000:
+        link.note_ask(ask_s)
+        link.note_saved(took_s=0.5, longest_stage_s=0.15, lease_s=10)
+        cycles_s.append(link.plan(1000).cycle_s)
+    assert max(cycles_s) == cycles_s[0]

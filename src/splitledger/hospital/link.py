@@ -24,11 +24,11 @@ from splitledger.protocol.steps import MOST_NUMBER
 PACE = 0.95  # of the measured speed
 GENTLE_PROBE = 1.25  # times the pace
 SLOW = 0.65  # of the rate of a good payload: one below that met a narrower place than this link
-ASKS_AHEAD = 3  # times the quickest recent ask, as most take longer
+ASKS_AHEAD = 3  # times the quickest ask, as most take longer
 HITCHES = 1.1  # times the best case is how long a step takes a site that runs flat out
 LEASE_SHARE = 0.75  # that steps are planned to use. The rest is for a link that falters.
 _REMEMBERED = 256  # payloads. So many, since too high a pace costs less than too low a one.
-_LATELY = 64  # payloads, or asks
+_LATELY = 64  # payloads
 _PACED_IN_A_ROW = 8  # payloads at least, between two that look for more speed
 _QUEUED_BYTES = 3 << 20  # in both directions together, at worst
 _LEAST_S = 1e-4
@@ -100,7 +100,7 @@ class Link:
         self._in_flight = in_flight
         self.most_steps = 1  # that may be open
         self._up, self._down = _Direction(), _Direction()
-        self._asks_s = collections.deque[float](maxlen=_LATELY)
+        self._ask_s = 0.0  # the quickest ever, since all recent ones may have waited for credits
         self._is_thin = False  # the last upload was too long for another step to wait out
         self._step_s = 0.0  # what a step takes, by the last that was saved, if credits are free
         self._queue: list[Crossing] = []  # of the open steps, from their grants to their features
@@ -110,7 +110,7 @@ class Link:
         """A grant that comes early holds a server's memory, which may be reclaimed."""
         if self._is_thin:  # so the upload under way may end long after it is due
             await self._changed.until(lambda: all(each.is_sent for each in self._queue))
-        ahead_s = min(ASKS_AHEAD * min(self._asks_s, default=0.0), timing().reclaim_s / 2)
+        ahead_s = min(ASKS_AHEAD * self._ask_s, timing().reclaim_s / 2)
         await self._wait_out(lambda: sum(each.left_s for each in self._queue) - ahead_s)
 
     def plan(self, size_bytes: int) -> Crossing:
@@ -128,7 +128,7 @@ class Link:
         return min(_QUEUED_BYTES / min(self._up.bytes_s, self._down.bytes_s), LONGEST_QUEUE_S)
 
     def note_ask(self, took_s: float) -> None:
-        self._asks_s.append(took_s)
+        self._ask_s = min(self._ask_s or took_s, took_s)
 
     @contextlib.contextmanager
     def queued(self, crossing: Crossing) -> Iterator[None]:
@@ -166,7 +166,7 @@ class Link:
 
     def note_saved(self, took_s: float, longest_stage_s: float, lease_s: float) -> None:
         """Each further step can hold one up for as long as it takes in its busiest stage."""
-        self._step_s = HITCHES * (took_s + min(self._asks_s, default=0.0))
+        self._step_s = HITCHES * (took_s + self._ask_s)
         spare_s = max(0.0, LEASE_SHARE * lease_s - took_s)
         self.most_steps = min(self._in_flight, 1 + int(spare_s / max(longest_stage_s, _LEAST_S)))
 
