@@ -93,7 +93,7 @@ A step of the main job still takes 640 ms, of which the wire needs 268.
 In the first long run of the main job (7c72050), all sites fell to six tenths of their speed after 160 s, and stayed there. No shorter run had shown it.
 A hospital tells the scheduler how often it could start a step, and counted in that the quickest of its last 64 asks. But a site that is
 held to its spacing waits in every ask. Once the last quick ask was forgotten, the wait lengthened the cycle, and the cycle lengthened the wait.
-Only the quickest ask that a hospital has ever made is free of that.
+Only the quickest ask that a hospital has ever made is free of that. The hospital now counts that one (9cc92e1).
 
 ## The slow site
 
