@@ -124,5 +124,5 @@ column's name and a missing picture were each refused before training, with the 
 Our first example for the README ran, but its held-out AUROC was 0.36, from a pooled network and two epochs on 320 studies a hospital.
 The present example scored 0.89 in one run.
 
-Left as it is: `run` speaks of "portable kernels" without explaining them. Its progress line said "hospital-0 and 4 others yet to
-finish" of three hospitals, as it counts the servers too. A mistake that all hospitals share is printed once for each.
+`run` also spoke of "portable kernels" without explaining them, and did not say that those "yet to finish" include the servers. Both
+messages are reworded. Left as it is: a mistake that all hospitals share is printed once for each.

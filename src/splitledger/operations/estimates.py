@@ -148,7 +148,7 @@ def on_one_machine(job: Job, root: Path, cores: int) -> Iterator[str]:
         f"A trunk server will take up to about {spelt(estimate.server_disk_bytes)} of disk and "
         f"{spelt(estimate.server_memory_bytes)} of memory, and a hospital {spelt(max(own_disks))} "
         f"and {spelt(estimate.hospital_memory_bytes)}. "
-        f"With portable kernels, training will take {estimate.least_time(cores)} or more."
+        f"With the default `[numerics]`, training will take {estimate.least_time(cores)} or more."
     )
     if disk_bytes > (free_bytes := shutil.disk_usage(root).free):
         yield (

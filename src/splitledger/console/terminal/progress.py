@@ -61,7 +61,7 @@ class _Meter:
         since_s, saved_then = readings[0]
         if not status.steps_left:
             awaited = list(self._cluster.awaited()) or ["the drill"]
-            return f"{describe_steps(status)}; {some_of(awaited)} yet to finish"
+            return f"{describe_steps(status)}; nodes yet to finish: {some_of(awaited)}"
         if status.saved <= saved_then:
             return describe_steps(status)
         rate = (status.saved - saved_then) / (now_s() - since_s)
