@@ -503,12 +503,12 @@ A third reviewer read the changes that followed, and attacked the ledger once mo
 
 ## The last changes to the fault tests
 
-Someone who wrote none of them read the changes to the fault tests from 30490e2 to 54c46b9, and the simulator's from 0b2c9d5.
+Someone who wrote none of them read the changes to the fault tests from 30490e2 to a6df6e2, and the simulator's from 0b2c9d5.
 No test had been skipped or marked to fail, and no model had changed. These were **looser**:
 
 | test | change | now |
 |---|---|---|
-| `test_recover.py`, a stray transaction | The ledger had to notice it unaided. The test now restarts every member first, because only a bootstrap notices it. | Unchanged. No step is lost, but the run stops at the next bootstrap or renewal, and not at once. |
+| `test_recover.py`, a stray transaction | The ledger had to notice it unaided. The test now restarts every member first, because only a bootstrap notices it. | Restored in 29b56cd. A member finds the write when it reads its own log back, which it does every 30 s. |
 | `test_disk.py`, a database that rots under the leader | That member had to be replaced. It now stays, and the test read only from another member. | A reader that tries the rotten member first must get the true entry too. |
 | `test_seeds.py`, seed 20,000,463 | It is there for a `Score` that was sent before the first `Join`. A later draw changed what every such seed plays, and it now passes with that mend taken out. | `test_snapshot_losses.py` scripts it. The mend is deleted, as no epoch now ends before every hospital has joined. |
 | the audit's reading of the log | It passed over any entry that began with `seat`, also after members had stopped writing those. | Only an empty entry is passed over. |
@@ -532,6 +532,9 @@ These are **as strict**, or stricter:
 | `test_provision.py` | Two servers must be named as waiting, and not one. | Stricter. |
 | the simulator's limits of time | A gap of exactly the limit now fails, and near misses are printed. | Stricter. The limits are the same. |
 | the simulator's faults and oracle | They gain mirrors, two faults against trimming, epochs and renewals, and six planted bugs. | Stricter. Seeds that time a stall have no renewal, and no simulated disk rots while its etcd runs. |
+| `test_measured_leases.py`, a hung server | The 9 to 11 s are counted on that server's clock, and not on the world's. | As strict. The test was wrong: a lease runs on its granter's clock, which this seed draws 20% slow. |
+| `boundary/marked.py`, `test_outlet.py`, `test_mirror.py` | They follow the forks and new arguments. | As strict. The planted leak must still be found. |
+| `test_snapshot_losses.py` | It is new. | Stricter. |
 | the audit's `memory` | A server may write `generation.draft`. | As strict. The name must match exactly, in a run that was recovered. |
 | the audit's `exactly_once`, `boundary` and `payloads` | They know sparse cuts and `stop`. | As strict. The audit works out each size and each count for itself. |
 | the audit's `durable_at_the_trunk`, `waivers`, its reading of `Prune`, and the schedule `forks` | They ask for more, or strike more. | Stricter. |
