@@ -45,7 +45,7 @@ wheel: install  ## builds dist/, and runs the demo from the wheel in a clean env
 	$(BIN)/python -m build --quiet
 	$(BIN)/python -m venv $(CLEAN)
 	$(CLEAN)/bin/pip install --quiet torch==2.13.0
-	$(CLEAN)/bin/pip install --quiet dist/*.whl
+	$(CLEAN)/bin/pip install --quiet --constraint constraints.txt "$$(ls dist/*.whl)[hospital]"
 	cd $(CLEAN) && env -u PYTHONPATH bin/python "$(CURDIR)/examples/demo.py"
 
 lint: install
@@ -57,10 +57,10 @@ lint: install
 install: .venv/installed
 
 # What is in C is optional, so an old library would hide a new one's failure to compile.
-.venv/installed: pyproject.toml $(shell find src -name '*.c') | $(BIN)/pip system-packages
+.venv/installed: pyproject.toml constraints.txt $(shell find src -name '*.c') | $(BIN)/pip system-packages
 	find src -name '*.so' -delete
 	$(BIN)/pip install --quiet torch==2.13.0
-	$(BIN)/pip install --quiet --editable '.[dev]'
+	$(BIN)/pip install --quiet --constraint constraints.txt --editable '.[dev]'
 	touch $@
 
 $(BIN)/pip:

@@ -14,6 +14,7 @@ import signal
 import sys
 from typing import NoReturn
 
+from splitledger import extras
 from splitledger.cli.shortages import shortages_outlasted
 from splitledger.errors import BadInputError, FatalError
 
@@ -55,6 +56,8 @@ def _run_command() -> None:
         if end.code == 128 + signal.SIGINT:  # what Typer makes of Ctrl-C
             raise KeyboardInterrupt from None
         raise
+    except ModuleNotFoundError as error:
+        raise extras.explained(error) from None
     finally:
         print(end="", flush=True)  # now, while a failure to write can still be caught
 

@@ -10,6 +10,7 @@ from typing import Annotated
 
 import typer
 
+from splitledger import extras
 from splitledger.allocator import keep_heap_small
 from splitledger.cli.arguments import Kit
 from splitledger.concurrency import WakefulLoop
@@ -100,6 +101,7 @@ def _started(role: str, kit: Path, form: LogFormat) -> Iterator[NodeConfig]:
     config = load_kit(kit)
     if role_of(config.name) != role:
         raise BadInputError(f"{kit}: `name` is {config.name}. Use `splitledger start`.")
+    extras.require(role)
     from splitledger.identity.credentials import Credentials
 
     start_logging(config.name, form)

@@ -8,6 +8,7 @@ from typing import Annotated
 
 import typer
 
+from splitledger import extras
 from splitledger.cli.arguments import JobFile
 from splitledger.concurrency import race
 from splitledger.config.files import write_toml
@@ -30,6 +31,7 @@ def run(
     ] = None,
 ) -> None:
     """Start every node and train to the end. Run it again to resume."""
+    extras.require("hospital")
     numerics.pin()
     from splitledger.console.report.figures import summary, write_report
     from splitledger.console.terminal.progress import Printer

@@ -21,6 +21,7 @@ from typing import Literal, NamedTuple
 import psutil
 from msgspec.structs import replace
 
+from splitledger import extras
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig, role_of, split_address
 from splitledger.config.policy import Policy
@@ -60,9 +61,11 @@ class _Check(NamedTuple):
 
 
 def preflight(config: NodeConfig) -> Iterator[Result]:
+    if (role := role_of(config.name)) != "operator":  # who needs no extra for these checks
+        extras.require(role)
     failed: set[str] = set()
     for name, check in _Machine(config).checks().items():
-        if role_of(config.name) not in check.roles:
+        if role not in check.roles:
             continue
         try:
             if lacking := [each for each in check.rests_on if each in failed]:

@@ -83,14 +83,9 @@ class Begin(Tagged, frozen=True):
                 "Copy `edge-authority.pem` from another server's credentials."
             )
         if own.numerics != self.numerics:
-            fix = "Install the same version of PyTorch, on a processor with AVX2."
-            if own.numerics.split("/")[0] == self.numerics.split("/")[0] and own.code != "stand-in":
-                fix = (
-                    "PyTorch's version is the same. Compare what the network reads or imports from "
-                    "outside its own folder, such as weights, and check for AVX2."
-                )
             raise FatalError(
-                f"The run's numerics are {self.numerics}, but this node's are {own.numerics}. {fix}"
+                f"The run's numerics are {self.numerics}, but this node's are {own.numerics}. "
+                + self._to_match_numerics(own)
             )
         if own.trunk_numerics not in ("", self.trunk_numerics):
             raise FatalError(
@@ -99,6 +94,22 @@ class Begin(Tagged, frozen=True):
                 "the run's trunk servers, or start a new run from a snapshot with `[numerics] "
                 'trunk = "portable"`.'
             )
+
+    def _to_match_numerics(self, own: "Begin") -> str:
+        torch = self.numerics.partition("/")[0]  # such as "torch-2.13.0"
+        if own.numerics.partition("/")[0] != torch:
+            pinned = torch.replace("-", "==", 1)
+            return f"Install the same version of PyTorch as the run has: `pip install {pinned}`."
+        fix = (
+            "PyTorch's version is the same. Install the same build of it and the same NumPy as the "
+            "trunk servers have, and check that the processor has AVX2."
+        )
+        if own.code == "stand-in":
+            return fix
+        return (
+            f"{fix} Also compare what the network reads or imports from outside its own folder, "
+            "such as weights."
+        )
 
 
 class Voucher(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
