@@ -94,6 +94,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Evaluating](evaluating.md) | resampled patients, with a widened interval for shares; a signed entry with coarse numbers | percentiles; resampled studies; pooled predictions |
 | [The best epoch, and stopping early](best-epoch.md) | snapshots and scores in the log; a stop that leaves the open batches | a watcher that decides; refusing the open steps |
 | [Wrong answers and lost runs](wrong-answers.md) | whole patients; flagged scores; corrections once joined; watched builds | leaving findings out; a mark on disk; copying the folder |
+| [Hospitals' names](names.md) | any short DNS label that is no other role's; a table's order does not count | a prefix on every name; display names over numbers |
 | [The console](console.md) | read the log; healthy means saving steps | polling the servers |
 | [First use](first-use.md) | a newcomer on ten machines, another from a clone to an evaluation, and each stumble | trusting the tutorial's test |
 

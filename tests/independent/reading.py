@@ -223,7 +223,7 @@ class Reading:
         return [server for server, (at, _) in self._stages.items() if at == stage]
 
     def _admit(self, hospital: str, studies: int) -> None:
-        if hospital == f"hospital-{len(self.cursors)}" and not (self.is_trained or self.left_with):
+        if hospital not in self.cursors and not (self.is_trained or self.left_with):
             assert studies == self._job.planned_of(hospital)
             self.cursors[hospital], self.studies[hospital] = (0, 0), studies
             self._count("admit", hospital)

@@ -44,8 +44,8 @@ def test_hospitals_and_servers_come_and_go_across_faults_and_a_restart(tmp_path:
             await cluster.until_saved(5)
             await come_to_rest(cluster)
             assert "complete" in await say(cluster, "snapshot")
-            assert "is hospital-2" in await say(
-                cluster, "admit", "hospital-5", "--studies", 9, status=2
+            assert "kept for those roles" in await say(
+                cluster, "admit", "trunk-5", "--studies", 9, status=2
             )
             cluster.nodes["trunk-1"].signal(signal.SIGKILL)
             await say(cluster, "admit", "hospital-2", "--studies", 650)

@@ -46,4 +46,8 @@ def test_an_admitted_hospital_counts_too_and_the_plan_stays(state: State) -> Non
     land(state, Admit("hospital-2", 40), join("hospital-2", 100), join(A, 1))
     job = state.grown(JOB)
     assert [job.steps_of(name) for name in job.hospitals] == [1, 2, 4]
-    assert (job.admitted, job.total_steps, job.identity()) == ((40,), 6, JOB.identity())
+    assert (job.admitted, job.total_steps, job.identity()) == (
+        {"hospital-2": 40},
+        6,
+        JOB.identity(),
+    )

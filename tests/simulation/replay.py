@@ -148,7 +148,7 @@ class Replay:
                 pass
             case Admit() if entry.hospital not in self.sites and not self.is_closing:
                 self.job = self.job.grown(
-                    [*self.job.admitted, entry.studies], self.job.added_servers
+                    self.job.planned | {entry.hospital: entry.studies}, self.job.added_servers
                 )
                 self._open_site(entry.hospital)
                 self._world.seen["hospital admitted"] += 1

@@ -13,6 +13,7 @@ import numpy as np
 
 from splitledger.audit.models import evaluate, train_step
 from splitledger.config.job import Data, Job
+from splitledger.config.names import as_choices
 from splitledger.config.training import Training
 from splitledger.data.opening import open_studies
 from splitledger.errors import BadInputError
@@ -36,7 +37,7 @@ def baseline(job: Job, alone: str | None = None) -> dict[str, Any]:
     trunk = Trunk(central)
 
     def model_of(studies: Studies) -> BottomAndHead:
-        return BottomAndHead(central, "hospital-0", mock_secret(job, "baseline"), studies)
+        return BottomAndHead(central, central.hospitals[0], mock_secret(job, "baseline"), studies)
 
     with ThreadPoolExecutor(THREADS) as threads:
         state, served = train(central, model_of(_pool([*sites.values()], sizes)), trunk, threads)
@@ -47,9 +48,8 @@ def baseline(job: Job, alone: str | None = None) -> dict[str, Any]:
 
 def check_hospital(job: Job, name: str | None, option: str) -> None:
     if name not in (None, *job.hospitals):
-        raise BadInputError(
-            f"`{option}` cannot be {name!r}. Use one of hospital-0 to {job.hospitals[-1]}."
-        )
+        choices = as_choices(job.hospitals)
+        raise BadInputError(f"`{option}` cannot be {name!r}. Use one of: {choices}.")
 
 
 def mock_secret(job: Job, name: str) -> bytes:

@@ -45,7 +45,7 @@ class Log:
 
     def hospitals_at(self, snapshot: int) -> list[str]:
         """Those that had been admitted by its marker. All, if there is no such snapshot."""
-        hospitals = self.job.grown(()).hospitals
+        hospitals = list(self.job.founding)
         for item in self.items:
             match item.fact:
                 case Admitted(hospital=hospital):
@@ -70,7 +70,7 @@ class Log:
     @functools.cached_property
     def feeds(self) -> dict[str, list[Item]]:
         """What each hospital is told of."""
-        feeds: dict[str, list[Item]] = {hospital: [] for hospital in self.job.grown(()).hospitals}
+        feeds: dict[str, list[Item]] = {hospital: [] for hospital in self.job.founding}
         for item in self.items:
             if isinstance(item.fact, Admitted):
                 feeds[item.fact.hospital] = []

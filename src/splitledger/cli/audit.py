@@ -116,7 +116,7 @@ def baseline(
     """Train in one process, with no split and no staleness, for a score to compare with."""
     job = load_job(job_file)
     if pooled == (alone is not None):
-        raise BadInputError("Give either `--pooled` or `--alone hospital-N`.")
+        raise BadInputError("Give either `--pooled` or `--alone HOSPITAL`.")
     numerics.pin()
     from splitledger.audit import baseline
     from splitledger.learning.network.building import network_of

@@ -37,7 +37,7 @@ def train(
     given = _read(Path(job)) if job else {}
     for key, value in keys.items():
         is_table = isinstance(value, Mapping) and isinstance(given.get(key), Mapping)
-        given[key] = {**given[key], **value} if is_table else value
+        given[key] = {**given[key], **value} if is_table and key != "studies" else value
     if job and not keys:
         _run(["run", job, "--dir", folder])
     else:

@@ -7,7 +7,7 @@ import typer
 
 from splitledger.cli.arguments import LiveRun
 from splitledger.config.folder import OPERATOR, RunFolder
-from splitledger.config.node import role_of
+from splitledger.config.names import name_problem
 from splitledger.errors import BadInputError
 from splitledger.learning import numerics
 
@@ -57,15 +57,18 @@ def admit(
 ) -> None:
     """Let a new hospital into the run. It trains all its epochs, and the run waits for that."""
     from splitledger.cluster.new_nodes import check_hospital
+    from splitledger.data.medmnist import check_turn
     from splitledger.operations import orders
     from splitledger.operations.operator import Operator
     from splitledger.operations.provision import provisioned_studies
 
     folder = RunFolder(root)
-    if role_of(hospital) != "hospital":
-        raise BadInputError(f"{hospital} is not a hospital's name. Use hospital-N.")
+    if problem := name_problem(hospital):
+        raise BadInputError(problem)
     if not folder.is_on_one_machine:
         studies = provisioned_studies(folder, hospital, studies)
+        if (job := folder.node(OPERATOR).own_job()).data.npz:
+            check_turn(job, orders.give(folder, Operator.newest).studies_by_hospital, hospital)
     elif studies is None:
         raise BadInputError(f"Say how many studies {hospital} has, with `--studies`.")
     else:

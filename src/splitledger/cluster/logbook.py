@@ -9,6 +9,7 @@ import msgspec
 
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Event
+from splitledger.config.names import Sites
 from splitledger.errors import BadInputError
 from splitledger.storage.files import write_durably
 
@@ -56,7 +57,7 @@ class Logbook(msgspec.Struct):
     stretches: list[Stretch] = []
     fired: list[Fired] = []
     usage: dict[str, Usage] = {}
-    admitted: tuple[int, ...] = ()  # with the next, the nodes that it has set up since the start
+    admitted: Sites = ()  # with the next, the nodes that it has set up since the start
     added_servers: int = 0
     seen: tuple[int, bytes] | None = None  # of the log. If every node forgets, only we can notice.
     completed: float | None = None  # when the final snapshot was first seen to be complete

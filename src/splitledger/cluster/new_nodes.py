@@ -17,17 +17,15 @@ from splitledger.protocol.messages import Status
 
 def grown(job: Job, status: Status) -> Job:
     """Never smaller than `job`, as a server may be catching up."""
-    admitted = tuple(status.studies_by_hospital.values())[len(job.studies) :]
     added_servers = max(job.added_servers, len(status.roster.places) - job.trunk_servers)
-    return job.grown(max(job.admitted, admitted), added_servers)
+    return job.grown(job.planned | status.studies_by_hospital, added_servers)
 
 
 def check_hospital(job: Job, status: Status, hospital: str, studies: int) -> None:
     """Before it is admitted, since a hospital that cannot start would stop the whole run."""
-    everyone = status.studies_by_hospital | {hospital: studies}
-    job = job.grown([*everyone.values()][len(job.studies) :])
+    job = job.grown(status.studies_by_hospital | {hospital: studies})
     check_data(job)
-    if job.scans and hospital in job.hospitals:
+    if job.scans:
         open_studies(job, hospital)
 
 

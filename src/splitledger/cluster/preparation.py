@@ -20,6 +20,7 @@ from splitledger.cluster.machine import HOST, usable_cores
 from splitledger.config.files import write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Job, difference, load_job
+from splitledger.config.names import EVERY_HOSPITAL
 from splitledger.config.network import STAND_IN
 from splitledger.config.node import Member, role_of
 from splitledger.config.training import length_warning
@@ -143,7 +144,7 @@ def _check_links(job: Job, job_file: Path) -> None:
     cut = network_of(job).cut
     links_s = {}
     for hospital in job.hospitals:
-        paces = [pace for pace in job.pace if pace.target in (hospital, "hospital-*")]
+        paces = [pace for pace in job.pace if pace.target in (hospital, EVERY_HOSPITAL)]
         if paces and (link_mbit_s := paces[-1].link_mbit_s):
             step_mbit = 2 * job.batch_studies(hospital, 0) * cut.activation_bytes * 8e-6
             links_s[hospital] = step_mbit / link_mbit_s + 2 * paces[-1].rtt_ms / 1000

@@ -10,6 +10,7 @@ import random
 import msgspec
 
 from splitledger.config.job import Action, Event, Job
+from splitledger.config.names import EVERY_HOSPITAL
 
 _PASSING: tuple[Action, ...] = ("kill", "pause", "isolate", "mute", "deafen")
 _DISK_LOSSES: tuple[Action, ...] = ("wipe", "rollback", "damage")
@@ -43,6 +44,6 @@ def with_random_faults(job: Job, seed: int, count: int) -> Job:
 
 
 def _any_target(job: Job, chance: random.Random) -> str:
-    groups = ["hospital-*", "trunk-*", "ledger-*", "*"]
+    groups = [EVERY_HOSPITAL, "trunk-*", "ledger-*", "*"]
     kinds = (job.hospitals, job.servers, job.members, ["leader"], groups)
     return chance.choice(chance.choices(kinds, weights=(3, 4, 2, 2, 1))[0])

@@ -14,13 +14,12 @@ from msgspec.structs import replace
 
 from splitledger.config.files import Section, read_toml
 from splitledger.config.job import Count, Job, check_members, load_job
+from splitledger.config.names import Sites, by_name, check_names
 from splitledger.config.node import Member, role_of
 from splitledger.errors import BadInputError
 
 Port = Annotated[int, Meta(ge=1, le=65_000)]
 _HOST = re.compile(r"[A-Za-z0-9]([A-Za-z0-9.-]*[A-Za-z0-9])?")
-_LISTENER = re.compile(r"(trunk|ledger)-(0|[1-9][0-9]*)")
-_OTHER = re.compile(r"operator-[a-z0-9]{1,32}")
 
 
 class Threads(Section, frozen=True, kw_only=True):
@@ -31,7 +30,7 @@ class Threads(Section, frozen=True, kw_only=True):
 class Alliance(Section, frozen=True, kw_only=True):
     job: str
     hosts: dict[str, str]  # of each trunk server and ledger member. Hospitals listen nowhere.
-    admitted: tuple[Count, ...] = ()  # the studies of each hospital that joins a run under way
+    admitted: Sites = ()  # the studies of each hospital that joins a run under way
     others: tuple[str, ...] = ()  # more operators
     port: Port = 7443
     ledger_port: Port = 7380  # for trunk servers; the one after it is for other members
@@ -39,15 +38,16 @@ class Alliance(Section, frozen=True, kw_only=True):
 
     def __post_init__(self) -> None:
         for name, host in self.hosts.items():
-            if not _LISTENER.fullmatch(name):
+            if role_of(name) not in ("trunk", "ledger"):
                 raise ValueError(f"`hosts.{name}`: only trunk-N and ledger-N listen. Remove it.")
             if not _HOST.fullmatch(host):
                 raise ValueError(
                     f"`hosts.{name}` cannot be {host!r}. Give a host name or an IPv4 address alone."
                 )
+        check_names("admitted", self.admitted)
         check_members("hosts", self.members)
         for name in self.others:
-            if not _OTHER.fullmatch(name):
+            if role_of(name) != "operator" or name == "operator":
                 raise ValueError(f"`others` cannot hold {name!r}. Use operator-NAME.")
         addresses = [*self.servers.values()]
         addresses += [each for at in self.members.values() for each in (at.client, at.peer)]
@@ -85,6 +85,11 @@ def load_alliance(path: Path) -> tuple[Alliance, Job]:
     if missing := [name for name in job.servers + job.members if name not in alliance.hosts]:
         raise BadInputError(
             f"{path}: `hosts.{missing[0]}` is missing. Give its host, also if it has left the run."
+        )
+    if twice := by_name(alliance.admitted, len(job.studies)).keys() & job.founding:
+        raise BadInputError(
+            f"{path}: `admitted` has {min(twice)}, which is in the job's `studies` already. "
+            "Give each later hospital a new name, as in `admitted = { st-marys = 5000 }`."
         )
     if job.start or job.event or job.pace:
         raise BadInputError(f"{alliance.job}: `start`, `event` and `pace` need `run`. Remove them.")

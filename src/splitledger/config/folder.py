@@ -5,11 +5,11 @@
     config/NAME.toml          each node's file, and the operator's
     credentials/NAME/         certificates and secrets, which outlast a lost disk
     nodes/NAME/               each node's state folder
-    history/hospital-N.jsonl  what a hospital submitted and was told
-    egress/hospital-N.log     all that left it
+    history/HOSPITAL.jsonl    what a hospital submitted and was told
+    egress/HOSPITAL.log       all that left it
     mirror/                   the hospitals' mirrors, if the job asks `run` for them
-    scans/hospital-N/         its scans and labels, unless its node file names another place
-    cache/hospital-N/         the same scans decoded, which may be removed at any time
+    scans/HOSPITAL/           its scans and labels, unless its node file names another place
+    cache/HOSPITAL/           the same scans decoded, which may be removed at any time
     logs/NAME.log             what each node printed
     authorities/              what signs certificates, and all that it has signed
     kits/NAME/                what `provision` has made for each node

@@ -15,6 +15,15 @@ from msgspec.structs import replace
 
 from splitledger.config import training
 from splitledger.config.files import Section, read_toml
+from splitledger.config.names import (
+    EVERY_HOSPITAL,
+    Sites,
+    as_choices,
+    by_name,
+    check_names,
+    in_order,
+    listed_if_numbered,
+)
 from splitledger.config.network import NetworkChoice
 from splitledger.config.numerics import Numerics
 from splitledger.config.scans import Scans
@@ -26,8 +35,8 @@ USUAL_BATCH_SIZE = 32
 MEMBERS = ("ledger-0", "ledger-1", "ledger-2", "ledger-3")
 
 _MOST_PARTS = 5000  # of hospitals, over the epochs' snapshots, all of which a `Status` must hold
-_DECIDING = (
-    *("studies", "seed", "epochs", "batch_size", "in_flight", "trunk_servers"),
+_DECIDING = (  # with `studies`
+    *("seed", "epochs", "batch_size", "in_flight", "trunk_servers"),
     *("start", "network", "data", "privacy", "training", "numerics"),
 )
 
@@ -88,8 +97,8 @@ class Event(Section, frozen=True, kw_only=True):
     for_s: NonNegative = 0
 
 
-class Job(Section, frozen=True, kw_only=True):
-    studies: Annotated[tuple[Count, ...], Meta(min_length=1)]
+class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the cached properties
+    studies: Sites  # as the file has it. Read `founding`, which is the same for a list and a table.
     seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 0
     epochs: Count = 1
     batch_size: BatchSize = USUAL_BATCH_SIZE  # studies a step
@@ -111,11 +120,14 @@ class Job(Section, frozen=True, kw_only=True):
     event: tuple[Event, ...] = ()
     written_in: str | None = None  # the folder of a `run`, at the time that it wrote this file
     # Who has come since the run began. The log says so, and never a job file: see `grown`.
-    admitted: tuple[Count, ...] = ()  # the studies of each later hospital
+    admitted: Sites = {}  # the studies of each later hospital, in the order in which they came
     added_servers: int = 0
     counted: dict[str, int] = {}  # the studies of hospitals that have counted them: see `counting`
 
     def __post_init__(self) -> None:
+        if not self.studies:
+            raise ValueError("`studies` names no hospital. Give each one's number of studies.")
+        check_names("studies", self.studies)
         if self.scans and not self.data.findings:
             raise ValueError("`[scans]` needs the job's `data.findings`. Name the findings there.")
         if self.staleness_steps < self.round_steps - 1:
@@ -129,17 +141,28 @@ class Job(Section, frozen=True, kw_only=True):
                 f"Lower `epochs` to {_MOST_PARTS // len(self.studies):,}, or remove them."
             )
         for index, pace in enumerate(self.pace):
-            _check_target(f"pace[{index}]", pace.target, [*self.hospitals, "hospital-*"])
-        groups = ["leader", "hospital-*", "trunk-*", "ledger-*", "*"]
+            _check_target(f"pace[{index}]", pace.target, [*self.hospitals, EVERY_HOSPITAL])
+        groups = ["leader", EVERY_HOSPITAL, "trunk-*", "ledger-*", "*"]
         for index, event in enumerate(self.event):
             if event.action != "snapshot":
                 _check_target(f"event[{index}]", event.target, [*self.nodes, *groups])
             elif event.target is not None:
                 raise ValueError(f"`event[{index}].target`: a snapshot has no target. Remove it.")
 
+    @functools.cached_property
+    def founding(self) -> dict[str, int]:
+        """The studies of the hospitals that the run begins with. A table's order does not count."""
+        given = by_name(self.studies)
+        return {name: given[name] for name in in_order(given)}
+
+    @functools.cached_property
+    def planned(self) -> dict[str, int]:
+        """The studies of every hospital: those of `founding`, and then those that came later."""
+        return self.founding | by_name(self.admitted, len(self.studies))
+
     @property
     def hospitals(self) -> list[str]:
-        return [f"hospital-{index}" for index in range(len(self.studies) + len(self.admitted))]
+        return list(self.planned)
 
     @property
     def servers(self) -> list[str]:
@@ -156,7 +179,8 @@ class Job(Section, frozen=True, kw_only=True):
     @property
     def total_steps(self) -> int:
         """As the run began. Learning rates follow from it, so a later hospital leaves it alone."""
-        return self.epochs * sum([math.ceil(count / self.batch_size) for count in self.studies])
+        batches = [math.ceil(count / self.batch_size) for count in self.founding.values()]
+        return self.epochs * sum(batches)
 
     @property
     def usual_lease_s(self) -> float:
@@ -171,9 +195,27 @@ class Job(Section, frozen=True, kw_only=True):
     def staleness_steps(self) -> int:
         return training.staleness_steps(self.training, self.round_steps)
 
-    def grown(self, admitted: Iterable[int], added_servers: int = 0) -> "Job":
-        """The job with the hospitals and servers that have joined since the run began."""
-        return replace(self, admitted=tuple(admitted), added_servers=added_servers, counted={})
+    def grown(self, hospitals: Mapping[str, int] | Iterable[int], added_servers: int = 0) -> "Job":
+        """The job with the hospitals and servers that have joined since the run began.
+
+        Those of `hospitals` that the job began with stay as they are.
+        """
+        given = by_name(hospitals, len(self.studies))
+        admitted = {name: count for name, count in given.items() if name not in self.founding}
+        return replace(self, admitted=admitted, added_servers=added_servers, counted={})
+
+    def only(self, hospitals: Iterable[str]) -> "Job":
+        """The same job, begun with just these hospitals, and without others' paces and events."""
+        studies = {name: self.planned[name] for name in in_order(hospitals)}
+        left_out = self.planned.keys() - studies.keys()
+        return replace(
+            self,
+            studies=listed_if_numbered(studies),
+            admitted={},
+            counted={name: count for name, count in self.counted.items() if name in studies},
+            pace=tuple(pace for pace in self.pace if pace.target not in left_out),
+            event=tuple(event for event in self.event if event.target not in left_out),
+        )
 
     def counting(self, counted: Mapping[str, int]) -> "Job":
         """With these hospitals' own numbers of studies. `total_steps` stays as it was planned."""
@@ -181,13 +223,15 @@ class Job(Section, frozen=True, kw_only=True):
 
     def targets(self, target: str) -> list[str]:
         """The nodes that an event or a pace may mean. Only one of them is the `leader`."""
+        if target == EVERY_HOSPITAL:
+            return self.hospitals
         return self.members if target == "leader" else fnmatch.filter(self.nodes, target)
 
     def studies_of(self, hospital: str) -> int:
         return self.counted.get(hospital) or self.planned_of(hospital)
 
     def planned_of(self, hospital: str) -> int:
-        return (self.studies + self.admitted)[int(hospital.removeprefix("hospital-"))]
+        return self.planned[hospital]
 
     def batches_of(self, hospital: str) -> int:
         """How many batches make one epoch at `hospital`."""
@@ -208,7 +252,7 @@ class Job(Section, frozen=True, kw_only=True):
             network=replace(self.network, path=None, files={}),  # which the code's digest covers
             start=self.start and replace(self.start, run=Path(self.start.run).name),
         )
-        values: dict[str, object] = {}
+        values: dict[str, object] = {"studies": listed_if_numbered(self.founding)}
         for key in _DECIDING:
             given = msgspec.to_builtins(getattr(named, key))
             table = given if isinstance(given, dict) else {"": given}
@@ -221,7 +265,8 @@ class Job(Section, frozen=True, kw_only=True):
         if self.written_in is None:
             return path
         moved = os.path.normpath(folder.resolve() / os.path.relpath(path, self.written_in))
-        there = (p for p in (path, moved) if Path(p.replace("{hospital}", "hospital-0")).exists())
+        first = self.hospitals[0]
+        there = (p for p in (path, moved) if Path(p.replace("{hospital}", first)).exists())
         return next(there, path)
 
 
@@ -260,12 +305,12 @@ def check_members(table: str, names: Iterable[str]) -> None:
 def load_job(path: Path) -> Job:
     """Reads a job file. A path in it is relative to the file."""
     job = read_toml(path, Job)
-    if job != job.grown(()):
+    if job.admitted or job.added_servers or job.counted:
         raise BadInputError(
             f"{path}: `admitted`, `added_servers` and `counted` are not for a job file. "
             "Remove them, and use `splitledger admit` or `splitledger add-server` on the live run."
         )
-    folder = path.parent.absolute()
+    job, folder = job.grown(()), path.parent.absolute()
     followed = functools.partial(job.followed, folder)
     if job.data.npz is not None:
         job = replace(job, data=replace(job.data, npz=followed(str(folder / job.data.npz))))
@@ -280,11 +325,5 @@ def load_job(path: Path) -> Job:
 
 def _check_target(place: str, target: str | None, known: list[str]) -> None:
     if target not in known:
-        last_of_role = {name.split("-")[0]: name for name in known if name[-1].isdigit()}
-        choices = [
-            last if last == f"{role}-0" else f"{role}-0 to {last}"
-            for role, last in last_of_role.items()
-        ]
-        choices += [name for name in known if not name[-1].isdigit()]
         problem = "is missing" if target is None else f"cannot be {target!r}"
-        raise ValueError(f"`{place}.target` {problem}. Use one of: {', '.join(choices)}.")
+        raise ValueError(f"`{place}.target` {problem}. Use one of: {as_choices(known)}.")

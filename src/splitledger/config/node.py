@@ -10,11 +10,13 @@ from msgspec import Meta
 
 from splitledger.config.files import Section, read_toml
 from splitledger.config.job import Job, check_members, load_job
+from splitledger.config.names import Sites, check_names, is_hospital, name_problem
 from splitledger.config.policy import Policy
 from splitledger.config.scans import Scans
 from splitledger.errors import BadInputError
 
 Address = Annotated[str, Meta(pattern=r"^.+:[0-9]{1,5}$", max_length=300)]
+_NOT_A_HOSPITAL = re.compile(r"(trunk|ledger)-(0|[1-9][0-9]*)|operator(-[a-z0-9]{1,32})?")
 _PROXY = re.compile(r"http://([^][@/#?]+@)?[\w.-]+(:([1-5]?[0-9]{1,4}|6[0-4][0-9]{3}))?/?")
 
 
@@ -38,7 +40,7 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     history: str | None = None  # hospitals only
     egress: str | None = None  # hospitals only: the record of all that leaves
     mirror: str | None = None  # hospitals only: a folder on another disk, for its checkpoints
-    admitted: tuple[int, ...] = ()  # the studies of the hospitals that the job did not begin with
+    admitted: Sites = ()  # the studies of the hospitals that the job did not begin with
     proxy: str | None = None  # through which trunk servers are dialled, by HTTP CONNECT
     threads: Annotated[int, Meta(ge=1)] = 2  # how many passes are computed at once
     credits: Annotated[int, Meta(ge=1)] | None = None  # servers only: steps run at once
@@ -47,6 +49,7 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     scans: Scans | None = None  # hospitals only
 
     def __post_init__(self) -> None:
+        check_names("admitted", self.admitted)
         check_members("members", self.members)
         if self.proxy is not None and not _PROXY.fullmatch(self.proxy):
             raise ValueError(
@@ -84,6 +87,8 @@ class NodeConfig(Section, frozen=True, kw_only=True):
 def load_node(path: Path) -> NodeConfig:
     """Reads a node file. A path in it is relative to the file."""
     node = read_toml(path, NodeConfig)
+    if not role_of(node.name):
+        raise BadInputError(f"{path}: `name`: {name_problem(node.name)}")
     paths = {
         field: str((path.parent / value).resolve())
         for field in ("job", "credentials", "state", "history", "egress", "mirror")
@@ -100,8 +105,10 @@ def load_node(path: Path) -> NodeConfig:
 
 
 def role_of(name: str) -> str:
-    """`hospital`, `trunk`, `ledger` or `operator`."""
-    return name.partition("-")[0]
+    """`hospital`, `trunk`, `ledger` or `operator`. What is no node's name has the role ""."""
+    if _NOT_A_HOSPITAL.fullmatch(name):
+        return name.partition("-")[0]
+    return "hospital" if is_hospital(name) else ""
 
 
 def split_address(address: str) -> tuple[str, int]:

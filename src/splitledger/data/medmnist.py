@@ -7,6 +7,7 @@ scored on the whole test split. Scans of any size are resampled to 128×128 as t
 import functools
 import zipfile
 import zlib
+from collections.abc import Collection
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -27,7 +28,7 @@ class Split(NamedTuple):
 
 def open_studies(job: Job, name: str) -> Studies:
     train, test = read_file(job)
-    start = sum((job.studies + job.admitted)[: job.hospitals.index(name)])
+    start = sum(map(job.planned_of, _before(job, name)))
     dealt = deal(job, len(train.labels))[start:][: job.studies_of(name)]
     classes = int(max(train.labels.max(), test.labels.max())) + 1
     train, test = _by_finding(train, classes), _by_finding(test, classes)
@@ -39,8 +40,23 @@ def open_studies(job: Job, name: str) -> Studies:
     )
 
 
+def _before(job: Job, name: str) -> list[str]:
+    return job.hospitals[: job.hospitals.index(name)]
+
+
+def check_turn(provisioned: Job, in_the_log: Collection[str], name: str) -> None:
+    """A later hospital takes its share by its kit's `admitted`, and a replay by the log's order."""
+    logged = list(in_the_log)
+    if name not in logged and _before(provisioned, name) != logged:
+        raise BadInputError(
+            f"The studies of `data.npz` are dealt out in the order of admission, so {name} must "
+            f"come right after {logged[-1]} and all that were admitted before. Write `admitted` in "
+            "the alliance file in the order of admission, and `provision` again."
+        )
+
+
 def deal(job: Job, count: int) -> Indices:
-    """The order in which the file's training studies are handed out, hospital-0's first."""
+    """The order in which the file's training studies are handed out to `job.hospitals`."""
     return draws.permutation(count, "deal", job.seed)
 
 
@@ -49,7 +65,7 @@ def read_file(job: Job) -> tuple[Split, Split]:
     train, test = _read_split(job, "train"), _read_split(job, "test")
     if train.labels.shape[1] != test.labels.shape[1]:
         raise _bad_file(job, "has splits that disagree on the number of findings")
-    if (wanted := sum(job.studies + job.admitted)) > len(train.labels):
+    if (wanted := sum(job.planned.values())) > len(train.labels):
         raise BadInputError(
             f"{job.data.npz}: `studies` adds up to {wanted}, but the file has only "
             f"{len(train.labels)} training studies. Lower `studies`."

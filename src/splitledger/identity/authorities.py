@@ -23,6 +23,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID
 from msgspec.structs import replace
 
+from splitledger.config.names import in_order
 from splitledger.config.node import role_of
 from splitledger.errors import BadInputError
 from splitledger.identity.certificates import Certificate, common_name, subject, utc_now
@@ -132,7 +133,7 @@ class Authorities:
 
     def holders(self) -> list[str]:
         names = {path.name.split(".")[0] for path in (self._folder / "issued").glob("*.pem")}
-        return sorted(names, key=lambda name: (role_of(name), len(name), name))
+        return sorted(in_order(names), key=role_of)
 
     def in_force(self) -> dict[str, list[Certificate]]:
         """Each holder's certificates that are not revoked, though they may have expired."""

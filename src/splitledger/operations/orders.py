@@ -13,6 +13,7 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar, TypeVarTuple
 
 from splitledger.config.folder import OPERATOR, RunFolder
+from splitledger.config.names import name_problem
 from splitledger.config.timing import ORDER_PATIENCE_S, RETRY_S
 from splitledger.errors import BadInputError, FatalError
 from splitledger.operations.operator import Operator
@@ -81,9 +82,8 @@ async def stop(operator: Operator) -> Status:
 
 
 async def admit(operator: Operator, hospital: str, studies: int) -> None:
-    known = (await operator.newest()).studies_by_hospital
-    if hospital not in (*known, expected := f"hospital-{len(known)}"):
-        raise BadInputError(f"{hospital} cannot be admitted. The next hospital is {expected}.")
+    if problem := name_problem(hospital):  # the log would ignore it, and this would wait in vain
+        raise BadInputError(problem)
     after = await operator.propose(
         Admit(hospital, studies),
         lambda now: hospital in now.studies_by_hospital or now.stopped or not now.steps_left,
@@ -91,7 +91,7 @@ async def admit(operator: Operator, hospital: str, studies: int) -> None:
     if hospital not in after.studies_by_hospital:
         raise FatalError("The run has no steps left. Start a new one from its snapshot.")
     if hospital in after.retired:
-        raise BadInputError(f"{hospital} has been retired. Admit it under a new name: {expected}.")
+        raise BadInputError(f"{hospital} has been retired. Admit it under a new name.")
     if (logged := after.studies_by_hospital[hospital]) != studies:
         raise BadInputError(f"{hospital} is in the run already, with {logged:,} studies.")
 

@@ -274,7 +274,7 @@ class Retire(Tagged, frozen=True):
 
 
 class Admit(Tagged, frozen=True):
-    """A new hospital. It must have the next number."""
+    """A new hospital. Its name must be one that no hospital of the run has had."""
 
     hospital: str
     studies: Annotated[int, msgspec.Meta(ge=1, lt=2**31)]

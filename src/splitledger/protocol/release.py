@@ -4,5 +4,5 @@ Two releases may read an entry differently, or compute other bits, and neither w
 """
 
 VERSION = "0.2.0.dev0"
-PROTOCOL = 9  # raised with every change to a message, an entry, or the rules that decide one
+PROTOCOL = 10  # raised with every change to a message, an entry, or the rules that decide one
 RELEASE = f"splitledger {VERSION} (protocol {PROTOCOL})"

@@ -49,7 +49,7 @@ def may_open(name: str, opening: Message) -> bool:
         return role == "trunk"  # an operator replays from sums, and never sees a single step
     if isinstance(opening, Store) and not opening.blob.is_well_named:
         return False  # once on the disk, it would trip up whatever reads its name
-    return isinstance(opening, (Probe, *_OPENINGS.get(role, ())))
+    return role in _OPENINGS and isinstance(opening, (Probe, *_OPENINGS[role]))
 
 
 def may_propose(name: str, entry: Proposal | Order) -> bool:
@@ -62,4 +62,4 @@ def may_propose(name: str, entry: Proposal | Order) -> bool:
         case Part():
             return name == entry.party
         case _:
-            return name.startswith("operator")
+            return role_of(name) == "operator"

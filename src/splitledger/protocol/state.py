@@ -27,6 +27,7 @@ from typing import assert_never
 import msgspec
 
 from splitledger.config.job import Job
+from splitledger.config.names import is_hospital
 from splitledger.protocol.accounts import MOST_TIMES_PLANNED, Account, Batches
 from splitledger.protocol.entries import (
     TRUNK,
@@ -433,8 +434,8 @@ class State(msgspec.Struct):
 
     def grown(self, job: Job) -> Job:
         """The job with the hospitals and servers that have come since, and the sites' counts."""
-        later = list(self.accounts.values())[len(job.studies) :]
-        job = job.grown((of.planned for of in later), len(self.roster.places) - job.trunk_servers)
+        planned = {name: of.planned for name, of in self.accounts.items()}
+        job = job.grown(planned, len(self.roster.places) - job.trunk_servers)
         return job.counting({name: of.counted for name, of in self.accounts.items() if of.counted})
 
     @property
@@ -502,7 +503,8 @@ class State(msgspec.Struct):
 
     def _admit(self, admit: Admit) -> list[Fact]:
         assert self.terms is not None
-        if admit.hospital != f"hospital-{len(self.accounts)}" or self.is_trained or self.stopped:
+        is_new = is_hospital(admit.hospital) and admit.hospital not in self.accounts
+        if not is_new or self.is_trained or self.stopped:
             return []
         steps = self._steps_for(admit.studies)
         self.accounts[admit.hospital] = Account(Batches(steps), admit.studies)

@@ -6,6 +6,7 @@ from typing import Annotated, Literal
 import msgspec
 from blake3 import blake3
 
+from splitledger.config.names import is_hospital
 from splitledger.protocol.models import Buffer
 
 MOST_NUMBER = 2**31 - 1
@@ -68,8 +69,10 @@ class Blob(msgspec.Struct, frozen=True, array_like=True):
     @property
     def is_well_named(self) -> bool:
         number = "[0-9]{1,10}"
-        form = f"hospital-{number}_{number}_{number}" if self.kind == "gradient" else number
-        return re.fullmatch(form, self.label) is not None
+        if self.kind != "gradient":
+            return re.fullmatch(number, self.label) is not None
+        step = re.fullmatch(f"([^_]+)_{number}_{number}", self.label)
+        return step is not None and is_hospital(step[1])
 
     @property
     def step(self) -> StepId:

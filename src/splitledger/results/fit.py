@@ -5,6 +5,7 @@ are, and it runs in `eval` mode, so the new bottom learns to suit the alliance's
 The head starts where every head of the alliance did, which is what the trunk has learned to serve.
 """
 
+import itertools
 import re
 from collections.abc import Callable
 from pathlib import Path
@@ -77,17 +78,19 @@ def fit(
 ) -> tuple[OwnModel, Scores]:
     """Returns the model and its held-out scores. `tell` is told how far it has come."""
     alone = Job(
-        studies=(*job.studies, _ANY_STUDIES),
+        studies=(_ANY_STUDIES,),
         seed=job.seed,
         epochs=epochs,
         batch_size=job.batch_size,
         network=replace(job.network, cut="float32"),
-        data=Data(findings=findings_of(job, _SITE)),
+        data=Data(findings=findings_of(job, job.hospitals[0])),
         scans=scans,
         privacy=Privacy(common_start=job.privacy.common_start),
         training=replace(job.training, round_steps=1, staleness_steps=None),
     )
-    studies = open_studies(alone, alone.hospitals[-1])  # under a name that was not in the run
+    unused = (f"hospital-{number}" for number in itertools.count(len(job.studies)))
+    name = next(name for name in unused if name not in job.planned)  # which was not in the run
+    studies = open_studies(replace(alone, studies={name: _ANY_STUDIES}), name)
     assert studies.training_count
     alone, secret = replace(alone, studies=(studies.training_count,)), mock_secret(job, "fit")
     site, trunk = BottomAndHead(alone, _SITE, secret, studies), Trunk(alone)

@@ -11,6 +11,7 @@ from splitledger.audit.findings import Findings
 from splitledger.audit.sources.servers import TrunkServers
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.job import load_job
+from splitledger.config.names import as_choices, in_order
 from splitledger.config.node import NodeConfig, role_of
 from splitledger.config.policy import Policy
 from splitledger.data.opening import open_studies
@@ -31,7 +32,7 @@ def hospital_in(place: Path, name: str | None) -> NodeConfig:
         if name is None or name not in names:
             raise BadInputError(
                 f"Each hospital in {place} has a model of its own. "
-                "Name one that is there, as in `--hospital hospital-0`."
+                f"Name one with `--hospital`: {as_choices(in_order(names))}."
             )
         return folder.node(name)
     config = load_kit(place)

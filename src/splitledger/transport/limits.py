@@ -29,7 +29,7 @@ MOST_STRANGERS = 256
 FAILED_HANDSHAKES_SHARE = 0.2  # of the event loop's time, for each address
 _MOST_OWED_S = 2.0  # so it may use this many seconds' share at once
 SITE_CONNECTIONS = 192  # for 64 steps in flight, and as many that a restart has left behind
-SITE_MESSAGE_BYTES = 4096  # a hospital's longest names 64 steps
+SITE_MESSAGE_BYTES = 5120  # a hospital's longest is a `Join` with 64 steps, each under its name
 TELL_EVERY_S = 60.0
 MOST_TOLD = 20  # rejections in that time
 

@@ -117,7 +117,7 @@ def rehearse(job: Job, name: str | None, steps: int) -> Victim:
     # Drawn from all, since a site's list may be sorted by finding.
     drawn = draws.permutation(job.studies_of(name), "rehearsal")
     some = dataclasses.replace(studies, training=lambda numbers: studies.training(drawn[numbers]))
-    victim = Victim(alone, "hospital-0", mock_secret(job, name), some)
+    victim = Victim(alone, alone.hospitals[0], mock_secret(job, name), some)
     with ThreadPoolExecutor(THREADS) as threads:
         train(alone, victim, Trunk(alone), threads)
     return victim

@@ -13,6 +13,7 @@ from splitledger.hospital.diary import metrics_path
 from splitledger.learning.scores import summarise
 from splitledger.protocol.models import Scores
 
+_MOST_NAMED = 41  # hospitals along an axis
 _CURVE_POINTS = 50
 _STRONG, _FAINT = "#0b5394", "#9fb8d0"
 
@@ -59,16 +60,18 @@ def draw_curves(metric: str, notes: dict[str, list[Note]], path: Path) -> None:
     losses.legend(frameon=False)
     curves = [{n.epochs: n.scores.mean for n in own if n.scores} for own in notes.values()]
     if all(len(curve) <= 1 for curve in curves):
-        for name, mean in final_scores(notes)["hospitals"].items():
-            held_out.plot(int(name.rpartition("-")[2]), mean, "o", color=_STRONG)
-        held_out.set(title=f"Final held-out {metric}", xlabel="hospital")
+        means = final_scores(notes)["hospitals"]
+        held_out.plot(range(len(means)), list(means.values()), "o", color=_STRONG)
+        named = range(0, len(means), 1 + len(means) // _MOST_NAMED)
+        held_out.set_xticks(named, list(means)[:: named.step], rotation=90, fontsize="small")
+        held_out.set(title=f"Final held-out {metric}")
     else:
         for curve in filter(None, curves):  # a hospital may have been unable to score itself
             held_out.plot(*zip(*sorted(curve.items()), strict=True), ".-", color=_STRONG, alpha=0.5)
         held_out.set(title=f"Held-out {metric} at each hospital", xlabel="epochs")
+        held_out.locator_params(axis="x", integer=True, min_n_ticks=1)
     if final_scores(notes)["warnings"]:
         held_out.set_ylabel("few studies, or unlike findings: see report.json")
-    held_out.locator_params(axis="x", integer=True, min_n_ticks=1)
     for axes in (losses, held_out):
         axes.spines[["top", "right"]].set_visible(False)
     figure.savefig(path, dpi=110)

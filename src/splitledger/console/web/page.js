@@ -327,7 +327,7 @@ function undecidedLife(name, incarnation, sequence) {
 }
 
 async function lifeOf(text) {
-  const [, run, name, ...numbers] = text.match(/^(?:(.+)\/)?(hospital-\d+)\/(\d{1,9})\/(\d{1,9})$/) ?? [];
+  const [, run, name, ...numbers] = text.match(/^(?:(.+)\/)?([a-z][a-z0-9-]*)\/(\d{1,9})\/(\d{1,9})$/) ?? [];
   if (!name) return [["wary", "Not a step's ID", "That is hospital, incarnation and number: hospital-3/1/42."]];
   if (run && run !== overview.run) return [["wary", "Of another run", `This one is ${overview.run}.`]];
   const [incarnation, sequence] = numbers.map(Number);
