@@ -114,7 +114,7 @@ column's name and a missing picture were each refused before training, with the 
 | `labels = "Data_Entry.csv"` is not looked for in `folder`, though the default is. | The docs and the error say where the path starts. |
 | `run` ended with "The report is report.json", which is not the clinical report. | It also names `evaluate`. |
 | "0.925 at the worst" did not say of what. | "At the worst hospital". |
-| A misspelt finding got a line that was not marked as a warning, and was trained as absent everywhere. | The line is marked, and says what follows. It is still not refused, since a site may lack a rare finding. |
+| A misspelt finding got a line that was not marked as a warning, and was trained as absent everywhere. | The line is marked, and says what follows. It was not refused, since a site may lack a rare finding. [Now it mostly is](#misspelt-findings). |
 | A row with 30 positives and 10 negatives was marked "fewer than 10 patients of some kind". | The note says that the table counts studies. |
 | The calibration slope was 6.6, and the page explained only slopes below 1. | It explains both. |
 | "Snapshot 0" read like the untrained model. | The docs explain it. The output is the same. |
@@ -125,4 +125,18 @@ Our first example for the README ran, but its held-out AUROC was 0.36, from a po
 The present example scored 0.89 in one run.
 
 `run` also spoke of "portable kernels" without explaining them, and did not say that those "yet to finish" include the servers. Both
-messages are reworded. Left as it is: a mistake that all hospitals share is printed once for each.
+messages are reworded. A mistake that all hospitals shared was printed once for each. It is now printed once, with the other hospitals' names.
+
+### Misspelt findings
+
+The warning was too weak for a wrong answer. It also missed a name that is misspelt in only some rows, a comma in place of `|`, and a
+`Dataset` whose labels are names. These were the options:
+
+| option | why, or why not |
+|---|---|
+| Refuse a finding that no row names | A small site may truly have no hernia. It misses a slip in some of the rows. |
+| Refuse every name that the job lacks, until it is listed | It misses nothing. But a job on 2 of NIH's 14 findings would have to list 13 names, and people would paste the list from the error, slips included. |
+| **Refuse a name that resembles a finding** | It has all of the other's words, or a likeness of 0.75 by `difflib`. NIH's and CheXpert's names reach 0.67 among themselves. `scans.other_findings` lets a site overrule it. |
+
+A synonym such as `Dropsy` for `Edema` resembles nothing. If it is in every row, the site is warned, and `run` refuses a finding that no hospital
+names. If it is in only some rows, it is not noticed.

@@ -99,6 +99,14 @@ def test_intervals_cover_the_truth_95_times_in_100(cohort: Cohort) -> None:
         assert 0.915 <= shares[figure] <= 0.985, shares
 
 
+def test_intervals_of_calibration_cover_the_truth_for_a_nearly_perfect_model() -> None:
+    """The middle 95% of the resamples covered the slope in 81% of such trials."""
+    draw = Cohort(150, 3, 0.15, separation=3).findings
+    shares = coverage(Findings(), draw, trials=300, resamples=100)
+    for figure in ("calibration_slope", "brier", "observed_to_expected"):
+        assert shares[figure] >= 0.915, shares
+
+
 def test_intervals_of_a_regression_cover_the_truth_only_if_they_are_by_patient() -> None:
     task, draw = Regression(0, 100), Cohort(100, 4).measurements
     assert 0.915 <= coverage(task, draw, trials=300, resamples=200)["mae"] <= 0.985

@@ -4,8 +4,11 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from PIL import Image
 
+from splitledger.cluster.scans import check_scans
+from splitledger.config.folder import RunFolder
 from splitledger.config.scans import Scans
 from splitledger.data.opening import open_own, open_studies, warnings_of
 from splitledger.errors import BadInputError
@@ -65,9 +68,67 @@ def test_rows_without_a_file_are_passed_over_only_on_request(tmp_path: Path) -> 
     assert len(labels_of(site(tmp_path, table, ("Hernia",), **some, skip_missing_files=True))) == 4
 
 
-def test_a_finding_that_no_row_names_is_pointed_out(tmp_path: Path, caplog) -> None:
-    labels_of(site(tmp_path, NIH, ("Hernia", "Cardiomegally")))
-    assert "names Cardiomegally. Check the spelling" in caplog.text
+@pytest.mark.parametrize(
+    ("finding", "cell"),
+    [
+        ("Cardiomegally", "Cardiomegaly"),
+        ("Cardiomegaly", "Cardiomeglay"),  # in one row only
+        ("Cardiomegaly", "Cardiomegaly; Hernia"),
+        ("Pleural Effusion", "Effusion"),
+    ],
+)
+def test_a_name_that_resembles_a_finding_is_refused(tmp_path: Path, finding, cell) -> None:
+    table, findings = f"{NIH}4.png,{cell},0,4\n", ("Hernia", finding)
+    with pytest.raises(BadInputError, match=f"`{cell}` where the job has `{finding}`.* Spell it"):
+        labels_of(site(tmp_path, table, findings))
+    assert labels_of(site(tmp_path, table, findings, other_findings=(cell,)))[-1, 1] == 0
+
+
+def test_any_of_nihs_findings_can_be_trained_without_the_others(tmp_path: Path) -> None:
+    names = "Atelectasis|Cardiomegaly|Effusion|Infiltration|Mass|Nodule|Pneumonia|Pneumothorax"
+    names += "|Consolidation|Edema|Emphysema|Fibrosis|Pleural_Thickening|Hernia"
+    for finding in names.split("|"):
+        job = site(tmp_path, f"file,labels\n0.png,{names}\n1.png,No Finding", (finding,))
+        assert labels_of(job).tolist() == [[1], [0]]
+
+
+def test_a_site_with_no_case_of_a_finding_is_warned(tmp_path: Path) -> None:
+    job = site(tmp_path, NIH, ("Hernia", "Edema"))
+    (warning,) = (each for each in warnings_of(job, NAME, open_own(job, NAME)) if "Edema" in each)
+    assert "Check the spelling" in warning and "every study as not having Edema" in warning
+
+
+def checked(home: Path, findings, *tables: str, place=str) -> None:
+    """As `run` checks the hospitals that have these tables."""
+    for number, table in enumerate(tables):
+        (folder := home / f"hospital-{number}").mkdir()
+        job = site(folder, table, findings, place=place)
+    scans = replace(job.scans, folder=str(home / "{hospital}"))
+    check_scans(replace(job, studies=(2,) * len(tables), scans=scans), RunFolder(home / "run"))
+
+
+def test_a_finding_that_no_hospital_has_is_refused(tmp_path: Path) -> None:
+    with pytest.raises(BadInputError, match="At every hospital, no study's label names Edema"):
+        checked(tmp_path, ("Hernia", "Edema"), NIH, NIH)
+
+
+def test_a_finding_that_one_hospital_has_is_trained(tmp_path: Path, caplog) -> None:
+    checked(tmp_path, ("Hernia", "Edema"), NIH, NIH.replace("No Finding", "Edema"), NIH)
+    assert caplog.text.count("names Edema") == 1 and "true of hospital-2." in caplog.text
+
+
+def test_a_mistake_that_hospitals_share_is_said_once(tmp_path: Path) -> None:
+    with pytest.raises(BadInputError, match=r"true of hospital-1, .*, hospital-10") as refusal:
+        checked(tmp_path, ("Herna",), *[NIH] * 11)
+    assert str(refusal.value).count("Spell it") == 1
+
+
+@pytest.mark.parametrize(("rows", "sites_listed"), [(2, 2), (20, 1)])
+def test_few_bad_studies_are_listed_at_every_hospital(tmp_path: Path, rows, sites_listed) -> None:
+    tables = ("file,a" + "".join(f"\n{own}{n}.png,1" for n in range(rows)) for own in "xy")
+    with pytest.raises(BadInputError) as refusal:
+        checked(tmp_path, ("a",), *tables, place=lambda name: None)
+    assert str(refusal.value).count("no such file") == rows * sites_listed
 
 
 @pytest.mark.parametrize(
@@ -99,7 +160,7 @@ def test_columns_may_have_any_names(tmp_path: Path) -> None:
         ("Bild,a,b\n0.png,1,0", "findings", {}, "lacks `file`.* `scans.file_column`. It has: Bild"),
         ("file,a\n0.png,1", "findings", {}, "lacks `b`. Give each .* a column"),
         ("file,a,b\n0.png,1,0", "findings", {"patient_column": "MRN"}, "lacks `MRN`. Change"),
-        ("file,label\n0.png,1", "findings", {}, "no row's `label` names a, b. .* has: 1"),
+        ("file,label\n0.png,1", "findings", {}, "no study's label names a, b. .* have: 1"),
         (
             "file,class\n0.png,a|b",
             "classes",
@@ -120,7 +181,7 @@ def test_a_bad_table_is_given_its_fix(tmp_path: Path, table, task, scans, words)
 def test_a_site_without_patients_is_warned(tmp_path: Path) -> None:
     job = site(tmp_path, NIH.replace("Patient ID", "MRN"), ("Hernia",))
     warning = warnings_of(job, NAME, open_own(job, NAME))[0]
-    assert "4 of hospital-0's 4 studies" in warning and "`scans.patient_column`" in warning
+    assert ": hospital-0's studies have no" in warning and "`scans.patient_column`" in warning
 
 
 def test_a_site_lists_its_held_out_studies(tmp_path: Path) -> None:
@@ -155,6 +216,11 @@ def dataset_job(task: str, *fields: dict, shape=(1, 8, 8)):
 )
 def test_a_datasets_items_may_be_dictionaries(task: str, fields, expected) -> None:
     np.testing.assert_array_equal(labels_of(dataset_job(task, *fields)), expected)
+
+
+def test_a_datasets_names_are_checked_too() -> None:
+    with pytest.raises(BadInputError, match="`a, b` where the job has `a`"):
+        open_studies(dataset_job("findings", {"label": "a|b"}, {"label": "a, b"}), NAME)
 
 
 def test_a_dataset_of_volumes_is_divided_by_patient() -> None:

@@ -17,6 +17,7 @@ from splitledger.cluster.from_snapshot import inherited_files
 from splitledger.cluster.links import Links
 from splitledger.cluster.logbook import Logbook, logbook_path
 from splitledger.cluster.machine import HOST, usable_cores
+from splitledger.cluster.scans import check_scans
 from splitledger.config.files import write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Job, difference, load_job
@@ -24,7 +25,7 @@ from splitledger.config.names import EVERY_HOSPITAL
 from splitledger.config.network import STAND_IN
 from splitledger.config.node import Member, role_of
 from splitledger.config.training import length_warning
-from splitledger.data.opening import check_data, open_own, warnings_of
+from splitledger.data.opening import check_data
 from splitledger.errors import BadInputError
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import write_private
@@ -49,7 +50,7 @@ def prepared(job_file: Path, folder: RunFolder) -> Iterator[tuple[Job, Logbook]]
             stack.enter_context(exclusive(folder.launcher))
             _check_folder(job, job_file, folder)  # another launcher may have been quicker
             if not logbook_path(folder).exists():
-                _check_scans(job, folder)
+                check_scans(job, folder)
                 _warn(job)
             if not _is_the_folders(job_file, folder):
                 _write_job(job, folder)
@@ -120,21 +121,6 @@ def _check_job(job: Job, job_file: Path) -> None:
     check_budget(job, job_file, Trunk(job))
     check_history(job, job_file)
     _check_links(job, job_file)
-
-
-def _check_scans(job: Job, folder: RunFolder) -> None:
-    """Fills the hospitals' caches too. The job may still be fixed, as the run has not begun."""
-    problems = []
-    for name in job.hospitals if job.data.findings else ():
-        try:
-            scans = job.scans and job.scans.cached_in(folder.cache(name))
-            own = open_own(replace(job, scans=scans), name)
-            for warning in warnings_of(job, name, own):
-                log.warning(warning)
-        except BadInputError as error:
-            problems.append(str(error))
-    if problems:
-        raise BadInputError("\n".join(dict.fromkeys(problems) if job.scans else problems[:1]))
 
 
 def _check_links(job: Job, job_file: Path) -> None:

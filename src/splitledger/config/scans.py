@@ -26,6 +26,7 @@ class Scans(Section, frozen=True, kw_only=True):
     # The headings of the table's columns, where they are not the usual ones.
     file_column: str | None = None
     findings_column: str | None = None  # which names a study's findings, with `|` between them
+    other_findings: tuple[str, ...] = ()  # names in it that only resemble the job's findings
     mask_column: str | None = None
     patient_column: str | None = None  # or the key in a dataset's items
     uncertain: Literal["unknown", "absent", "present"] = "unknown"  # what a label of -1 means

@@ -42,7 +42,8 @@ def warnings_of(job: Job, name: str, own: "OwnStudies") -> list[str]:
         f"on all of them, but its learning rates would suit better if `studies` said {has:,}."
     )
     is_far_off = not planned / 2 <= has <= 2 * planned
-    return [words for words in (own.patients_warning(), misfit if is_far_off else None) if words]
+    warnings = own.patients_warning(), own.names_warning(), misfit if is_far_off else None
+    return [words for words in warnings if words]
 
 
 def findings_of(job: Job, name: str) -> tuple[str, ...]:

@@ -36,11 +36,12 @@ class OwnStudies:
     def __init__(self, job: Job, hospital: str, scans: Scans, wanted: Wanted) -> None:
         self._job, self._hospital, self._wanted = job, hospital, wanted
         self._cache = Cache(scans.cache)
-        self.origin, listed, problems = (
+        self.origin, listed, problems, self.names = (
             sources.list_folder(scans, wanted)
             if scans.folder
             else sources.list_dataset(scans, hospital, wanted)
         )
+        self.names.check(self.origin)
         self.known: dict[str, Known] = {}  # by the study's name
         problems += self._decode_all(listed, in_parallel=scans.folder is not None)
         if problems:
@@ -73,11 +74,22 @@ class OwnStudies:
         nameless = [s for s in self._listed if not (s.patient or self.known[s.name].patient)]
         if not nameless:
             return None
+        which = f"{self._hospital}'s studies"
+        if len(nameless) < len(self._listed):
+            which = f"{len(nameless):,} of {which}, such as {nameless[0].name},"
         return (
-            f"{self.origin}: {len(nameless):,} of {self._hospital}'s {len(self._listed):,} "
-            f"studies, such as {nameless[0].name}, have no patient. A patient may then be both "
-            "trained on and held out, which makes the score too good. Give each a `patient`, or "
-            "name the column or key that has one in `scans.patient_column`."
+            f"{self.origin}: {which} have no patient. A patient may then be both trained on and "
+            "held out, which makes the score too good. Give each a `patient`, or name the column "
+            "or key that has one in `scans.patient_column`."
+        )
+
+    def names_warning(self) -> str | None:
+        """It is no error, since a hospital may have no case of a rare finding."""
+        if not (unnamed := self.names.unnamed):
+            return None
+        return (
+            f"{self.origin}: {self.names.about(unnamed)} Unless you change that, "
+            f"{self._hospital} will train on every study as not having {' or '.join(unnamed)}."
         )
 
     def check_blank_labels(self, loss_takes: Callable[[Floats], bool]) -> None:

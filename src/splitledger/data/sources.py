@@ -14,7 +14,8 @@ import numpy as np
 from splitledger.config.scans import Scans
 from splitledger.data import dicom, images, pictures
 from splitledger.data.decoders import Decode, why
-from splitledger.data.tables import Row, Table, by_names
+from splitledger.data.names import Names
+from splitledger.data.tables import Row, Table
 from splitledger.errors import BadInputError
 from splitledger.learning.network.user_code import imported
 from splitledger.learning.studies import Floats, Shape
@@ -56,6 +57,7 @@ class Listing(NamedTuple):
     origin: str
     studies: list[Study]
     problems: list[str]
+    names: Names
 
 
 def list_folder(scans: Scans, wanted: Wanted) -> Listing:
@@ -73,7 +75,8 @@ def list_folder(scans: Scans, wanted: Wanted) -> Listing:
             studies[name] = _study_in(row, table, folder, scans, wanted)
         except ValueError as error:
             problems.append(f"line {line}, {name}: {error}")
-    return Listing(str(table.path), [studies[name] for name in sorted(studies)], problems)
+    listed = [studies[name] for name in sorted(studies)]
+    return Listing(str(table.path), listed, problems, table.names)
 
 
 class _Folder:
@@ -132,13 +135,13 @@ def _stamp(paths: list[Path], asked: object) -> bytes:
 
 def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
     origin = f"`scans.dataset` ({scans.dataset})"
-    studies, problems = [], []
+    studies, problems, names = [], [], Names(wanted.findings, scans.other_findings)
     for kind, is_held_out, dataset in datasets(scans, hospital, origin):
         for index in range(len(dataset)):
             name, decode = f"{kind} {index}", functools.partial(_decoded, dataset, index, wanted)
             try:
                 item = dataset[index]
-                labels = _IN_THE_CACHE if wanted.has_masks else _labels_of(item, wanted)
+                labels = _IN_THE_CACHE if wanted.has_masks else _labels_of(item, wanted, names)
                 if index < _ITEMS_READ_TWICE and decode().tobytes() != decode().tobytes():
                     raise BadInputError(
                         "it differs each time. Move its random transforms to the network's "
@@ -150,7 +153,7 @@ def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
                 problems.append(f"{name}: {error}")
             except Exception as error:
                 problems.append(f"{name}: {why(error)}. Fix it, or leave it out.")
-    return Listing(origin, studies, problems)
+    return Listing(origin, studies, problems, names)
 
 
 def datasets(scans: Scans, hospital: str, origin: str) -> list[tuple[str, bool | None, Any]]:
@@ -203,13 +206,13 @@ def _with_four_axes(item: Any, field: str, shape: Shape) -> Floats:
     return values if len(shape) == 4 else values[:, None]
 
 
-def _labels_of(item: Any, wanted: Wanted) -> Floats:
+def _labels_of(item: Any, wanted: Wanted, names: Names) -> Floats:
     if isinstance(item, Mapping) and all(finding in item for finding in wanted.findings):
         given = [float(item[finding]) for finding in wanted.findings]
     else:
         given = _field(item, "label")
     if isinstance(given, str):
-        return wanted.label(by_names(given, wanted.findings))
+        return wanted.label(names.labels(given))
     return wanted.label(np.asarray(given, np.float32))
 
 

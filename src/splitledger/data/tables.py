@@ -5,7 +5,6 @@ between them, or a column that names the file of a mask. Which, the task and the
 """
 
 import csv
-import logging
 import math
 import re
 from collections.abc import Sequence
@@ -14,11 +13,10 @@ from pathlib import Path
 import numpy as np
 
 from splitledger.config.scans import Scans
+from splitledger.data.names import BLANK, Names, plain
 from splitledger.errors import BadInputError
 from splitledger.learning.studies import Floats
 from splitledger.learning.tasks.task import Task
-
-log = logging.getLogger(__name__)
 
 Row = dict[str, str]
 
@@ -30,7 +28,6 @@ _USUAL = {
     "patient_column": ("patient", "patient id", "patientid", "subject id", "subjectid"),
 }
 _PATIENT_FOLDER = re.compile(r"(?:^|/)(patient[_-]?\d+)/", re.IGNORECASE)  # as in CheXpert
-_BLANK = ("", "na", "nan")
 _MEANINGS = {"unknown": math.nan, "absent": 0.0, "present": 1.0}
 _IS_HELD_OUT = {"1": True, "true": True, "0": False, "false": False, "": False}
 
@@ -41,6 +38,7 @@ class Table:
     def __init__(self, scans: Scans, findings: Sequence[str], task: Task) -> None:
         self.path = Path(scans.labels or Path(str(scans.folder), "labels.csv"))
         self._scans, self._findings, self._task = scans, findings, task
+        self.names = Names(findings, scans.other_findings)
         self._columns, self.rows = _read(self.path)
         self.file_column = self._required("file_column", "names each study's file")
         self._patient_column = self._column("patient_column")
@@ -53,7 +51,7 @@ class Table:
 
     def labels(self, row: Row) -> Floats:
         if self._names_column:
-            given = by_names(row[self._names_column], self._findings)
+            given = self.names.labels(row[self._names_column])
         else:
             given = np.array([self._number(row, each) for each in self._own_columns], np.float32)
         return np.asarray(self._task.label(given, self._findings), np.float32)
@@ -68,11 +66,11 @@ class Table:
     def patient(self, row: Row) -> str:
         cell = row[self._patient_column] if self._patient_column else ""
         folder = _PATIENT_FOLDER.search(row[self.file_column])
-        return cell if cell.lower() not in _BLANK else folder[1] if folder else ""
+        return cell if cell.lower() not in BLANK else folder[1] if folder else ""
 
     def _number(self, row: Row, column: str) -> float:
         cell, is_yes_or_no = row[column], self._task.label_kind == "yes or no"
-        if cell.lower() in _BLANK:
+        if cell.lower() in BLANK:
             return _MEANINGS[self._scans.blank] if is_yes_or_no else math.nan
         try:
             number = float(cell)
@@ -95,15 +93,6 @@ class Table:
             if may_name:
                 fix += ", or name the column that lists them in `scans.findings_column`"
             raise self._lacks(", ".join(lacking) or "nothing", f"{fix}.")
-        named = {name.strip() for _, row in self.rows for name in row[column].split("|")} - {""}
-        if unseen := [f for f in self._findings if _plain(f) not in set(map(_plain, named))]:
-            words = (
-                f"{self.path}: no row's `{column}` names {', '.join(unseen)}. Check the spelling "
-                f"in the job's `data.findings`. The column has: {', '.join(sorted(named)[:30])}."
-            )
-            if len(unseen) == len(self._findings):
-                raise BadInputError(words)
-            log.warning("Warning: %s No study here will count as positive for it.", words)
         return column
 
     def _column(self, key: str) -> str:
@@ -122,24 +111,12 @@ class Table:
 
     def _find(self, names: Sequence[str]) -> str:
         exact = (name for name in names if name in self._columns)
-        alike = (each for name in names for each in self._columns if _plain(each) == _plain(name))
+        alike = (each for name in names for each in self._columns if plain(each) == plain(name))
         return next(exact, "") or next(alike, "")
 
     def _lacks(self, what: str, fix: str) -> BadInputError:
         has = ", ".join(self._columns) or "nothing"
         return BadInputError(f"{self.path}: its first line lacks {what}. {fix} It has: {has}.")
-
-
-def by_names(cell: str, findings: Sequence[str]) -> Floats:
-    """Names that the job does not have, such as NIH's `No Finding`, are passed over."""
-    if cell.lower() in _BLANK:
-        return np.full(len(findings), np.nan, np.float32)
-    named = set(map(_plain, cell.split("|")))
-    return np.array([_plain(finding) in named for finding in findings], np.float32)
-
-
-def _plain(name: str) -> str:
-    return re.sub(r"[\s_-]+", " ", name.strip()).lower()
 
 
 def _read(table: Path) -> tuple[list[str], list[tuple[int, Row]]]:

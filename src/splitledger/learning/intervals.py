@@ -4,8 +4,11 @@ A patient's studies resemble each other, so they tell less than as many stranger
 resample therefore draws whole patients. For most figures the interval is the middle 95% of the
 resamples. For a share near 1 that is too narrow, and has no width at all if every study is right.
 So a share gets Wilson's interval, for as many independent trials as would vary as much as the
-resamples do (Korn and Graubard), widened where patients are few. journal/evaluating.md has the
-coverage of each.
+resamples do (Korn and Graubard), widened where patients are few.
+
+The middle 95% also fails for a figure that is biased or skewed in small samples, as the resamples
+repeat that fault. If the task names a scale on which the figure is symmetric, only the resamples'
+spread is used. journal/evaluating.md has the coverage of each method.
 """
 
 import collections
@@ -57,9 +60,18 @@ def estimate(
             return Estimate(None)
         if len(values := drawn[finding, name]) < _LEAST_MEASURABLE * resamples:
             return Estimate(value)
-        if task.explain(name).is_share:
-            fewest = min(patients[finding].values(), default=groups.max() + 1)
+        figure = task.explain(name)
+        fewest = min(patients[finding].values(), default=groups.max() + 1)
+        if figure.is_share:
             return Estimate(value, *_wilson(value, float(np.var(values)), fewest))
+        if figure.scale == "linear":
+            half = _students_t(fewest) * float(np.std(values))
+            return Estimate(value, value - half, value + half)
+        if figure.scale == "log":
+            if min(value, *values) <= 0:
+                return Estimate(value)
+            factor = math.exp(_students_t(fewest) * np.log(values).std())
+            return Estimate(value, value / factor, value * factor)
         return Estimate(value, *np.percentile(values, [2.5, 97.5]).tolist())
 
     patients, results = _patients(measuring, groups), {}
@@ -92,8 +104,11 @@ def _wilson(share: float, variance: float, fewest_patients: int) -> tuple[float,
     is_telling = spread > 1e-12 and variance > 1e-12
     trials = spread / variance if is_telling else patients
     trials = (patients + 1) / (patients / trials + 1 / patients)
-    students_t = _Z + (_Z**3 + _Z) / (4 * max(1, patients - 1))  # to within 2%, from 10 patients
-    pull = students_t**2 / trials
+    pull = _students_t(patients) ** 2 / trials
     middle, half = share + pull / 2, math.sqrt(pull * max(0, spread) + pull**2 / 4)
     low, high = (middle - half) / (1 + pull), (middle + half) / (1 + pull)
     return max(0, min(low, share)), min(1, max(high, share))  # which rounding could undo
+
+
+def _students_t(patients: int) -> float:
+    return _Z + (_Z**3 + _Z) / (4 * max(1, patients - 1))  # to within 2%, from 10 patients

@@ -35,13 +35,17 @@ _GLOSSARY = {
         "Observed to expected",
         "The studies that have the finding, divided by the sum of the probabilities. Above 1, the "
         "probabilities are too low on the whole, and below 1 too high.",
+        scale="log",
     ),
     "calibration_slope": Figure(
         "Calibration slope",
         "It is 1 if the probabilities can be taken at their word. Below 1, they are too extreme. "
         "Above 1, they lie too close together, as they often do after a short training.",
+        scale="linear",
     ),
-    "brier": Figure("Brier score", "The mean squared error of the probabilities. Lower is better."),
+    "brier": Figure(
+        "Brier score", "The mean squared error of the probabilities. Lower is better.", scale="log"
+    ),
 }
 _AT_A_SPECIFICITY = {
     "sensitivity": "The share of the positive studies that are found, at the lowest threshold that "

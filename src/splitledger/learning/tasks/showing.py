@@ -14,6 +14,8 @@ class Figure(NamedTuple):
     title: str
     meaning: str = ""
     is_share: bool = False  # it lies from 0 to 1, and so gets an interval that does too
+    # On which its estimates vary as a bell curve does, if it is known. See `learning/intervals.py`.
+    scale: Literal["linear", "log"] | None = None
 
 
 class Plot(NamedTuple):

@@ -1,0 +1,61 @@
+"""Checks every hospital's own studies before a run on one machine begins.
+
+Only here are all the hospitals seen together. So a mistake that several share is said once, and a
+finding that none of them has is known to be a mistake.
+"""
+
+import logging
+import re
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from splitledger.config.folder import RunFolder
+from splitledger.config.job import Job
+from splitledger.data.opening import open_own, warnings_of
+from splitledger.errors import BadInputError
+
+log = logging.getLogger(__name__)
+
+_FEW = 10  # when more studies than this have a problem, it seldom lies in the studies
+
+
+def check_scans(job: Job, folder: RunFolder) -> None:
+    """Fills the hospitals' caches too. The job may still be fixed, as the run has not begun."""
+    problems, warnings, nowhere = [], [], list(job.data.findings)
+    for name in job.hospitals if job.data.findings else ():
+        try:
+            scans = job.scans and job.scans.cached_in(folder.cache(name))
+            own = open_own(replace(job, scans=scans), name)
+        except BadInputError as error:
+            problems.append((name, str(error)))
+        else:
+            warnings += [(name, words) for words in warnings_of(job, name, own)]
+            nowhere = [finding for finding in nowhere if finding in own.names.unnamed]
+    if nowhere and not problems:
+        raise BadInputError(f"At every hospital, {own.names.about(nowhere)}")
+    for words in _once_each(warnings):
+        log.warning("Warning: %s", words)
+    if problems:
+        raise BadInputError("\n".join(_once_each(problems)))
+
+
+def _once_each(said: list[tuple[str, str]]) -> list[str]:
+    """Of the hospitals that were told the same, the first one's words and the others' names."""
+    alike: dict[object, tuple[str, list[str]]] = {}
+    for name, words in said:
+        alike.setdefault(_gist(name, words), (words, []))[1].append(name)
+    return [
+        f"{words}\nThe same is true of {', '.join(others)}." if others else words
+        for words, (_, *others) in alike.values()
+    ]
+
+
+def _gist(name: str, words: str) -> object:
+    """Without the hospital's name. Of a long list of studies, only the fixes are compared."""
+    lines = re.sub(rf"{name}(?!\d)", "", words).splitlines()
+    return _fixes(lines) if len(lines) > 1 + _FEW else tuple(lines)
+
+
+def _fixes(lines: Iterable[str]) -> frozenset[str]:
+    return frozenset(re.sub(r"[\d,]", "", line.rpartition(". ")[2]) for line in lines)

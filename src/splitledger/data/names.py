@@ -1,0 +1,82 @@
+"""Labels that name a study's findings, as NIH's `Effusion|Mass` does.
+
+A finding that a label does not name is absent, and a name that the job does not have is passed
+over. So a slip in the job or in a label would silently teach that a finding is absent. A name that
+resembles one of the job's findings is therefore refused, until the hospital says that it differs.
+"""
+
+import difflib
+import re
+from collections.abc import Sequence
+
+import numpy as np
+
+from splitledger.errors import BadInputError
+from splitledger.learning.studies import Floats
+
+BLANK = ("", "na", "nan")
+
+_ALIKE = 0.75  # `Mess` is as like `Mass` as this. No two of NIH's or CheXpert's names reach 0.7.
+_MOST_LISTED = 30
+
+
+class Names:
+    """Reads one hospital's labels, and remembers the names that it has met."""
+
+    def __init__(self, findings: Sequence[str], others: Sequence[str]) -> None:
+        self._findings = findings
+        self._known = set(map(plain, (*findings, *others)))
+        self._met: set[str] = set()
+
+    def labels(self, cell: str) -> Floats:
+        if cell.lower() in BLANK:
+            return np.full(len(self._findings), np.nan, np.float32)
+        names = {name.strip() for name in cell.split("|")} - {""}
+        self._met |= names
+        named = set(map(plain, names))
+        return np.array([plain(finding) in named for finding in self._findings], np.float32)
+
+    @property
+    def unnamed(self) -> list[str]:
+        """The findings that no label names, if the labels are names at all."""
+        named = set(map(plain, self._met))
+        return [finding for finding in self._findings if named and plain(finding) not in named]
+
+    def check(self, origin: str) -> None:
+        slips = [
+            f"`{name}` where the job has `{finding}`"
+            for name in sorted(self._met)
+            if plain(name) not in self._known
+            for finding in self._findings
+            if _resembles(name, finding)
+        ]
+        if slips:
+            raise BadInputError(
+                f"{origin}: the labels have {', and '.join(slips[:_MOST_LISTED])}. Those studies "
+                "would be trained as not having the job's finding. Spell it alike in the labels "
+                "and in `data.findings`, with `|` between two findings. If the labels' name means "
+                "something else, list it in `scans.other_findings`."
+            )
+        if len(self.unnamed) == len(self._findings):
+            raise BadInputError(f"{origin}: {self.about(self.unnamed)}")
+
+    def about(self, unnamed: Sequence[str]) -> str:
+        return (
+            f"no study's label names {', '.join(unnamed)}. Check the spelling in the job's "
+            f"`data.findings`. The labels have: {', '.join(sorted(self._met)[:_MOST_LISTED])}."
+        )
+
+
+def plain(name: str) -> str:
+    return re.sub(r"[\s_-]+", " ", name.strip()).lower()
+
+
+def _resembles(name: str, finding: str) -> bool:
+    """It is spelt nearly alike, or has all of the other's words, as `Effusion, Mass` has."""
+    name, finding = plain(name), plain(finding)
+    fewer, more = sorted((set(re.findall(r"\w+", each)) for each in (name, finding)), key=len)
+    return (bool(fewer) and fewer <= more) or _likeness(name, finding) >= _ALIKE
+
+
+def _likeness(name: str, finding: str) -> float:
+    return difflib.SequenceMatcher(None, name, finding).ratio()
