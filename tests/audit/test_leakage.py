@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from benchmarks.staleness import Simulation, Timing
 from splitledger.audit.baseline import baseline, central_job
-from splitledger.audit.leakage.labels import FROM_SCANS, attack_labels, bound
+from splitledger.audit.leakage.labels import FROM_SCANS, attack_labels
 from splitledger.audit.leakage.scans import attack_scans
 from splitledger.audit.leakage.wiretap import Victim, rehearse
 from splitledger.audit.models import train_step
@@ -19,6 +19,7 @@ from splitledger.data.opening import open_hospital, open_studies
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.studies import Batch, Studies
+from splitledger.learning.tasks.guesses import bound
 from splitledger.learning.tensors import decode, from_wire
 from splitledger.learning.trunk import Trunk
 from tests.alliance.kits import Kits

@@ -15,7 +15,6 @@ There a scan says nothing, so all that is found was given away by the gradient.
 
 import dataclasses
 import functools
-import itertools
 import math
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -34,7 +33,7 @@ from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.network.definition import Loss
 from splitledger.learning.network.parts import Skips
 from splitledger.learning.studies import Batch, Indices
-from splitledger.learning.tasks.findings import auroc
+from splitledger.learning.tasks.guesses import margin, score
 from splitledger.learning.tensors import Tensors, decode, from_wire
 
 FROM_SCANS = ("scans", "scans_and_gradients")
@@ -55,14 +54,9 @@ class Seen(NamedTuple):
 
 class LabelLeak(NamedTuple):
     studies: int
-    as_sent: dict[str, float]  # each attack's AUROC
+    as_sent: dict[str, float]  # each attack's score
     shuffled: dict[str, float]
     margin: float  # how far chance may carry one of these: three standard errors
-
-
-def bound(epsilon: float) -> float:
-    """The highest AUROC against an ε-private label, if nothing else tells of it."""
-    return 1 / (1 + math.exp(-epsilon))
 
 
 def attack_labels(victims: list[Victim]) -> LabelLeak:
@@ -70,8 +64,7 @@ def attack_labels(victims: list[Victim]) -> LabelLeak:
     windows = [window for victim in victims for window in _windows(victim)]
     as_sent, truth = _scored([each for each, _ in windows], epsilon)
     shuffled, _ = _scored([each for _, each in windows], epsilon)
-    variance = 1 / (12 * max(1, float(_weights(truth).sum())))  # of a guess's AUROC
-    return LabelLeak(len(truth), as_sent, shuffled, 3 * math.sqrt(variance))
+    return LabelLeak(len(truth), as_sent, shuffled, margin(truth.numpy()))
 
 
 # What the attacker sees.
@@ -195,7 +188,7 @@ def _by_regression(gradients: Tensor, known: Tensor, told: Tensor) -> Tensor:
 
 
 def _scored(windows: list[Seen], epsilon: float | None) -> tuple[dict[str, float], Tensor]:
-    """Each attack's AUROC, and the true labels that it was scored on."""
+    """Each attack's score, and the true labels that it was scored on."""
     guesses, truths = [], []
     for seen in windows:
         known = torch.arange(len(seen.truth)) % _KNOWN_EVERY == 0
@@ -204,17 +197,4 @@ def _scored(windows: list[Seen], epsilon: float | None) -> tuple[dict[str, float
         truths.append(seen.truth[~known])
     truth = torch.cat(truths)
     pooled = {name: torch.cat([each[name] for each in guesses]) for name in guesses[0]}
-    return {name: _mean_auroc(guess, truth) for name, guess in pooled.items()}, truth
-
-
-def _weights(truth: Tensor) -> Tensor:
-    """How well each finding's AUROC is measured: one with three cases must not swing the mean."""
-    present, absent = (truth > 0.5).sum(0), (truth <= 0.5).sum(0)
-    return present * absent / (present + absent).clamp(min=1)
-
-
-def _mean_auroc(guesses: Tensor, truth: Tensor) -> float:
-    weights = _weights(truth).tolist()
-    areas = itertools.starmap(auroc, zip(guesses.numpy().T, truth.numpy().T, strict=True))
-    total = sum(weight * (area or 0) for weight, area in zip(weights, areas, strict=True))
-    return float(total / sum(weights)) if any(weights) else 0.5
+    return {name: score(guess.numpy(), truth.numpy()) for name, guess in pooled.items()}, truth

@@ -8,10 +8,11 @@ from rich.console import Console
 from rich.table import Table
 from torch import Tensor
 
-from splitledger.audit.leakage.labels import FROM_SCANS, LabelLeak, bound
+from splitledger.audit.leakage.labels import FROM_SCANS, LabelLeak
 from splitledger.audit.leakage.scans import ScanLeak
 from splitledger.audit.leakage.wiretap import Victim
 from splitledger.errors import BadInputError
+from splitledger.learning.tasks.guesses import SCALE, bound
 
 _PICTURED = 8
 
@@ -44,7 +45,7 @@ def _of_labels(labels: LabelLeak, epsilon: float | None, findings: int) -> dict[
 def show(found: dict[str, Any]) -> None:
     console = Console(highlight=False, markup=False)
     if "label_attack_auroc" in found:
-        labels = _table("Labels (AUROC; 0.5 is a guess)", "as sent", "shuffled")
+        labels = _table(f"Labels ({SCALE})", "as sent", "shuffled")
         for name, area in (found["label_attack_auroc"] | found["label_from_scans_auroc"]).items():
             labels.add_row(
                 _spelt(name), f"{area:.3f}", f"{found['shuffled_label_auroc'][name]:.3f}"
