@@ -9,7 +9,7 @@ from importlib.util import find_spec
 from splitledger.errors import BadInputError
 
 _TRUNK = ("torch", "safetensors")
-_OPERATOR = (*_TRUNK, "matplotlib", "tensorboardX")
+_OPERATOR = (*_TRUNK, "matplotlib")
 # The modules that each extra brings, from the smallest extra to the largest.
 MODULES = {"trunk": _TRUNK, "operator": _OPERATOR, "hospital": (*_OPERATOR, "PIL", "pydicom")}
 
