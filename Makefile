@@ -22,7 +22,7 @@ apt_install = $(if $(shell command -v apt-get), \
 		apt-get install -qq --yes --no-install-recommends $(1), \
 	@echo "There is no apt-get here. Install what Debian calls: $(1)" >&2; exit 1)
 
-.PHONY: demo test drills mutants bench wheel lint install system-packages browser
+.PHONY: demo test drills mutants bench wheel lint install system-packages browser container-tools
 
 demo: install  ## trains a small alliance, kills nodes on the way, and checks the promises
 	$(BIN)/python examples/demo.py
@@ -30,7 +30,7 @@ demo: install  ## trains a small alliance, kills nodes on the way, and checks th
 test: lint browser  ## everything but the full-size and timed checks
 	$(BIN)/pytest -n $(WORKERS) --dist worksteal
 
-drills: install  ## the full-size and timed checks, one at a time so that their times mean something
+drills: install container-tools  ## the full-size and timed checks, one at a time so that their times mean something
 	$(BIN)/pytest -m drill
 
 mutants: install  ## breaks the code that bears on safety in small ways; MUTANTS holds options
@@ -75,3 +75,9 @@ system-packages:
 browser: | system-packages  # the console is tested in a real one
 	$(if $(shell command -v chromium || command -v chromium-browser),, \
 		$(call apt_install,chromium fonts-dejavu-core))
+
+container-tools: | system-packages  # the drills of deploy/ run it under podman and systemd-nspawn
+	$(if $(shell for tool in podman runc catatonit docker-compose debootstrap systemd-nspawn; \
+		do command -v $$tool >/dev/null || echo $$tool; done), \
+		$(call apt_install,podman runc catatonit netavark aardvark-dns iptables docker-compose \
+			debootstrap systemd-container))

@@ -1,0 +1,126 @@
+"""deploy/ on real engines: the container under Compose, and the unit under systemd."""
+
+import json
+import os
+import shutil
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import psutil
+import pytest
+
+from splitledger.config.folder import RunFolder
+from tests.clusters import wait_until
+from tests.deploy.deployments import NODES, Compose, Deployment, Systemd
+from tests.deploy.engine import MEMBER_IMAGE, TOOLS, Engine, engine_with_images
+
+pytestmark = [
+    pytest.mark.drill,
+    pytest.mark.timeout(1800),  # the first also builds the images
+    pytest.mark.skipif(os.geteuid() != 0, reason="debootstrap and systemd-nspawn need root"),
+]
+each_kind = pytest.mark.parametrize("kind", [Compose, Systemd])
+
+HOSPITALS = ("hospital-0", "hospital-1")
+JOB, STEPS = "studies = [12800, 12800]\ntrunk_servers = 3\nlease_s = 10\n", 800
+# Who is killed, once so many steps are saved. After most of these the job cannot end by itself.
+KILLS = {
+    40: ["trunk-0"],
+    120: ["ledger-1"],
+    200: ["hospital-0"],
+    280: ["ledger-0", "ledger-2"],
+    360: ["trunk-1", "ledger-3", "hospital-1"],
+    440: ["trunk-0", "trunk-1", "trunk-2"],
+}
+ALL_AT = 560
+
+
+@pytest.fixture(scope="module")
+def engine(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Engine]:
+    assert all(map(shutil.which, TOOLS)), "run `make container-tools` first"
+    with engine_with_images(tmp_path_factory.mktemp("engine")) as engine:
+        yield engine
+
+
+def events(deployment: Deployment, hospital: str) -> list[dict]:
+    path = RunFolder(deployment.kit(hospital)).history(hospital)
+    return [*map(json.loads, path.read_text().split("\n")[:-1])] if path.exists() else []
+
+
+def saved(deployment: Deployment) -> list[str]:
+    lines = (line for hospital in HOSPITALS for line in events(deployment, hospital))
+    return [line["step_id"] for line in lines if line["event"] == "saved"]
+
+
+def running(deployment: Deployment, name: str) -> psutil.Process:
+    found: list[psutil.Process | None] = []
+    wait_until(lambda: found.append(deployment.process(name)) or found[-1], within_s=60)
+    return found[-1]
+
+
+@each_kind
+def test_nodes_that_are_killed_under_load_come_back_and_lose_nothing(
+    kind: type[Compose | Systemd], engine: Engine, tmp_path: Path
+) -> None:
+    with kind(engine, tmp_path) as deployment:
+        (deployment.desk / "job.toml").write_text(JOB)
+        deployment.provision()
+        deployment.start(*NODES)
+        for steps, names in KILLS.items():
+            wait_until(lambda steps=steps: len(saved(deployment)) >= steps)
+            for process in [running(deployment, name) for name in names]:
+                process.kill()
+        wait_until(lambda: len(saved(deployment)) >= ALL_AT)
+        for name in NODES:
+            assert deployment.restarts(name) == sum(name in each for each in KILLS.values()), name
+            assert "twice the processor time" not in deployment.said_by(name)
+        assert len(saved(deployment)) < STEPS
+        deployment.kill_everything()
+
+        wait_until(lambda: all("its work is done" in deployment.said_by(h) for h in HOSPITALS))
+        deployment.gather()
+        deployment.splitledger("verify", "alliance")
+        parties = json.loads(deployment.splitledger("replay", "alliance", "--json"))
+        assert len(parties) == 5 and all(p["live"] == p["replayed"] for p in parties.values())
+        log = map(json.loads, deployment.splitledger("log", "alliance", "--json").splitlines())
+        logged = [step["step_id"] for step in log if step["outcome"] == "saved"]
+        assert sorted(logged) == sorted(saved(deployment)) and len(logged) == STEPS
+
+
+@each_kind
+def test_a_node_with_a_mistake_in_its_kit_says_so_once_and_is_not_restarted(
+    kind: type[Compose | Systemd], engine: Engine, tmp_path: Path
+) -> None:
+    with kind(engine, tmp_path) as deployment:
+        deployment.provision()
+        file = RunFolder(deployment.kit("ledger-0")).node_file("ledger-0")
+        sound = file.read_text()
+        file.write_text(f"mistake = 1\n{sound}")
+        deployment.start("ledger-0")
+        wait_until(lambda: deployment.has_given_up("ledger-0"), within_s=60)
+        time.sleep(5)  # for a restart that must not come
+        assert deployment.restarts("ledger-0") == 0
+        assert deployment.said_by("ledger-0").count("error: ") == 1
+
+        file.write_text(sound)
+        deployment.start("ledger-0")
+        wait_until(lambda: "waiting for ledger-1" in deployment.said_by("ledger-0"), within_s=60)
+        assert not deployment.has_given_up("ledger-0")
+
+
+def test_up_before_provision_fails_and_leaves_nothing_in_the_way(
+    engine: Engine, tmp_path: Path
+) -> None:
+    with Compose(engine, tmp_path) as deployment:
+        assert deployment.compose("up", "--detach", status=None).returncode != 0
+        assert not (deployment.desk / "alliance").exists()
+        deployment.provision()
+        deployment.compose("up", "--detach")
+        wait_until(lambda: saved(deployment))
+
+
+def test_the_image_of_a_ledger_member_has_no_pytorch(engine: Engine) -> None:
+    listing = "run", "--rm", "--network=none", "--entrypoint=pip", MEMBER_IMAGE, "freeze"
+    installed = {line.partition("==")[0] for line in engine.podman(*listing).splitlines()}
+    assert "aiohttp" in installed and not installed & {"torch", "matplotlib", "pydicom"}
