@@ -7,6 +7,7 @@ the build needs only Debian's mirror.
 import contextlib
 import os
 import resource
+import shutil
 import subprocess
 import sys
 import tomllib
@@ -85,16 +86,8 @@ def engine_with_images(home: Path) -> Iterator[Engine]:
 def _import_base(engine: Engine, tag: str) -> None:
     folder, archive = engine.home / "base", engine.home / "base.tar"
     run("debootstrap", "--variant=minbase", "bookworm", folder)
-    run(
-        "tar",
-        "--create",
-        "--remove-files",
-        "--file",
-        archive,
-        "--directory",
-        folder,
-        *os.listdir(folder),
-    )
+    run("tar", "--create", "--file", archive, "--directory", folder, ".")
+    shutil.rmtree(folder)
     engine.podman("import", archive, tag)
     archive.unlink()
 
