@@ -30,7 +30,7 @@ def main() -> None:
     job = replace(
         job,
         seed=arguments.seed,
-        studies=tuple(round(studies * arguments.share) for studies in job.studies),
+        studies={name: round(count * arguments.share) for name, count in job.founding.items()},
         network=replace(job.network, cut=arguments.cut),
     )
     with ThreadPoolExecutor(arguments.threads) as threads:

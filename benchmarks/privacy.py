@@ -114,7 +114,7 @@ def main() -> None:
     parser.add_argument("--out", default="privacy")
     arguments = parser.parse_args()
     job = load_job(arguments.job)
-    job = replace(job, studies=job.studies[:: arguments.every], pace=(), event=())
+    job = replace(job, studies=(*job.founding.values(),)[:: arguments.every], pace=(), event=())
     # Fewer sites make quicker passes, or none would be waiting and the small ones would end early.
     timing = Timing(pass_ticks=Timing().pass_ticks / arguments.every)
     with ProcessPoolExecutor(max(1, len(os.sched_getaffinity(0)) // 2)) as processes:

@@ -26,7 +26,7 @@ _WARM_STEPS = 8  # of every hospital, before the clock starts
 
 
 def run_unsplit(heat: Heat, words: list[str]) -> Result:
-    studies = (max(heat.job.studies),) * len(os.sched_getaffinity(0))
+    studies = (max(heat.job.founding.values()),) * len(os.sched_getaffinity(0))
     heat.job = replace(heat.job, studies=studies)
     return _run(heat, sys.executable, "unsplit", [*words, "unpinned"], servers=False)
 

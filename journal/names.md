@@ -37,3 +37,10 @@ hospital is left out of the job. Synthetic training studies follow from the name
   bytes, and a test holds the two together.
 - `evaluate` writes `NAME.csv` beside `alliance.csv`, and `run` writes `NAME.log` beside `relays.log`. Those words are reserved.
 - The report's picture placed each hospital by the number in its name. It now labels the axis with the names.
+
+## What was checked
+
+- A run of three listed hospitals on a MedMNIST file, trained by commit 52ac581, replays to identical weights at every
+  party once the protocol's number is set back. `baseline --pooled --json` prints the same bytes under both commits,
+  for that job and for a synthetic job of 12 hospitals.
+- The simulation's seeds 0 to 205 keep every promise with named hospitals. `tests/simulation/test_own_names.py` runs the first six.

@@ -115,6 +115,16 @@ def test_the_file_tells_the_life_of_any_step(page: Page, tmp_path: Path) -> None
     assert requests == [link]
 
 
+def test_a_step_is_looked_up_by_its_hospitals_own_name(page: Page, tmp_path: Path) -> None:
+    run = MadeUp(Job(studies={"st-marys-2": 64}), tmp_path)
+    run.save("st-marys-2")
+    run.look()
+    page.goto(run.write_page(tmp_path / "page.html"))
+    page.fill("#step", "run/st-marys-2/1/0")
+    page.press("#step", "Enter")
+    expect(page.locator("#life-story")).to_contain_text("Not in the trunk yet")
+
+
 def test_a_hostile_nodes_words_are_only_words(page: Page, tmp_path: Path) -> None:
     attack = "</script><img src=x onerror=\"document.title='taken'\">"
     run = MadeUp(JOB, tmp_path)

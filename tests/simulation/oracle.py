@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from splitledger.config.job import Job
+from splitledger.config.node import role_of
 from splitledger.hospital.state import HospitalState
 from splitledger.protocol import messages
 from splitledger.protocol.entries import (
@@ -93,7 +94,7 @@ class Oracle:
             return
         if self._world.trace is not None and not isinstance(message, _CHATTER):
             self._world.note(end.process.host, "to", end.peer, message)
-        if end.process.name.startswith("hospital"):
+        if role_of(end.process.name) == "hospital":
             self._left_hospital(end.process.name, message, payload)
             self._check_submitted(message)
         match message:

@@ -93,9 +93,11 @@ def replay(
     if as_json:
         print(json.dumps(result.parties))
     else:
+        width = max([13, *map(len, result.parties)])
         for party, digests in result.parties.items():
             live, replayed = (digests[side] or "none" for side in ("live", "replayed"))
-            print(f"{party:<13} {live}", "identical" if live == replayed else f"is not {replayed}")
+            verdict = "identical" if live == replayed else f"is not {replayed}"
+            print(f"{party:<{width}} {live} {verdict}")
     with contextlib.redirect_stdout(sys.stderr if as_json else sys.stdout):
         _list("note", result.notes)
         _list("first to diverge", result.differences[:1])
@@ -126,8 +128,9 @@ def baseline(
     if as_json:
         print(json.dumps({metric.lower(): summary}))
         return
+    width = max([13, *map(len, summary["hospitals"])])
     for name, score in summary["hospitals"].items():
-        print(f"{name:<13} {metric} {score:.3f}")
+        print(f"{name:<{width}} {metric} {score:.3f}")
     print(*describe(metric, summary), sep="\n")
 
 

@@ -49,9 +49,9 @@ def check_turn(provisioned: Job, in_the_log: Collection[str], name: str) -> None
     logged = list(in_the_log)
     if name not in logged and _before(provisioned, name) != logged:
         raise BadInputError(
-            f"The studies of `data.npz` are dealt out in the order of admission, so {name} must "
-            f"come right after {logged[-1]} and all that were admitted before. Write `admitted` in "
-            "the alliance file in the order of admission, and `provision` again."
+            f"{name} is out of turn, and the studies of `data.npz` are dealt out in the order of "
+            "admission. Admit the hospitals in the order of `admitted` in the alliance file. Or "
+            f"move {name} there to right after those that are admitted, and `provision` again."
         )
 
 

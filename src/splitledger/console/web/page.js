@@ -154,7 +154,7 @@ function hospitalTile(hospital) {
     health === "refused" ? row(small(reason)) : null,
     health === "struggling" ? row(small(`${refusals.length} of ${lately.length}: ${refusals.at(-1)}`)) : null,
     score === null ? null : row(small(`${overview.metric} ${score.toFixed(3)}`)));
-  tile.title = `Last saved step: ${last_saved ?? "none"}. Refused: ${count(hospital.refused)}.`;
+  tile.title = `${name}. Last saved step: ${last_saved ?? "none"}. Refused: ${count(hospital.refused)}.`;
   tile.dataset.step = last_saved ?? `${name}/${hospital.cursor[0] || 1}/0`;
   return tile;
 }
