@@ -11,7 +11,7 @@ from splitledger.audit.findings import Findings
 from splitledger.audit.sources.servers import TrunkServers
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.job import load_job
-from splitledger.config.names import as_choices, in_order
+from splitledger.config.names import in_order
 from splitledger.config.node import NodeConfig, role_of
 from splitledger.config.policy import Policy
 from splitledger.data.opening import open_studies
@@ -30,9 +30,10 @@ def hospital_in(place: Path, name: str | None) -> NodeConfig:
         if name is None and len(names) == 1:
             name = names[0]
         if name is None or name not in names:
+            example = in_order(names)[0] if names else "NAME"
             raise BadInputError(
                 f"Each hospital in {place} has a model of its own. "
-                f"Name one with `--hospital`: {as_choices(in_order(names))}."
+                f"Name one that is there, as in `--hospital {example}`."
             )
         return folder.node(name)
     config = load_kit(place)
