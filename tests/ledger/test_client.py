@@ -121,7 +121,7 @@ async def test_a_hospital_cannot_reach_the_ledger(tmp_path: Path) -> None:
 
 
 @waited
-async def test_a_damaged_disk_never_reads_as_other_entries(tmp_path: Path) -> None:
+async def test_a_damaged_disk_never_passes_for_another_or_a_shorter_log(tmp_path: Path) -> None:
     async with running_rig(tmp_path) as rig:
         await rig.commit(*(b"entry %d" % number * 20 for number in range(60)))
         await rig.until_repaired()
@@ -135,10 +135,12 @@ async def test_a_damaged_disk_never_reads_as_other_entries(tmp_path: Path) -> No
         for at in range(0, len(content), 7):
             wal.write_bytes(content[:at] + bytes([content[at] ^ 1 << at % 8]) + content[at + 1 :])
             with contextlib.suppress(DamagedError):
-                if copy := read_copy(folder):
-                    assert (copy.trimmed, copy.entries) == (0, whole.entries[: copy.position])
-                    shorter += copy.position < whole.position
-        assert shorter
+                copy = read_copy(folder)
+                assert (copy.trimmed, copy.entries) == (0, whole.entries[: copy.position])
+                # Probes follow the last entry, so no entry is in a write that might be torn.
+                assert copy.position == whole.position or copy.is_cut_short
+                shorter += copy.position < whole.position
+        assert shorter and not whole.is_cut_short
 
 
 def test_an_etcd_that_has_no_memory_to_start_is_not_blamed(tmp_path: Path, monkeypatch) -> None:

@@ -1,11 +1,12 @@
-"""etcd's database has no checksums, so nothing may rest on it."""
+"""A member's files when they rot. etcd's database has no checksums, so nothing may rest on it."""
 
 import asyncio
 import re
 from pathlib import Path
 
-from splitledger.ledger.member.disk import read_copy
-from tests.ledger.rig import MEMBERS, A, running_rig, until, waited
+from splitledger.ledger.member.disk import Disk, read_copy
+from splitledger.protocol.generations import AWAITED_RECOVERY_WITHOUT
+from tests.ledger.rig import MEMBERS, A, B, C, D, running_rig, until, waited
 from tests.ledger.test_client import append, read, trim
 
 
@@ -70,3 +71,37 @@ async def test_a_member_whose_log_rots_while_it_runs_makes_a_new_copy(tmp_path: 
         await until(lambda: rig.output(A).count("voting") > 1)
         [folder] = rig.state(A).glob("etcd-*")
         assert b"sound" * 100 in read_copy(folder).entries
+
+
+@waited
+async def test_a_log_with_a_hole_is_a_lost_disk_and_one_with_a_torn_end_is_not(
+    tmp_path: Path,
+) -> None:
+    """Beside an empty disk and one that lags, the part before the hole once passed for the log."""
+    entries = [b"entry %02d" % number * 100 for number in range(20)]
+    async with running_rig(tmp_path) as rig:
+        await rig.until_repaired()
+        rig.kill(C)
+        await rig.commit(*entries)
+        rig.kill(A, B, D)
+        (wal,) = rig.state(A).glob("etcd-*/member/wal/*.wal")
+        content = wal.read_bytes().rstrip(b"\0") + bytes(16)
+
+        def remembers(zeros_from: int, zeros_to: int) -> bool:
+            wal.write_bytes(content[:zeros_from].ljust(zeros_to, b"\0") + content[zeros_to:])
+            return Disk(rig.config(A), 0).read().remembers
+
+        first, middle = content.index(entries[0]), content.index(entries[10])
+        assert all(remembers(at, len(content)) for at in range(first, len(content), 101))
+        assert remembers(len(content) - 32, len(content) - 24)  # a power cut kept what follows
+        assert not any(remembers(at, at + 512) for at in range(first, middle, 101))
+
+        rig.wipe(B)
+        for name in MEMBERS:  # as if the entries were younger than the notes of how far it had come
+            for note in rig.credentials(name).folder.glob("reached-*"):
+                note.unlink()
+        rig.start(A, B, C)
+        await until(lambda: "operator" in rig.waiting(A) or "bootstrapping" in rig.output(A))
+        assert AWAITED_RECOVERY_WITHOUT.format(D) in rig.waiting(A)
+        rig.start(D)
+        await rig.assert_log(*entries)

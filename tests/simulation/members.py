@@ -153,7 +153,8 @@ def supervisors_in(world: World) -> Iterator[None]:
             "files_in": _Path.glob,
             "make_folder": _Path.make_folder,
             "read_copy": _Path.read_copy,
-            "_replay": lambda _: (None, 1 << 60),  # no disk rots here while its etcd runs
+            # No disk rots here while its etcd runs.
+            "_replay": lambda _: (None, SimpleNamespace(entries=range(1 << 60))),
             "read_line": lambda path: path.files.get(path.name),
             "write_durably": _Path.write,
             "with_checksum": bytes,

@@ -18,10 +18,12 @@ import secrets
 import shutil
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from splitledger.config.node import NodeConfig
 from splitledger.ledger import layout
 from splitledger.ledger.layout import BOOTSTRAP_KEY, CARRIED_KEY, LOG_KEY, PROBE_KEY
-from splitledger.ledger.member.formats import Fields, files_in, read_raft_log
+from splitledger.ledger.member.formats import Fields, RaftLog, files_in, read_raft_log
 from splitledger.ledger.member.rules import Copy, Found
 from splitledger.protocol.ports import DamagedError
 from splitledger.storage.files import (
@@ -65,16 +67,24 @@ class Disk:
             except DamagedError as error:
                 log.warning("%s cannot be read, and counts as lost: %s", folder, error)
                 self._damaged.add(folder)
-        self._ranks = {folder: copy.rank if copy else () for folder, copy in copies.items()}
+        cut_short = [folder for folder, copy in copies.items() if copy and copy.is_cut_short]
+        for folder in cut_short:
+            log.warning("%s is damaged in the middle of its log, and counts as lost", folder)
+            self._damaged.add(folder)
+        self._ranks = {
+            folder: copy.rank if copy else ()
+            for folder, copy in copies.items()
+            if folder not in cut_short
+        }
         best = max(filter(None, copies.values()), key=lambda copy: copy.rank, default=None)
         epoch = max(_number_in(self._epoch_path), best.epoch if best else 0)
-        remembers = best is not None or (epoch > 0 and not self._damaged)
+        remembers = not cut_short if best else epoch > 0 and not self._damaged
         return Found(best, epoch, remembers, _number_in(self._reached_path))
 
     def is_sound(self, folder: Path, committed: int) -> bool:
         """Whether a running etcd's log could be read back as far as that index of Raft's."""
         try:
-            return _replay(folder)[1] >= committed
+            return len(_replay(folder)[1].entries) >= committed
         except DamagedError:
             return False
 
@@ -138,22 +148,22 @@ def _sync_tree(folder: Path) -> None:
 
 def read_copy(folder: Path) -> Copy | None:
     """All that etcd wrote to `folder`, committed or not. None if it never got the bootstrap."""
-    store, _ = _replay(folder)
+    store, raft_log = _replay(folder)
     if store.constants:
-        return store.as_copy()
-    wal = folder / "member" / "wal"
-    if any(BOOTSTRAP_KEY in path.read_bytes() for path in files_in(wal, "*.wal")):
-        raise DamagedError("it had a bootstrap, which cannot be read")
+        return replace(store.as_copy(), is_cut_short=raft_log.has_a_hole)
+    wal = files_in(folder / "member" / "wal", "*.wal")
+    if raft_log.has_a_hole or any(BOOTSTRAP_KEY in path.read_bytes() for path in wal):
+        raise DamagedError("its log breaks off before the bootstrap")
     return None
 
 
-def _replay(folder: Path) -> tuple["_Store", int]:
-    """Returns what Raft's log leads to, and how many entries that log has."""
+def _replay(folder: Path) -> tuple["_Store", RaftLog]:
+    """Returns what Raft's log leads to, and that log."""
     store, raft_log = _Store(), read_raft_log(folder / "member" / "wal")
-    for entry in raft_log:
+    for entry in raft_log.entries:
         store.term = entry.term
         store.apply(Fields(entry.request))
-    return store, len(raft_log)
+    return store, raft_log
 
 
 class _Store:

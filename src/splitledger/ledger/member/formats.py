@@ -5,10 +5,12 @@ entries that it does not yet know to be committed. The format is the same in 3.4
 `protobuf` library would need etcd's schemas compiled, for the few fields that we read.
 
 Each record's checksum also covers all the records before it. So whatever is read here is exactly
-what etcd had written at some moment.
+what etcd had written at some moment. A power cut may tear the last write, which was never
+acknowledged. If the reading ends before an earlier write does, the disk is damaged.
 """
 
 import contextlib
+import re
 import struct
 from collections.abc import Iterator
 from pathlib import Path
@@ -19,7 +21,9 @@ import google_crc32c
 from splitledger.protocol.ports import DamagedError
 
 _WORD = struct.Struct("<Q")
-_ENTRY_RECORD = 2
+_ENTRY_RECORD, _STATE_RECORD = 2, 3
+# How a record begins, behind the upper half of its length.
+_RECORD_KIND = re.compile(rb"\x08(?<=\0\0\0[\0\x81-\x87]\x08)([\x01-\x05])\x10")
 
 
 class Fields:
@@ -63,6 +67,11 @@ class RaftEntry(NamedTuple):
     request: bytes  # empty for an election or a change of seats
 
 
+class RaftLog(NamedTuple):
+    entries: list[RaftEntry]
+    has_a_hole: bool  # it breaks off in what had been synced. Only a stopped etcd's can show that.
+
+
 def files_in(folder: Path, pattern: str) -> list[Path]:
     """Unlike `glob`, it does not take a folder that cannot be read for an empty one."""
     try:
@@ -71,35 +80,43 @@ def files_in(folder: Path, pattern: str) -> list[Path]:
         return []
 
 
-def read_raft_log(folder: Path) -> list[RaftEntry]:
-    """From its first entry on. It is taken to end before any record that is torn or damaged."""
+def read_raft_log(folder: Path) -> RaftLog:
+    """From its first entry on, as far as the first record that is torn or damaged."""
+    segments = [path.read_bytes() for path in files_in(folder, "*.wal")]
     entries: list[RaftEntry] = []
+    checksum = read_bytes = 0
     with contextlib.suppress(DamagedError):
-        for entry in _checked_entries(folder):
-            if not 0 < (index := entry.number(3)) <= len(entries) + 1:
-                raise DamagedError("the log skips an entry")
-            del entries[index - 1 :]  # which a later leader has overwritten
-            is_request = entry.number(1) == 0
-            entries.append(RaftEntry(entry.number(2), entry.blob(4) if is_request else b""))
-    return entries
-
-
-def _checked_entries(folder: Path) -> Iterator[Fields]:
-    checksum = 0
-    for path in files_in(folder, "*.wal"):
-        for record in map(Fields, _frames(path.read_bytes())):
-            kind, data = record.number(1), record.blob(3)
-            checksum = google_crc32c.extend(checksum, data)
+        for frame, end in _frames(segments):
+            record = Fields(frame)
+            checksum = google_crc32c.extend(checksum, record.blob(3))
             if checksum != record.number(2):
-                raise DamagedError("a record does not match its checksum")
-            if kind == _ENTRY_RECORD:
-                yield Fields(data)
+                break
+            if record.number(1) == _ENTRY_RECORD:
+                _add(Fields(record.blob(3)), entries)
+            read_bytes = end
+    return RaftLog(entries, _shows_a_sync(b"".join(segments)[read_bytes:]))
 
 
-def _frames(segment: bytes) -> Iterator[bytes]:
-    at = 0
-    while at + _WORD.size <= len(segment) and (word := _WORD.unpack_from(segment, at)[0]):
-        size, padding = word % 2**56, word >> 56 & 7
-        at += _WORD.size
-        yield segment[at : at + size]
-        at += size + padding
+def _add(entry: Fields, entries: list[RaftEntry]) -> None:
+    if not 0 < (index := entry.number(3)) <= len(entries) + 1:
+        raise DamagedError("the log skips an entry")
+    del entries[index - 1 :]  # which a later leader has overwritten
+    is_request = entry.number(1) == 0
+    entries.append(RaftEntry(entry.number(2), entry.blob(4) if is_request else b""))
+
+
+def _shows_a_sync(unread: bytes) -> bool:
+    """etcd writes entries, then Raft's state, and syncs those before it writes anything more."""
+    return bytes([_ENTRY_RECORD, _STATE_RECORD]) in b"".join(_RECORD_KIND.findall(unread)[:-1])
+
+
+def _frames(segments: list[bytes]) -> Iterator[tuple[bytes, int]]:
+    """Each with the place where it ends, counted over all the segments."""
+    before = 0
+    for segment in segments:
+        at = 0
+        while at + _WORD.size <= len(segment) and (word := _WORD.unpack_from(segment, at)[0]):
+            size, padding = word % 2**56, word >> 56 & 7
+            start, at = at + _WORD.size, at + _WORD.size + size + padding
+            yield segment[start : start + size], before + at
+        before += len(segment)

@@ -34,6 +34,7 @@ class Copy(msgspec.Struct, frozen=True):
     term: int  # Raft's, of its last entry
     trimmed: int
     entries: list[bytes]
+    is_cut_short: bool = False  # by damage, so that it may lack entries that its etcd acknowledged
 
     @property
     def position(self) -> int:
@@ -58,7 +59,7 @@ class Found(msgspec.Struct, frozen=True):
 
     copy: Copy | None = None  # the most recent that can be read
     epoch: int = 0  # the highest in which it has started an etcd
-    remembers: bool = False  # not if the disk is plainly empty, or damaged and without a copy
+    remembers: bool = False  # not if the disk is plainly empty or damaged
     reached: int = 0  # a position that was committed, which is noted outside the state folder
 
 
