@@ -3,6 +3,7 @@
 import pytest
 
 from splitledger.config.job import MEMBERS
+from splitledger.ledger.member import process
 from splitledger.trunk.log import reader
 from tests.simulation.machines import Alliance
 from tests.simulation.raft import Etcd, Log
@@ -149,4 +150,23 @@ def test_two_members_that_restart_are_soon_noticed_by_the_other_two(struck: int)
             member.come_up()
         run_for(alliance, 1.5)
         assert sum(etcd.runs for etcd in etcds) < 2
+        assert saves_within(alliance, RESUME_S)
+
+
+@pytest.mark.parametrize("gone", range(4))
+def test_three_members_renew_their_cluster_together(
+    gone: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Once the first had left, the others took 4 s to find that they could no longer commit."""
+    monkeypatch.setattr(process, "LONGEST_RAFT_LOG", 300)
+    with training_at_length(servers=3) as alliance:
+        members = alliance.members
+        members[gone - 1].process.pause()  # so that they look at different times
+        run_for(alliance, 0.25)
+        members[gone - 1].process.resume()
+        members[gone].go_down(power=True)
+        etcds = [member.etcd for member in members if member.etcd]
+        alliance.world.run(lambda: not all(etcd.runs for etcd in etcds))
+        run_for(alliance, 1)
+        assert not any(etcd.runs for etcd in etcds)
         assert saves_within(alliance, RESUME_S)

@@ -211,9 +211,12 @@ class _Member:
             settling = asyncio.create_task(self._settle(way_in, folder))
             noting = asyncio.create_task(self._keep_noting())
             try:
-                useless = self._until_useless(way_in, settling)
                 return await race(
-                    exited(), useless, self._until_damaged(folder), self._until_revoking()
+                    exited(),
+                    self._until_useless(way_in, settling),
+                    self._until_long(),
+                    self._until_damaged(folder),
+                    self._until_revoking(),
                 )
             finally:
                 await stop(settling, noting)
@@ -268,10 +271,13 @@ class _Member:
             peers = await self._briefly(self._own.peers)
             if peers and not seats.are_in_order(peers, self._config.members):
                 return "its cluster has other members than this node's file names"
-            status = await self._briefly(self._own.status)
-            if status and status.raft_index > LONGEST_RAFT_LOG:
-                return "it is time to renew the cluster"
             await asyncio.sleep(LOOK_S)
+
+    async def _until_long(self) -> str:
+        """This asks for no commit, which the first member to give its etcd up may prevent."""
+        while (await self._insist(self._own.status)).raft_index <= LONGEST_RAFT_LOG:
+            await asyncio.sleep(LOOK_S)
+        return "it is time to renew the cluster"
 
     async def _until_outnumbered(self, way_in: Invitation | Admission) -> str:
         """One that still waits with the nonce that was invited may only be slow to get the log."""
