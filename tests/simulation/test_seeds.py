@@ -109,9 +109,11 @@ def test_some_seeds_are_as_large_as_the_main_job() -> None:
     assert "trunk-15     to hospital" in trace
 
 
-@pytest.mark.parametrize(
-    "seed", [41869, 43089, 50872, 58181, 68719, 93918, 244745, 268605, 359684, 444193]
-)
+ONCE_FAILED = [41869, 43089, 50872, 58181, 68719, 93918, 244745, 268605, 359684, 444193]
+ONCE_FAILED += [3047946, 3048046]
+
+
+@pytest.mark.parametrize("seed", ONCE_FAILED)
 def test_a_seed_that_once_failed(seed: int) -> None:
     """journal/bugs.md tells of each."""
     assert not simulate(seed).failure

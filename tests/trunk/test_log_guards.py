@@ -236,6 +236,20 @@ async def test_a_server_attaches_to_no_coordinator_of_another_generation(server:
 
 
 @alone
+async def test_a_deposed_coordinator_cannot_unseat_its_successor(server: Lone) -> None:
+    def link(coordinator: str, is_fit: bool) -> mock.Mock:
+        messages = asyncio.Queue[Heartbeat]()
+        messages.put_nowait(replace(heartbeat_at([]), is_fit=is_fit))
+        return mock.Mock(peer=coordinator, receive_any=messages.get)
+
+    attachment = attachment_of(server)
+    await started(attachment.answer(link(T2, is_fit=True), Attach(2, 0)))
+    with pytest.raises(DeclinedError, match="fenced"):
+        await attachment.answer(link(T1, is_fit=False), Attach(1, 0))
+    assert attachment.is_led
+
+
+@alone
 async def test_a_server_hands_in_no_other_servers_save(server: Lone) -> None:
     coordinator, own = coordinator_of(server, []), replace(prepare(step(1)), server=T1)
     coordinator._hear(T1, report_of(prepare(step(0)), own))
@@ -485,6 +499,17 @@ async def test_an_answer_without_news_is_held_back_unless_the_hospital_may_need_
         with contextlib.suppress(DeclinedError):
             await feeds_of(server, [is_in_touch]).news(A, FROM_THE_START, is_newcomer)
         assert now_s() - began_s == pytest.approx(held_s, abs=0.01)
+
+
+@alone
+async def test_a_hospital_that_waits_for_news_is_sent_away_when_the_server_loses_touch(
+    server: Lone,
+) -> None:
+    feeds = feeds_of(server, in_touch := [True])
+    waiting = await started(feeds.news(A, FROM_THE_START, is_newcomer=False))
+    in_touch[0] = False
+    await asyncio.sleep(KEEPALIVE_S)
+    assert waiting.done() and isinstance(waiting.exception(), DeclinedError)
 
 
 @alone

@@ -21,7 +21,7 @@ from splitledger.protocol.entries import (
     Round,
     Save,
 )
-from splitledger.protocol.messages import Done, Fetch, Inventory, Store
+from splitledger.protocol.messages import Done, Fetch, Health, Heartbeat, Inventory, Store
 from splitledger.protocol.ports import DamagedError, DeclinedError
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS
 from splitledger.protocol.steps import UNSIGNED, Blob, digest
@@ -124,6 +124,14 @@ async def test_a_slow_disk_is_waited_for_only_if_it_is_needed(server: Lone) -> N
 
 
 @alone
+async def test_a_slow_disk_is_waited_for_briefly_if_its_server_is_not_ready(server: Lone) -> None:
+    healths = {name: Health(0, ready=name != T2) for name in (T0, T1, T2)}
+    server.peers.note(T0, Heartbeat(True, healths, 0, b"", {}))
+    server.others[T2].delay_s = 5 * SLOW_S
+    assert (await started(server.replicas.keep_gradient(gradient(0), DATA), SLOW_S / 4)).done()
+
+
+@alone
 async def test_a_sound_disk_is_waited_for_in_full_beside_a_suspected_one(server: Lone) -> None:
     server.peers.suspect(T4, "it was slow")
     for name, times in (T1, 1.2), (T2, 5), (T3, 0.5), (T4, 5):
@@ -170,6 +178,23 @@ async def test_only_a_whole_replica_is_fetched(server: Lone) -> None:
     assert await fetching == DATA
     await server.blobs.write(gradient(0), DATA)
     assert await server.replicas.fetch(gradient(0)) == DATA
+
+
+@alone
+async def test_a_replica_is_fetched_past_a_disk_that_hangs(server: Lone) -> None:
+    async def fetched_in_s(wanted: Blob) -> float:
+        began_s = now_s()
+        assert await server.replicas.fetch(wanted)
+        return round((now_s() - began_s) / SLOW_S, 2)
+
+    large = Blob("state", "5", digest(content := bytes(32 << 20)))
+    for name in T1, T2:
+        server.others[name].blobs |= {SUM: DATA, large: content}
+    server.others[T1].delay_s, server.others[T2].delay_s = 1000, 0
+    assert await fetched_in_s(SUM) == await fetched_in_s(large) == 0.25
+    assert await fetched_in_s(large) == 1  # or every large blob would be sent three times
+    server.others[T2].blobs.clear()
+    assert await fetched_in_s(SUM) == 1000
 
 
 @alone

@@ -100,7 +100,8 @@ class Attachment:
     async def answer(self, channel: Channel, attach: Attach) -> None:
         async def listen() -> None:
             while isinstance(message := await channel.receive_any(), Heartbeat | Credits):
-                self.take(channel.peer, message)
+                if attach.term == self._term:  # or a deposed one would unseat its successor
+                    self.take(channel.peer, message)
 
         if attach.generation != self._archive.generation.number:
             raise DeclinedError("not-ready")

@@ -11,6 +11,7 @@ hospital has heard, which is what `verify` checks and `recover` keeps.
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
+from splitledger.concurrency import now_s
 from splitledger.config.timing import KEEPALIVE_S, NO_NEWS_S
 from splitledger.protocol.entries import Evaluation, encode
 from splitledger.protocol.messages import Follow, News, Snapshots
@@ -34,8 +35,10 @@ class Feeds:
     async def news(self, hospital: str, follow: Follow, is_newcomer: bool) -> News:
         """A newcomer is answered soon in any case, as it may be waiting to hear who is ready."""
         archive, lengths = self._archive, self._archive.feed_lengths
-        held_s = KEEPALIVE_S if is_newcomer or not self._is_in_touch() else NO_NEWS_S
-        await archive.until(lambda: lengths[hospital] > follow.heard, held_s)
+        held_until_s = now_s() + (0 if is_newcomer else NO_NEWS_S - KEEPALIVE_S / 2)
+        while not await archive.until(lambda: lengths[hospital] > follow.heard, KEEPALIVE_S):
+            if now_s() > held_until_s or not self._is_in_touch():
+                break
         await self._require_same_log(hospital, follow)
         if items := archive.feed(hospital, follow.heard, _NEWS_ITEMS):
             await self._until_written(items[-1].position)

@@ -4,7 +4,7 @@ The log says which there are, and the coordinator's heartbeats say how they are.
 comes, the last one stands. It is only ever advice on whom to ask first.
 
 The *ring* is the servers in the roster's order, with the first following the last. A server
-that has lately been slow is *suspected*: it still counts, but is asked last.
+that is not ready, or has lately been slow, is *suspected*: it still counts, but is asked last.
 """
 
 import logging
@@ -62,11 +62,10 @@ class Peers:
         return self.best_first(server for server in known if server not in gone)
 
     def best_first(self, servers: Iterable[str]) -> list[str]:
-        """In the same order, but with the suspected or unready last, and then those not live."""
+        """In the same order, but with the suspected last, and then those that are not live."""
 
         def rank(server: str) -> tuple[bool, bool]:
-            is_unready = server in self._healths and not self._healths[server].ready
-            return not self.is_live(server), is_unready or self.is_suspected(server)
+            return not self.is_live(server), self.is_suspected(server)
 
         return sorted(dict.fromkeys(servers), key=rank)
 
@@ -82,7 +81,8 @@ class Peers:
         )
 
     def is_suspected(self, server: str) -> bool:
-        return now_s() < self._suspected_until_s.get(server, -math.inf)
+        is_unready = server in self._healths and not self._healths[server].ready
+        return is_unready or now_s() < self._suspected_until_s.get(server, -math.inf)
 
     def suspect(self, server: str, why: str) -> None:
         if not self.is_suspected(server):

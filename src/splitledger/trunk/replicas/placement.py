@@ -37,6 +37,7 @@ class Replicas:
     _blobs: Blobs
     _network: Network
     _waits: Waits
+    _largest_bytes: int = 0  # of the blobs that it has fetched, as a name does not tell the size
 
     async def keep_gradient(self, blob: Blob, data: bytes) -> tuple[str, ...]:
         """Returns its shard: as a rule the partial aggregator, this server and the next."""
@@ -68,14 +69,26 @@ class Replicas:
             await asyncio.sleep(RETRY_S)
 
     async def fetch(self, blob: Blob, shard: Iterable[str] = ()) -> bytes | None:
-        """None if no server that can be reached has it whole."""
+        """None if no server that can be reached has it whole.
+
+        A server whose disk hangs is not silent. So when an answer is late, the next is asked too.
+        """
         peers = self._peers
         likely = shard if blob.kind == "gradient" else peers.ring(int(blob.label))
-        for server in filter(
-            peers.is_live, peers.best_first([peers.name, *likely, *peers.ring(0)])
-        ):
-            if data := await self._fetch_from(server, blob):
-                return data
+        unasked = filter(peers.is_live, peers.best_first([peers.name, *likely, *peers.ring(0)]))
+        reads: set[asyncio.Task[bytes | None]] = set()
+        try:
+            while (server := next(unasked, None)) or reads:
+                if server:
+                    reads.add(asyncio.create_task(self._fetch_from(server, blob)))
+                wait_s = patience_s(self._largest_bytes) / 4 if server else None
+                done, _ = await asyncio.wait(reads, timeout=wait_s, return_when=FIRST_COMPLETED)
+                if data := next(filter(None, (read.result() for read in done)), None):
+                    self._largest_bytes = max(self._largest_bytes, len(data))
+                    return data
+                reads -= done
+        finally:
+            await stop(*reads)
         return None
 
     async def until_fetched(self, blob: Blob) -> bytes:
