@@ -98,8 +98,11 @@ class Servers:
             beside = next((some for some in self._together if server in some), [server])
             return max(map(self._last_failed_s, beside)), self._last_failed_s(server)
 
-        earliest = min(map(failed_s, self._network.servers))
-        return [server for server in self._network.servers if failed_s(server) == earliest]
+        # While news comes, a server that it does not name may be silent, which costs seconds.
+        named = self._ready if now_s() - self._heard_s < AVOID_S else []
+        servers = [server for server in self.known if server in named] or self.known
+        earliest = min(map(failed_s, servers))
+        return [server for server in servers if failed_s(server) == earliest]
 
     def _trusted(self) -> list[str]:
         known = set(self._network.servers)

@@ -1,7 +1,8 @@
 """An operator's connection to a live run: it asks the trunk servers, and proposes log entries.
 
-Any server that is ready will do, so a question goes to all at once and the first good answer
-counts. Nothing here gives up: while no server answers it keeps asking, and the caller sets a limit.
+Any server that is ready will do, unless it has read less of the log than an earlier answer showed.
+So a question goes to all at once, and the first good answer counts. Nothing here gives up: while no
+server answers it keeps asking, and the caller sets a limit.
 """
 
 import asyncio
@@ -38,7 +39,7 @@ class Operator:
         credentials.require_valid(config.name)
         self.network = TlsNetwork(credentials, config.servers, proxy=config.proxy)
         self._marking = asyncio.Lock()
-        self._marked = 0  # the log has at least this many snapshots, even if a server lags
+        self._position = 0  # of the last status that it went by
 
     def close(self) -> None:
         self.network.close()
@@ -122,8 +123,11 @@ class Operator:
     async def newest(self) -> Status:
         """The status of the ready server that has read the most of the log. It waits for one."""
         while True:
-            if ready := [each for each in (await self.survey()).values() if each and each.ready]:
-                return max(ready, key=lambda status: status.position)
+            statuses = (await self.survey()).values()
+            if current := [each for each in statuses if each and self._is_current(each)]:
+                newest = max(current, key=lambda status: status.position)
+                self._position = newest.position
+                return newest
             await asyncio.sleep(RETRY_S)
 
     async def until(self, condition: Callable[[Status], bool]) -> Status:
@@ -136,21 +140,24 @@ class Operator:
         async def ask(server: str) -> tuple[str, Status]:
             while True:
                 status = await self.inspect(server)
-                if status and status.ready and condition(status):
+                if status and self._is_current(status) and condition(status):
+                    self._position = status.position
                     return server, status
                 await asyncio.sleep(RETRY_S)
 
         return await race(*map(ask, self.network.servers))
 
+    def _is_current(self, status: Status) -> bool:
+        return status.ready and status.position >= self._position
+
     async def snapshot(self) -> int:
         """Marks a snapshot, and returns its number. Once all is trained, that is the final one."""
         async with self._marking:
-            status = await self.until(lambda status: len(status.snapshots) >= self._marked)
+            status = await self.until(lambda _: True)
             number = len(status.snapshots)
             if number and status.snapshots[-1].final:
                 return number - 1
             await self.propose(Mark(number), lambda status: len(status.snapshots) > number)
-            self._marked = number + 1
             return number
 
     async def snapshot_numbered(self, number: int) -> Snapshot:

@@ -17,7 +17,16 @@ from splitledger.concurrency import Signal, now_s, race
 from splitledger.config.timing import GRACE_S, HEARTBEAT_S, timing
 from splitledger.errors import FatalError
 from splitledger.protocol.entries import Save, Seal
-from splitledger.protocol.messages import Ask, Attach, Credits, Health, Heartbeat, Report, Request
+from splitledger.protocol.messages import (
+    Ask,
+    Attach,
+    Credits,
+    Health,
+    Heartbeat,
+    Message,
+    Report,
+    Request,
+)
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError
 from splitledger.protocol.steps import StepId
 from splitledger.trunk.coordination.attendance import Attendance
@@ -98,8 +107,13 @@ class Attachment:
         self._news.notify()
 
     async def answer(self, channel: Channel, attach: Attach) -> None:
+        async def hear() -> Message:
+            """Or a server that is heard but deaf would stay in everyone's line."""
+            async with asyncio.timeout(timing().silence_s):
+                return await channel.receive_any()
+
         async def listen() -> None:
-            while isinstance(message := await channel.receive_any(), Heartbeat | Credits):
+            while isinstance(message := await hear(), Heartbeat | Credits):
                 if attach.term == self._term:  # or a deposed one would unseat its successor
                     self.take(channel.peer, message)
 

@@ -80,6 +80,8 @@ class Admission:
                 self._deadlines[claim] = deadline
                 self._grant()
                 await self._changed.until(lambda: claim in budget.held)
+                if claim.is_silent:  # a grant might still reach it, and keep it here for longer
+                    raise DeclinedError("not-ready")
                 expires_s = now_s() + (lease_s or math.inf)
                 if claim in self._deadlines and not deadline.expired():
                     deadline.reschedule(expires_s if lease_s else None)
