@@ -1,14 +1,25 @@
 """Recoveries that were once slow, or never came, in the simulator's exact time."""
 
+import asyncio
+import random
+from unittest import mock
+
 import pytest
 
 from splitledger.config.job import MEMBERS
+from splitledger.config.timing import AVOID_S, timing
+from splitledger.hospital.servers import Servers
 from splitledger.ledger.member import process
+from splitledger.protocol.budget import Budget
+from splitledger.protocol.ports import DeclinedError
 from splitledger.trunk.log import reader
+from splitledger.trunk.passes.admission import Admission
 from tests.simulation.machines import Alliance
+from tests.simulation.outsiders import Operator
 from tests.simulation.raft import Etcd, Log
 from tests.simulation.run import RESUME_S
 from tests.simulation.test_callers import training_at_length
+from tests.trunk.lone import T0, T1, T2, Lone, alone
 
 
 def run_for(alliance: Alliance, seconds: float) -> None:
@@ -170,3 +181,41 @@ def test_three_members_renew_their_cluster_together(
         run_for(alliance, 1)
         assert not any(etcd.runs for etcd in etcds)
         assert saves_within(alliance, RESUME_S)
+
+
+def test_a_command_goes_by_no_server_that_is_behind_an_earlier_answer() -> None:
+    """`drain` once asked one that had not read of the server, and ended in a `KeyError`."""
+    with training_at_length(servers=4) as alliance:
+        operator, replay = Operator(alliance), alliance.oracle.replay
+        operator.is_calm = True
+        run_for(alliance, 1)
+        alliance.wires.cuts.update((member, "trunk-3") for member in MEMBERS)
+        operator.add_server()
+        run_for(alliance, 0.5)
+        operator.drain("trunk-4")
+        run_for(alliance, 1)
+        assert operator.is_idle and "trunk-4" in replay.servers_at("draining")
+
+
+@alone
+async def test_a_hospital_that_is_not_heard_is_granted_nothing(_: Lone) -> None:
+    """A grant that crossed a one-way cut once kept it at a deaf server for 2 s more."""
+    admission = Admission(budget := Budget(1, 1.0, 1), 10.0)
+    channel = mock.Mock(peer="hospital-0", silent_s=lambda: timing().reclaim_s)
+    with pytest.raises(DeclinedError, match="not-ready"):
+        async with admission.admit(channel, 1, 10.0):
+            pass
+    assert not budget.held
+
+
+@alone
+async def test_a_hospital_that_all_ready_servers_turn_away_asks_no_other(_: Lone) -> None:
+    """It once turned to the server that had failed longest ago, which was still silent."""
+    servers = Servers(mock.Mock(servers=[T0, T1, T2]), random.Random(0))
+    servers.heard([T1, T2], [])
+    for server in T0, T1, T2:
+        await asyncio.sleep(0.1)
+        servers.failed(server, "no-room")
+    assert servers.choose() == T1
+    await asyncio.sleep(AVOID_S)  # the news may now be wrong
+    assert servers.choose() == T0

@@ -250,6 +250,15 @@ async def test_a_deposed_coordinator_cannot_unseat_its_successor(server: Lone) -
 
 
 @alone
+async def test_a_server_that_hears_no_heartbeats_stops_reporting(server: Lone) -> None:
+    channel = mock.Mock(peer=T1, receive_any=asyncio.Event().wait)
+    link = await started(attachment_of(server).answer(channel, Attach(1, 0)), timing().failover_s)
+    assert not link.done()
+    await asyncio.sleep(timing().silence_s - timing().failover_s + 0.01)
+    assert link.done() and isinstance(link.exception(), TimeoutError)
+
+
+@alone
 async def test_a_server_hands_in_no_other_servers_save(server: Lone) -> None:
     coordinator, own = coordinator_of(server, []), replace(prepare(step(1)), server=T1)
     coordinator._hear(T1, report_of(prepare(step(0)), own))

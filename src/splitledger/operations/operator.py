@@ -121,14 +121,10 @@ class Operator:
         return FatalError(f"No trunk server of the run in {folder.root} answers. {cause}")
 
     async def newest(self) -> Status:
-        """The status of the ready server that has read the most of the log. It waits for one."""
-        while True:
-            statuses = (await self.survey()).values()
-            if current := [each for each in statuses if each and self._is_current(each)]:
-                newest = max(current, key=lambda status: status.position)
-                self._position = newest.position
-                return newest
-            await asyncio.sleep(RETRY_S)
+        """A status that is behind no ready server's. It waits for a server to be ready."""
+        ready = [each.position for each in (await self.survey()).values() if each and each.ready]
+        self._position = max([self._position, *ready])
+        return await self.until(lambda _: True)
 
     async def until(self, condition: Callable[[Status], bool]) -> Status:
         """The first status of a ready server that meets the condition."""
@@ -140,15 +136,13 @@ class Operator:
         async def ask(server: str) -> tuple[str, Status]:
             while True:
                 status = await self.inspect(server)
-                if status and self._is_current(status) and condition(status):
+                is_current = status and status.ready and status.position >= self._position
+                if status and is_current and condition(status):
                     self._position = status.position
                     return server, status
                 await asyncio.sleep(RETRY_S)
 
         return await race(*map(ask, self.network.servers))
-
-    def _is_current(self, status: Status) -> bool:
-        return status.ready and status.position >= self._position
 
     async def snapshot(self) -> int:
         """Marks a snapshot, and returns its number. Once all is trained, that is the final one."""
