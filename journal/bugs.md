@@ -815,3 +815,42 @@ the slow one, at half its speed. It now leaves the server with the largest share
 - **Symptom.** Seed 10202340 of a6df6e2. A hospital with a new, slow disk and a sound mirror stopped, saying that the history was pruned.
 - **Cause.** One task was still syncing the mirror's checkpoint when another read it, found nothing lacking, and took the mirror for useless.
 - **Fix.** The copy is written under the lock that both take.
+
+## A new coordinator waited for a disk that hung
+
+- **Symptom.** Seeds 3047946 and 3048046 of 52ac581. The disks of the coordinator's host hung, and healthy hospitals waited 7.78 s and
+  5.39 s, against a limit of 5 s.
+- **Cause.** A new coordinator makes the trunk's state from the rounds' sums. It asked one holder at a time for each, and gave up only on
+  silence. A server whose disk hangs is not silent, so the wait had no end but the disk's.
+- **Fix.** When an answer is 0.25 s late, the next holder is asked too. The wait is longer for a large trunk.
+
+We then aimed 300 seeds at that one fault, and the worst still took 4.40 s. Their traces showed three more causes:
+
+| cause | fix |
+|---|---|
+| A deposed coordinator dialled again, and its heartbeat was read before its link was refused. The servers then unseated its successor. | A heartbeat counts only if it is of the present term. |
+| A server that had lost touch held a hospital's request for news for the rest of a second. | It looks four times a second. |
+| Each server waited a second for a replica on a server that every heartbeat called not ready. | Such a server counts as suspected. |
+
+The worst of 600 aimed seeds then took 3.78 s.
+
+## A deaf server kept a hospital waiting
+
+- **Symptom.** With 2,000 seeds aimed at one server that is cut off, one hospital waited 5.42 s, and two more over 4 s.
+- **Cause.** The server could send but not hear. It granted a waiting step up to 2 s into the cut, and the hospital's 2 s of patience began
+  again. The hospital's later steps lost their memory at the sound servers, which turned it away, so it went back to the deaf one.
+- **Fix.** A server grants nothing to a hospital that it does not hear. While news comes, a hospital chooses only among the servers that it names.
+- **Also.** A deaf server's reports still reached the coordinator, so it kept its duties, and every other server lost a second on it. It now
+  ends that link after 2 s without a heartbeat.
+
+## `drain` ended in a `KeyError`
+
+- **Symptom.** Seed 3000543, when a server was drained just after it had been added.
+- **Cause.** The command went by the first ready server to answer, which had not yet read of the new one. Any command could be misled so.
+- **Fix.** A command goes by no server that is behind an earlier answer. That replaces a count that only `snapshot` kept.
+
+## A renewal took 7 s while a member was away
+
+- **Symptom.** Seed 10200806 of 52ac581 resumed after 12 s, where 15 s are allowed.
+- **Cause.** A member looked at the length of Raft's log only after a commit. Once the first of three had left, the others had none.
+- **Fix.** It looks twice a second, whether or not its etcd commits.

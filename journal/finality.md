@@ -77,4 +77,37 @@ on other machines and a heartbeat. It also lets [a recovery](recovery.md) promis
 - The servers' hashes no longer check what the reader of etcd's files returns. Instead, copies from the same leader are
   compared with each other, and a copy that two others contradict counts as the lost disk.
 
-MEASURED
+## What it measures
+
+We ran `python -m tests.ledger.measure` on 0090297 and on the ledger of four members at the same time, on one machine with 32 cores and
+a load average of 30 to 43. Each ran once. The time of a fault is the median and the worst of 8 tries with three members, and of 5 with four.
+
+| | three members | four members |
+|---|---|---|
+| an append at 100 a second: median, 99th percentile | 5.4 ms, 18 ms | 7.1 ms, 36 ms |
+| all etcds, at 100 appends a second | 0.76 cores | 0.80 cores |
+| the leader is killed | 1.1 s, 2.6 s | 1.0 s, 1.5 s |
+| the leader is paused | 1.6 s, 3.0 s | 1.7 s, 2.1 s |
+| two members restart | 3.2 s, 4.2 s | 2.5 s, 2.6 s |
+| all members restart | 3.3 s, 3.7 s | 2.5 s, 2.7 s |
+
+So under that load an append was slower, and a bootstrap was quicker. [The ledger's page](../docs/ledger.md#what-it-costs)
+has a run on a quieter machine.
+
+With the new ledger, `src/` had 27,062 lines of Python and C (67f67e2), where 0090297 had 27,986. That includes other changes of the same days.
+The features that followed have made it larger than either: 34,786 lines at 52ac581.
+
+## A log with a hole
+
+Our reader of etcd's files stopped at the first record that failed its checksum, since a power cut leaves such a record at the end. So damage in
+the middle gave a copy that looked sound, but short. With an empty disk and a member that lagged, a bootstrap then dropped committed entries
+without a word, if they were younger than the members' notes of how far the log had come. That is beyond the fault model, but must be noticed.
+
+| a copy counts as lost if | verdict |
+|---|---|
+| anything but zeros follows the record that cannot be read | A power cut may keep a later sector and lose an earlier one. A mere blackout could then need the operator. Not built. |
+| that record has no sector of zeros, which is etcd's own rule | A damaged disk often returns zeros. Not built. |
+| **an entry, Raft's state and a further record follow it** | Built. etcd syncs before it writes that further record, so the hole was once on the disk. |
+
+We first threw such a copy away. The new test then still lost its entries, since three disks without any entry look like a first start.
+So the copy is kept as evidence that there was a log, and its member does not count among those that remember.
