@@ -68,8 +68,9 @@ def summarise(node: NodeConfig, saves: Iterable[Save] = (), seal: str | None = N
                 seal = None  # it is found
             if line.departure.kind == "Activations":
                 unseen.discard((line.departure.step, line.departure.peer))
-        if node.checks_egress_path.exists():  # what `verify`, `replay` and `predict` have sent
-            for line in read_record(node.checks_egress_path, secret):
+        # What `serve` has sent, and commands like `verify`, `replay` and `predict`.
+        for path in filter(Path.exists, (node.queue_egress_path, node.checks_egress_path)):
+            for line in read_record(path, secret):
                 summary.add_up(line)
     except DamagedError as error:
         summary.problems.append(str(error))

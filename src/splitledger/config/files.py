@@ -30,7 +30,11 @@ def read_toml(path: Path, schema: type[T]) -> T:
 
 
 def write_toml(path: Path, value: Section) -> None:
-    path.write_bytes(msgspec.toml.encode(_without_none(msgspec.to_builtins(value))))
+    path.write_bytes(as_toml(value))
+
+
+def as_toml(value: Section) -> bytes:
+    return msgspec.toml.encode(_without_none(msgspec.to_builtins(value)))
 
 
 def _without_none(value: Any) -> Any:

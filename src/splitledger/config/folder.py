@@ -14,6 +14,7 @@
     authorities/              what signs certificates, and all that it has signed
     kits/NAME/                what `provision` has made for each node
     launcher/                 what `run` itself remembers: its clock, the events it fired
+    jobs/NAME/                each later job, laid out like the kit itself; jobs/.queue/ lists them
     console/                  what the console has seen, and its token
     evaluation/               each hospital's page and held-out predictions, from `evaluate`
     report.json, curves.png   the results, and console.html: the console's page as the run ended
@@ -79,7 +80,17 @@ class RunFolder:
 
     @property
     def authorities(self) -> Path:
-        return self.root / "authorities"
+        """A later job's are those of the folder that it lies in."""
+        root = self.root.resolve()
+        is_later_job = root.parent.name == "jobs" and RunFolder(root.parent.parent).queue.exists()
+        return (root.parent.parent if is_later_job else self.root) / "authorities"
+
+    @property
+    def queue(self) -> Path:
+        return self.root / "jobs" / ".queue"
+
+    def later_job(self, name: str) -> "RunFolder":
+        return RunFolder(self.root / "jobs" / name)
 
     def kit(self, name: str) -> "RunFolder":
         return RunFolder(self.root / "kits" / name)

@@ -83,6 +83,11 @@ class NodeConfig(Section, frozen=True, kw_only=True):
         """Commands like `verify` keep a record of their own, as the hospital may be running."""
         return self.egress_path.with_suffix(".checks.log")
 
+    @property
+    def queue_egress_path(self) -> Path:
+        """So does `serve`."""
+        return self.egress_path.with_suffix(".queue.log")
+
 
 def load_node(path: Path) -> NodeConfig:
     """Reads a node file. A path in it is relative to the file."""

@@ -15,6 +15,9 @@ from splitledger.errors import BadInputError
 class Policy(Section, frozen=True, kw_only=True):
     model_code: tuple[str, ...] = ("stand-in",)  # the digests of the networks that may run here
     max_label_epsilon: Positive | None = None  # the weakest label protection that is accepted
+    max_total_label_epsilon: Positive | None = None  # for each finding, over all the site's jobs
+    # Whether `serve` declines a job that breaks these terms, and approves one of `model_code`.
+    answer_automatically: bool = False
     allow_common_start: bool = False  # whether the bottom may start from weights that servers know
     share_scores: bool = False  # whether the alliance is told the mean held-out score
     share_evaluation: bool = False  # whether `evaluate` tells it each finding's score and counts
@@ -28,6 +31,9 @@ class Policy(Section, frozen=True, kw_only=True):
                 "`policy.model_code` of this hospital's node file. Review it, and add it there, "
                 f'under a line `[policy]`, as `model_code = ["{code}"]`.'
             )
+        self.require_privacy(job)
+
+    def require_privacy(self, job: Job) -> None:
         epsilon, weakest = job.privacy.label_epsilon, self.max_label_epsilon
         if weakest is not None and (epsilon is None or epsilon > weakest):
             offered = "does not protect labels" if epsilon is None else f"has epsilon {epsilon:g}"

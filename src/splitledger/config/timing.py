@@ -93,6 +93,17 @@ CHECK_IN_EVERY_S = 2.0  # a member tells a server what it waits for
 NOTE_REACHED_EVERY_S = 5.0
 CHECK_OWN_LOG_EVERY_S = 30.0
 
+# The queue of jobs.
+QUEUE_HOLD_S = 15.0  # a node is told that the queue has not changed after this long
+QUEUE_GOSSIP_S = 1.0  # a trunk server compares its copy with another's this often
+QUEUE_LOOK_S = 0.25
+OPENING_S = 120.0  # for a server to start a closed job again
+CLOSED_IDLE_S = 120.0  # after which it ends that job's process again
+SCORING_S = 120.0  # a finished job waits this long for its hospitals' scores before the next begins
+STOPPING_S = 30.0  # a cancelled job has this long to take its final snapshot
+FAILING_APART_S = 30.0  # a job that fails at a node is started there again this often
+HEALTHY_AFTER_S = 30.0  # and no longer counts as failing once it has run this long
+
 # An operator.
 ORDER_PATIENCE_S = 60.0
 LOSS_NOTICED_S = 40.0  # `recover` waits this long for a node to say that the ledger is lost

@@ -24,12 +24,14 @@ from splitledger.protocol.messages import (
     ActivationGradient,
     Activations,
     Ask,
+    AskQueue,
     AskRevoked,
     AskSnapshots,
     Done,
     Failure,
     FeatureGradient,
     Features,
+    FetchCode,
     Follow,
     Grant,
     News,
@@ -41,6 +43,7 @@ from splitledger.protocol.messages import (
     Vote,
 )
 from splitledger.protocol.models import Buffer, Cut, HospitalModel, HospitalPass
+from splitledger.protocol.notices import SiteNotice, author_of
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import Channel, DeclinedError, Departure, Egress, LinkError, Network
 from splitledger.protocol.rights import may_propose
@@ -58,6 +61,9 @@ Outgoing = (
     | AskRevoked
     | AskSnapshots
     | Failure
+    | AskQueue
+    | FetchCode
+    | SiteNotice
 )
 
 Turn = Callable[[], Awaitable[None]]  # returns when a payload may leave
@@ -125,6 +131,7 @@ class Outlet:
             read != message
             or any(step.hospital != self._hospital for step in _step_ids(read))
             or (isinstance(read, Propose) and not self._is_own(read))
+            or (isinstance(read, SiteNotice) and author_of(read, None) != self._hospital)
         ):
             raise _stopped(type(message))
         return read

@@ -26,6 +26,10 @@ class PrunedError(FatalError):
     """The trunk no longer has a version that this hospital needs."""
 
 
+class ClosedError(FatalError):
+    """The job has ended, and its log takes no more entries."""
+
+
 class FencedError(FatalError):
     """This hospital is retired, or another process has taken its place."""
 
@@ -64,16 +68,19 @@ class HomeServer:
 
         with self._waits.on(what := "the ledger to take an entry"):
             while not is_settled():
-                await self.insist(what, unless_settled)
+                with contextlib.suppress(ClosedError):  # it may still rebuild and score its model
+                    await self.insist(what, unless_settled)
                 await self._changed.until(is_settled, ANSWER_S)
 
     async def share(self, score: Score) -> None:
         what = "the ledger to take its score"
-        await self.insist(what, lambda server: self._boundary.propose(server, score))
+        with contextlib.suppress(ClosedError):
+            await self.insist(what, lambda server: self._boundary.propose(server, score))
 
     async def waive(self, waive: Waive) -> None:
         what = "the ledger to take an entry"
-        await self.insist(what, lambda server: self._boundary.propose(server, waive))
+        with contextlib.suppress(ClosedError):
+            await self.insist(what, lambda server: self._boundary.propose(server, waive))
 
     async def infer(self, version: int, activations: Parcel) -> bytes:
         what = "the trunk, to score its held-out studies"
@@ -107,6 +114,8 @@ def _stop_if_hopeless(server: str, error: LinkError) -> None:
             raise FatalError(
                 f"{server} does not know this hospital. Check its credentials and job."
             )
+        case DeclinedError(reason="closed"):
+            raise ClosedError("This job has ended.")
         case DeclinedError(reason="fenced"):
             raise FencedError("This hospital has been retired from the run.")
         case DeclinedError(reason="pruned"):

@@ -7,7 +7,7 @@ ledger, and whose certificates are no good for a server.
     core.pem, edge.pem          public, and in every kit
     core-key.pem, edge-key.pem  needed only to sign
     core.crl, edge.crl          the certificates that each has revoked
-    generation                  the ledger's, once `recover` has begun a new one
+    generation, generation-RUN  the ledger's, once `recover` has begun a new one, for each job
     issued/NAME.N.pem           every certificate ever signed, so that it can be revoked
 """
 
@@ -44,12 +44,13 @@ _BACKDATED = datetime.timedelta(days=30)  # a clock that is behind must not lock
 
 
 class Authorities:
-    def __init__(self, folder: Path) -> None:
-        self._folder = folder
+    def __init__(self, folder: Path, job: str = "") -> None:
+        """`job` is whose ledger's generation is meant: see `Credentials.job`."""
+        self._folder, self._job = folder, job
 
     @classmethod
     def found(cls, folder: Path) -> "Authorities":
-        """Creates both authorities for a new run, unless the folder has them already."""
+        """Creates both authorities for a new alliance, unless the folder has them already."""
         if not (folder / "edge.pem").exists():
             run = secrets.token_hex(4)
             for kind in ("core", "edge"):
@@ -61,7 +62,7 @@ class Authorities:
 
     @property
     def run(self) -> str:
-        """The run's ID is in the authorities' names, so that no two runs share either."""
+        """The ID of the alliance and of its first job, which is in the authorities' names."""
         return self._certificate("core").name.split()[0]
 
     def introduce(self, credentials: Credentials) -> None:
@@ -123,13 +124,14 @@ class Authorities:
 
     def declare(self, generation: Generation) -> Revoked:
         """Returns the news for the nodes. A beginning is noted first, so no number recurs."""
-        signed = sign_generation(generation, read_key(self._folder / "core-key.pem"))
+        signed = sign_generation(generation, self._job, read_key(self._folder / "core-key.pem"))
         if not generation.is_ending:
             write_private(self._signed_generation().path, signed)
         return replace(self.revoked(), generation=signed)
 
     def _signed_generation(self) -> SignedGeneration:
-        return SignedGeneration(self._folder / "core.pem", self._folder / "generation")
+        path = self._folder / f"generation-{self._job}".rstrip("-")
+        return SignedGeneration(self._folder / "core.pem", path, self._job)
 
     def holders(self) -> list[str]:
         names = {path.name.split(".")[0] for path in (self._folder / "issued").glob("*.pem")}

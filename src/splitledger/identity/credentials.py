@@ -3,15 +3,21 @@
 A certificate carries the node's name, and the name begins with its role. A node makes its own key
 and a *request*, the operator's authorities sign that (see `authorities.py`), and the node installs
 the certificate. To renew is to do the same again: the old key serves until the new one is signed.
+
+A node is enrolled once. Each job after the first has a folder of credentials too, for what belongs
+to that job alone, with a file that leads to the enrolment's folder for the rest.
 """
 
 import contextlib
+import functools
+import os
 import secrets
 import ssl
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import msgspec
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
@@ -29,24 +35,57 @@ SECRET_BYTES = 32
 RENEW = "Renew it: `splitledger certificate request`, then have it signed, and install it"
 
 
+class _OfJob(msgspec.Struct):
+    job: str = ""
+    enrolment: str = "."  # relative to the job's own folder of credentials
+
+
 @dataclass(frozen=True)
 class Credentials:
     """A node's folder of keys. It is kept apart from the state folder, and outlasts it."""
 
     folder: Path
 
+    def for_job(self, job: str, folder: Path) -> "Credentials":
+        """Makes the folder of a later job's credentials."""
+        way_back = os.path.relpath(self.enrolment, make_folder(folder))
+        write_private(folder / "job.json", msgspec.json.encode(_OfJob(job, way_back)))
+        return Credentials(folder)
+
+    @functools.cached_property
+    def _of_job(self) -> _OfJob:
+        try:
+            return msgspec.json.decode((self.folder / "job.json").read_bytes(), type=_OfJob)
+        except (FileNotFoundError, NotADirectoryError):
+            return _OfJob()
+        except msgspec.DecodeError:
+            raise BadInputError(
+                f"{self.folder / 'job.json'} is damaged. Start `splitledger serve` again, "
+                "or run `splitledger jobs`, to have it written anew."
+            ) from None
+
+    @property
+    def job(self) -> str:
+        """The run ID of the job that they are for. It is empty for the job that was provisioned."""
+        return self._of_job.job
+
+    @property
+    def enrolment(self) -> Path:
+        """The folder of what all jobs share: the key, the certificates and the secret."""
+        return Path(os.path.normpath(self.folder / self._of_job.enrolment))
+
     @property
     def key(self) -> Path:
-        return self.folder / "key.pem"
+        return self.enrolment / "key.pem"
 
     @property
     def next_key(self) -> Path:
         """The key that a request was made for, until its certificate is installed."""
-        return self.folder / "next-key.pem"
+        return self.enrolment / "next-key.pem"
 
     @property
     def certificate(self) -> Path:
-        return self.folder / "certificate.pem"
+        return self.enrolment / "certificate.pem"
 
     @property
     def studies(self) -> Path:
@@ -55,19 +94,19 @@ class Credentials:
 
     @property
     def core_authority(self) -> Path:
-        return self.folder / "core-authority.pem"
+        return self.enrolment / "core-authority.pem"
 
     @property
     def edge_authority(self) -> Path:
-        return self.folder / "edge-authority.pem"
+        return self.enrolment / "edge-authority.pem"
 
     @property
     def core_revoked(self) -> Path:
-        return self.folder / "core.crl"
+        return self.enrolment / "core.crl"
 
     @property
     def edge_revoked(self) -> Path:
-        return self.folder / "edge.crl"
+        return self.enrolment / "edge.crl"
 
     @property
     def generation(self) -> Path:
@@ -76,7 +115,7 @@ class Credentials:
 
     @property
     def secret_file(self) -> Path:
-        return self.folder / "secret"
+        return self.enrolment / "secret"
 
     @property
     def start(self) -> Path:
@@ -141,7 +180,7 @@ class Credentials:
         key = self.key_of(certificate)
         write_private(self.certificate, certificate.pem)
         key.replace(self.key)
-        sync_folder(self.folder)
+        sync_folder(self.enrolment)
 
     def key_of(self, certificate: Certificate) -> Path:
         """The file with the certificate's key. Raises if it is another alliance's or node's."""
@@ -231,5 +270,5 @@ def read_key(path: Path) -> ec.EllipticCurvePrivateKey:
 
 def write_private(path: Path, content: bytes) -> None:
     make_folder(path.parent).chmod(0o700)
-    write_durably(path, content)
+    write_durably(path, content, is_shared=True)
     path.chmod(0o600)  # the folder has kept others out meanwhile

@@ -7,7 +7,10 @@ for theirs. That needs neither the ledger nor any one server, which may be the v
 
 The lists lie with the credentials, so a node that has lost its disk does not forget them.
 
-The ledger's generation revokes every earlier ledger. It is signed, spread and kept in the same way.
+Under `serve` a node is several processes, which share those files and read them again and again.
+
+The ledger's generation revokes every earlier ledger of its job. It is signed, spread and kept in
+the same way.
 """
 
 import asyncio
@@ -72,8 +75,8 @@ class RevokedList:
 class SignedGeneration:
     """The latest generation of the ledger that the core authority has signed."""
 
-    def __init__(self, authority: Path, path: Path) -> None:
-        self._authority = Certificate.read(authority)
+    def __init__(self, authority: Path, path: Path, job: str) -> None:
+        self._authority, self._job = Certificate.read(authority), job
         self.path = path
         self.content = b""
         self.generation = FIRST_GENERATION
@@ -86,7 +89,7 @@ class SignedGeneration:
             return False
         try:
             signed, signature = msgspec.msgpack.decode(content, type=tuple[bytes, bytes])
-            self._authority.key.verify(signature, signed, _ECDSA)
+            self._authority.key.verify(signature, self._job.encode() + signed, _ECDSA)
             generation = msgspec.msgpack.decode(signed, type=Generation)
         except (msgspec.DecodeError, InvalidSignature):
             return False
@@ -95,9 +98,9 @@ class SignedGeneration:
         return is_news
 
 
-def sign_generation(generation: Generation, key: ec.EllipticCurvePrivateKey) -> bytes:
+def sign_generation(generation: Generation, job: str, key: ec.EllipticCurvePrivateKey) -> bytes:
     signed = msgspec.msgpack.encode(generation)
-    return msgspec.msgpack.encode((signed, key.sign(signed, _ECDSA)))
+    return msgspec.msgpack.encode((signed, key.sign(job.encode() + signed, _ECDSA)))
 
 
 def _save(own: RevokedList | SignedGeneration) -> None:
@@ -110,10 +113,10 @@ def _save(own: RevokedList | SignedGeneration) -> None:
 class Revocations:
     """Both authorities' lists. `on_news` is called whenever one has grown."""
 
-    def __init__(self, credentials: Credentials, on_news: Callable[[], None]) -> None:
+    def __init__(self, credentials: Credentials, job: str, on_news: Callable[[], None]) -> None:
         self.core = RevokedList(credentials.core_authority, credentials.core_revoked)
         self.edge = RevokedList(credentials.edge_authority, credentials.edge_revoked)
-        self._signed = SignedGeneration(credentials.core_authority, credentials.generation)
+        self._signed = SignedGeneration(credentials.core_authority, credentials.generation, job)
         self._on_news = on_news
         self._saved = Signal()
         self._saving = asyncio.Lock()
@@ -143,6 +146,13 @@ class Revocations:
                         await asyncio.to_thread(_save, own)
                 finally:
                     self._saved.notify()
+
+    def read_again(self) -> None:
+        """Another process of this node may have had news."""
+        for own in self.core, self.edge:
+            with contextlib.suppress(OSError):
+                if own.take(own.path.read_bytes()):
+                    self._on_news()
 
     async def answer(self, channel: Channel, opening: AskRevoked | Revoked) -> None:
         """Anyone may ask a trunk server for its lists, and an operator may bring new ones."""

@@ -54,14 +54,17 @@ Write = Callable[[Gateway], Awaitable[Header]]
 
 
 class EtcdLedger:
-    """`protocol.ports.Ledger`. It uses only a cluster of that `generation`."""
+    """`protocol.ports.Ledger`. It uses only a cluster of that `generation` and `job`."""
 
-    def __init__(self, addresses: list[str], tls: ssl.SSLContext, generation: int = 0) -> None:
+    def __init__(
+        self, addresses: list[str], tls: ssl.SSLContext, generation: int = 0, job: str = ""
+    ) -> None:
         self._addresses = list(addresses)  # in the order in which we try them
         self._tls = tls
-        self._generation = generation
-        # A server that a recovery went without may still write. Entries without this are void.
-        self._mark = b"generation %d:" % generation if generation else b""
+        self._generation, self._job = generation, job
+        # A server that a recovery went without may still write, and so may one of an earlier job.
+        # Entries without this are void.
+        self._mark = f"{job}generation {generation}:".encode() if generation or job else b""
         self._spoilt: dict[str, str] = {}  # how members have seemed so, since the last entry
         self._bootstraps: dict[int, Bootstrap] = {}  # by cluster ID
         self._highest = 0  # the furthest position that a write has shown to exist
@@ -168,6 +171,8 @@ class EtcdLedger:
         if header.revision < layout.BOOTSTRAP_REVISION:
             return "the ledger is being bootstrapped"
         bootstrap = self._bootstraps[header.cluster_id]
+        if bootstrap.job != self._job:
+            return f"{member.address}: its cluster is of another job"
         if bootstrap.generation != self._generation:
             return f"{member.address}: its cluster is of another generation"
         return _Written(

@@ -120,7 +120,7 @@ class _Machine:
     def _certificate(self) -> str:
         credentials, name = self._credentials, self._config.name
         own = credentials.require_valid(name)
-        if obstacle := Trust(credentials).certificate_obstacle:
+        if obstacle := Trust(credentials, credentials.job).certificate_obstacle:
             raise BadInputError(f"It would wait for {obstacle}.")
         if role_of(name) == "hospital":
             credentials.secret()

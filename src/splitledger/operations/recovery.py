@@ -18,6 +18,7 @@ import asyncio
 import contextlib
 from collections.abc import Callable
 from dataclasses import dataclass
+from pathlib import Path
 
 from msgspec.structs import replace
 
@@ -27,6 +28,7 @@ from splitledger.config.job import MEMBERS
 from splitledger.config.timing import LOSS_NOTICED_S, ORDER_PATIENCE_S, RETRY_S
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.authorities import Authorities
+from splitledger.identity.credentials import Credentials
 from splitledger.operations.operator import Operator
 from splitledger.protocol.generations import (
     AWAITED_LOG,
@@ -48,7 +50,8 @@ async def recover_ledger(
             f"{folder.root} has no authorities. Name the folder that `provision` was given."
         )
     with exclusive(folder.authorities), contextlib.closing(Operator(config)) as operator:
-        return await _Recovery(operator, Authorities(folder.authorities), without).run(start_s)
+        authorities = Authorities(folder.authorities, Credentials(Path(config.credentials)).job)
+        return await _Recovery(operator, authorities, without).run(start_s)
 
 
 @dataclass

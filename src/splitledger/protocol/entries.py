@@ -113,11 +113,12 @@ class Begin(Tagged, frozen=True):
 
 
 class Voucher(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
-    """Ties the key with which a hospital signs to its certificate."""
+    """Ties the key with which a hospital signs to its certificate, for one run."""
 
     key: Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
     certificate: Annotated[bytes, msgspec.Meta(max_length=1024)]
-    proof: Annotated[bytes, msgspec.Meta(max_length=139)]  # by the certificate's key, of `key`
+    proof: Annotated[bytes, msgspec.Meta(max_length=139)]  # by that one's key, of the other two
+    run: Digest = bytes(16)  # the first chain hash of its log
 
 
 class Join(Tagged, frozen=True):

@@ -36,6 +36,7 @@ from splitledger.protocol.entries import (
     Tagged,
 )
 from splitledger.protocol.generations import Generation
+from splitledger.protocol.notices import Notice, RunId, SiteNotice
 from splitledger.protocol.roster import Roster
 from splitledger.protocol.snapshots import Snapshot
 from splitledger.protocol.steps import (
@@ -62,6 +63,12 @@ class OtherRelease(Tagged, frozen=True):
     """All that a server says to a caller of another release. No release may change its form."""
 
     own: Annotated[str, msgspec.Meta(pattern=r"^[ -~]{1,255}\Z")]
+
+
+class OtherJob(Tagged, frozen=True):
+    """All that a server says to a caller whose job has no process there."""
+
+    is_opening: bool  # it is starting one, so the caller should dial again
 
 
 # Between a hospital and a trunk server.
@@ -316,6 +323,39 @@ class Terms(Tagged, frozen=True):
     terms: Begin
 
 
+# From anyone to a trunk server's `serve`, of the queue. A notice is answered with `Done`.
+
+Nonce = Annotated[bytes, msgspec.Meta(max_length=8)]
+
+
+class AskQueue(Tagged, frozen=True):
+    """With the first two fields of the last `QueueNews` from this server."""
+
+    process: Nonce
+    heard: Number
+    may_wait: bool  # for a notice to come, if there is none to tell
+
+
+class QueueNews(Tagged, frozen=True):
+    """+ The notices that have come since, or all of them if the process is another."""
+
+    process: Nonce
+    heard: Number
+    saved: dict[RunId, Number]  # steps, as this server has last seen each job
+
+
+class FetchCode(Tagged, frozen=True):
+    """Answered with the job's files, in pieces of `Content`."""
+
+    run: RunId
+
+
+class StoreCode(Tagged, frozen=True):
+    """Followed by the same, and answered with `Done` once they are durable."""
+
+    run: RunId
+
+
 # From an operator to a trunk server.
 
 RaftRole = Literal["leader", "follower", "learner", "leaderless"]  # of a ledger member
@@ -399,6 +439,7 @@ Message = (
     Done
     | Failure
     | OtherRelease
+    | OtherJob
     | Ask
     | Recompute
     | Grant
@@ -433,6 +474,12 @@ Message = (
     | Revoked
     | Probe
     | Terms
+    | Notice
+    | SiteNotice
+    | AskQueue
+    | QueueNews
+    | FetchCode
+    | StoreCode
     | Inspect
     | Inventory
     | Status

@@ -8,7 +8,9 @@ from splitledger.protocol.entries import (
     Part,
     Proposal,
     Refuse,
+    Retire,
     Score,
+    Stop,
     Waive,
 )
 from splitledger.protocol.messages import (
@@ -36,7 +38,10 @@ from splitledger.protocol.messages import (
 
 _OPENINGS: dict[str, tuple[type[Message], ...]] = {
     "hospital": (Ask, Recompute, Follow, Propose, AskSnapshots),
-    "trunk": (Attach, PreVote, Store, Fetch, AddUp, Version, FetchVersion, FetchLog),
+    "trunk": (
+        *(Attach, PreVote, Store, Fetch, AddUp, Version, FetchVersion, FetchLog),
+        *(Inspect, Propose),  # for `serve`, which watches its job
+    ),
     "ledger": (CheckIn,),
     "operator": (Inspect, Inventory, Examine, LookAround, Propose, FetchLog, Fetch),
 }
@@ -61,5 +66,9 @@ def may_propose(name: str, entry: Proposal | Order) -> bool:
             return name == entry.step.id.hospital
         case Part():
             return name == entry.party
+        case Retire() if role_of(name) == "trunk":  # a site that has declined the job
+            return role_of(entry.node) == "hospital"
+        case Stop() if role_of(name) == "trunk":  # a job that the operator has cancelled
+            return True
         case _:
             return role_of(name) == "operator"

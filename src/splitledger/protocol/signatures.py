@@ -6,7 +6,8 @@ on an `Ask` lets a server refuse that step, and the one on a `Vote` lets it save
 
 The signing key follows from the hospital's secret and the run, so it outlasts every disk and every
 certificate. The log learns it from the hospital's first `Join`, whose *voucher* shows that the
-holder of a certificate in that name has chosen it. `Begin` names the authority that signs those.
+holder of a certificate in that name has chosen it for this run. `Begin` names the authority that
+signs those. So nothing that a hospital has signed in one job counts in another.
 """
 
 import hmac
@@ -23,7 +24,7 @@ from msgspec.structs import replace
 
 from splitledger.protocol.entries import Proposal, Refuse, Save, Voucher, encode
 from splitledger.protocol.messages import Ask, Vote
-from splitledger.protocol.steps import UNSIGNED
+from splitledger.protocol.steps import UNSIGNED, first_chain_hash
 
 Signed = Ask | Vote | Save | Proposal
 S = TypeVar("S", bound=Signed)
@@ -35,6 +36,7 @@ class Signer:
     def __init__(self, secret: bytes, run: str) -> None:
         seed = blake3(encode((secret, run)), derive_key_context="splitledger signing key").digest()
         self._private = Ed25519PrivateKey.from_private_bytes(seed)
+        self._run = first_chain_hash(run)
         self.key = self._private.public_key().public_bytes_raw()
 
     def signed(self, unsigned: S) -> S:
@@ -46,7 +48,8 @@ class Signer:
 
     def voucher(self, certificate: bytes, its_key: ec.EllipticCurvePrivateKey) -> Voucher:
         scheme = ec.ECDSA(hashes.SHA256(), deterministic_signing=True)
-        return Voucher(self.key, certificate, its_key.sign(_VOUCHING + self.key, scheme))
+        proof = its_key.sign(_VOUCHING + self.key + self._run, scheme)
+        return Voucher(self.key, certificate, proof, self._run)
 
     def _sign(self, statement: bytes) -> bytes:
         return self._private.sign(statement)
@@ -66,7 +69,8 @@ def vouches_for(hospital: str, voucher: Voucher, authority: bytes | None) -> boo
         its_key = certificate.public_key()
         if not isinstance(its_key, ec.EllipticCurvePublicKey):
             return False
-        its_key.verify(voucher.proof, _VOUCHING + voucher.key, ec.ECDSA(hashes.SHA256()))
+        vouched = _VOUCHING + voucher.key + voucher.run
+        its_key.verify(voucher.proof, vouched, ec.ECDSA(hashes.SHA256()))
     except (ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion):
         return False
     return [name.value for name in names] == [hospital]

@@ -111,6 +111,7 @@ class State(msgspec.Struct):
     pruned: int = 0  # versions before this one are no longer served
     keeps_best: bool = False
     patience: int | None = None
+    origin: bytes = b""  # the first chain hash, which stands for the run
     epochs_marked: int = 0  # the last epoch that has a snapshot
     stopped: bool = False
 
@@ -243,9 +244,10 @@ class State(msgspec.Struct):
 
     def _vouched_key(self, join: Join) -> bytes:
         assert self.terms is not None
-        if join.voucher and vouches_for(join.hospital, join.voucher, self.terms.authority):
-            return join.voucher.key
-        return b""
+        voucher = join.voucher
+        if not voucher or voucher.run != self.origin:
+            return b""
+        return voucher.key if vouches_for(join.hospital, voucher, self.terms.authority) else b""
 
     def is_from(self, hospital: str, signed: Signed) -> bool:
         """It bears that hospital's signature."""
@@ -430,6 +432,7 @@ class State(msgspec.Struct):
         sizes = job.total_steps, job.epochs, job.batch_size
         state = cls(0, first_chain_hash(run), *limits, accounts, *sizes, roster)
         state.keeps_best, state.patience = job.training.keeps_best, job.training.patience
+        state.origin = state.chain_hash
         return state
 
     def grown(self, job: Job) -> Job:

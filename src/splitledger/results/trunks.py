@@ -6,6 +6,7 @@ from there and nothing is sent.
 """
 
 import asyncio
+import logging
 import random
 from collections.abc import Awaitable, Callable
 from pathlib import Path
@@ -29,6 +30,8 @@ from splitledger.protocol.models import Cut, NonFiniteError
 from splitledger.protocol.ports import DeclinedError, LinkError
 from splitledger.protocol.snapshots import Snapshot, usual_snapshot
 from splitledger.transport.network import TlsNetwork
+
+log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
@@ -95,7 +98,13 @@ class OverTheWire:
         async def share(server: str) -> list[Evaluation]:
             told = await self._boundary.snapshots(server)
             if told.evaluations[:1] != [own]:
-                await self._boundary.propose(server, own)
+                try:
+                    await self._boundary.propose(server, own)
+                except DeclinedError as error:
+                    if error.reason != "closed":
+                        raise
+                    log.warning("It is too late to share an evaluation, as the next job has begun.")
+                    return []
                 await asyncio.sleep(RETRY_S)
                 told = await self._boundary.snapshots(server)
             if told.evaluations[:1] != [own]:

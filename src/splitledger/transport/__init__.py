@@ -9,6 +9,7 @@ A message goes down through these, and comes up through them at the other end:
 
 And these decide who may be at the other end, and how it is reached:
 
+    door.py     a server's one port, where `serve` hands each caller to the process of its job
     routes.py   TCP to a host, directly or through a proxy
     limits.py   limits on the connections that one caller may hold, and who was turned away
     trust.py    whether a peer's certificate still counts, and why ours is rejected

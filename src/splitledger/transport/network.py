@@ -1,8 +1,8 @@
 """A node's connections: those that it dials to trunk servers and, on a server, those it answers.
 
 Either way a connection begins with a handshake, in which both ends show a certificate and name
-their release. It then carries one conversation after another. One that ends in an error closes
-the connection, so the next never reads what is left of it.
+their release and job. It then carries one conversation after another. One that ends in an error
+closes the connection, so the next never reads what is left of it.
 """
 
 import asyncio
@@ -13,16 +13,15 @@ import socket
 from collections.abc import AsyncIterator, Mapping
 
 from splitledger.concurrency import first_cause, now_s
-from splitledger.config.node import split_address
-from splitledger.config.timing import SERVER_SILENCE_S, timing
+from splitledger.config.timing import LOOK_S, OPENING_S, SERVER_SILENCE_S, timing
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.credentials import Credentials
-from splitledger.protocol.messages import AskRevoked, Failure, OtherRelease, Revoked
+from splitledger.protocol.messages import AskRevoked, Failure, OtherJob, OtherRelease, Revoked
 from splitledger.protocol.ports import DamagedError, DeclinedError, Handler, LinkError
-from splitledger.protocol.release import RELEASE
+from splitledger.protocol.release import RELEASE, job_in, label_of
 from splitledger.transport.channel import TlsChannel
 from splitledger.transport.limits import ConnectionLimits
-from splitledger.transport.routes import Routes, accept, unpaced_if_local, without_delay
+from splitledger.transport.routes import Routes, accept, listener_at, unpaced_if_local, without_delay
 from splitledger.transport.tls import Tls
 from splitledger.transport.trust import Trust, handshake_failure
 
@@ -33,8 +32,15 @@ _MAX_IDLE = 8  # connections kept to each peer
 _LINGER_S = 0.5  # closed at once, a rejected caller's connection would be reset before it read why
 
 
+class _OpeningError(LinkError):
+    """The server is starting the process of a job that has ended."""
+
+
 class TlsNetwork:
-    """`protocol.ports.Network`. `servers` has the address of each trunk server, by name."""
+    """`protocol.ports.Network`. `servers` has the address of each trunk server, by name.
+
+    It talks only to nodes of the same `job`, which is by default that of its credentials.
+    """
 
     def __init__(
         self,
@@ -42,14 +48,16 @@ class TlsNetwork:
         servers: dict[str, str],
         listen: str | None = None,
         proxy: str | None = None,
+        job: str | None = None,
     ) -> None:
-        self._credentials = credentials
-        self._tls = Tls(credentials, is_server=False)
+        job = credentials.job if job is None else job
+        self._credentials, self._label = credentials, label_of(job)
+        self._tls = Tls(credentials, is_server=False, label=self._label)
         self._servers = dict(servers)
         self._listen = listen
         self._routes = Routes(proxy)
         self._limits = ConnectionLimits()
-        self.trust = Trust(credentials)
+        self.trust = Trust(credentials, job)
         # The connections that are kept for reuse, each with the time since when it has been idle.
         self._idle: dict[str, list[tuple[TlsChannel, float]]] = {name: [] for name in servers}
 
@@ -67,7 +75,7 @@ class TlsNetwork:
     async def dial(self, peer: str) -> AsyncIterator[TlsChannel]:
         if peer not in self._servers:
             raise LinkError(f"no address is known for {peer}")
-        channel = self._reuse(peer) or await self._connect(peer)
+        channel = self._reuse(peer) or await self._connect_once_open(peer)
         try:
             with channel.conversation():
                 yield channel
@@ -100,6 +108,14 @@ class TlsNetwork:
             channel.close()
         return None
 
+    async def _connect_once_open(self, peer: str) -> TlsChannel:
+        until_s = now_s() + OPENING_S
+        while now_s() < until_s:
+            with contextlib.suppress(_OpeningError):
+                return await self._connect(peer)
+            await asyncio.sleep(LOOK_S)
+        return await self._connect(peer)
+
     async def _connect(self, peer: str) -> TlsChannel:
         with contextlib.ExitStack() as unless_connected:
             try:
@@ -123,11 +139,20 @@ class TlsNetwork:
             raise LinkError(f"name mismatch: {shown.name} answers for {peer}. Check its address")
         if not self.trust.admit(channel, shown):
             raise LinkError(f"the certificate shown for {peer} is revoked")
-        if channel.peer_release != RELEASE:
-            raise LinkError(_other_release(peer, (await channel.receive(OtherRelease)).own))
+        if channel.peer_release == self._label:
+            return
+        match await channel.receive_any():
+            case OtherJob(is_opening=True):
+                raise _OpeningError(f"{peer} has yet to open this job again. See its log")
+            case OtherRelease(own=theirs) if job_in(theirs) is None:
+                raise LinkError(_other_release(peer, theirs))
+        raise LinkError(
+            f"{peer} takes no message for this job, as it is starting or runs another job. "
+            "See `splitledger jobs`"
+        )
 
     async def serve(self, handler: Handler) -> None:
-        tls = Tls(self._credentials, is_server=True)
+        self._answering = Tls(self._credentials, is_server=True, label=self._label)
         with self._open_listener() as listener:
             async with asyncio.TaskGroup() as connections:
                 while True:
@@ -136,9 +161,7 @@ class TlsNetwork:
                         if self._limits.turns_away(address):
                             plain.close()
                         else:
-                            secure = tls.secure(unpaced_if_local(without_delay(plain)))
-                            channel = TlsChannel(secure, SERVER_SILENCE_S)
-                            connections.create_task(self._serve_caller(channel, address, handler))
+                            connections.create_task(self._take(plain, address, handler))
                     except OSError as error:
                         log.warning("could not accept a connection: %s", error)
                         await asyncio.sleep(0.01)
@@ -146,7 +169,7 @@ class TlsNetwork:
 
     def _open_listener(self) -> socket.socket:
         try:
-            listener = socket.create_server(split_address(self._listen or ""), backlog=1024)
+            listener = listener_at(self._listen or "")
         except (OSError, ValueError, OverflowError) as error:
             raise BadInputError(
                 f"cannot listen on {self._listen}: {error}. Set `listen` to a free local address."
@@ -154,30 +177,49 @@ class TlsNetwork:
         listener.setblocking(False)
         return listener
 
-    async def _serve_caller(self, channel: TlsChannel, address: str, handler: Handler) -> None:
+    async def _take(self, plain: socket.socket, address: str, handler: Handler) -> None:
+        with plain:
+            await self._serve_caller(plain, address, handler)
+
+    def _other_job(self, job: str) -> OtherJob:
+        return OtherJob(is_opening=False)
+
+    async def _serve_caller(
+        self, plain: socket.socket, address: str, handler: Handler, job: str | None = None
+    ) -> None:
         """Whatever a caller brings about ends its connection, and never the server."""
+        try:
+            secure = self._answering.secure(unpaced_if_local(without_delay(plain)))
+        except (OSError, MemoryError) as error:
+            return log.warning("could not accept a connection: %s", error)
+        channel = TlsChannel(secure, SERVER_SILENCE_S)
         try:
             with contextlib.closing(channel), contextlib.suppress(LinkError, TimeoutError):
                 async with self._limits.stranger(address):
-                    await self._identify(channel, address)
+                    await self._identify(channel, address, job)
                 with self._limits.known(channel, address):
-                    await self._answer(channel, handler)
+                    if channel.peer_release == self._label:
+                        await self._answer(channel, handler)
+                    else:
+                        await asyncio.sleep(_LINGER_S)
         except Exception as error:
             if isinstance(first_cause(error), FatalError | DamagedError):
                 raise  # which is news of this server, and not of its caller
             log.exception("a conversation with %s has failed", channel.peer or address)
 
-    async def _identify(self, channel: TlsChannel, address: str) -> None:
-        """Shakes hands. A caller that is turned away is told why."""
+    async def _identify(self, channel: TlsChannel, address: str, job: str | None) -> None:
+        """Shakes hands. A caller that is turned away is told why. It may be known to want `job`."""
         try:
             with self._limits.charged_if_failed(channel, address):
                 if not self.trust.admit(channel, await channel.shake_hands()):
                     await channel.send(Failure("revoked"))
                     raise LinkError(f"{channel.peer} is revoked")
-                if channel.peer_release != RELEASE:
-                    theirs = channel.peer_release or "another release"
+                if (theirs := channel.peer_release or "another release") == self._label:
+                    return
+                if (job := job_in(theirs) if job is None else job) is None:
                     await channel.send(OtherRelease(RELEASE))
                     raise LinkError(_other_release(channel.peer, theirs))
+                await channel.send(self._other_job(job))
         except LinkError as error:
             self._limits.tell(address, str(error))
             await asyncio.sleep(_LINGER_S)

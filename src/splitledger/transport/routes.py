@@ -109,20 +109,60 @@ def _check_tunnel(answer: bytes, address: str) -> None:
         )
 
 
+def listener_at(address: str) -> socket.socket:
+    """An address that begins with @ is an *inbox*, to which `door.py` hands its callers over."""
+    if not address.startswith("@"):
+        return socket.create_server(split_address(address), backlog=1024)
+    inbox = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+    inbox.bind(f"\0{address}")
+    return inbox
+
+
+async def hand_over(connection: socket.socket, inbox: str) -> bool:
+    """Returns False if no process has that inbox."""
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as way:
+        way.setblocking(False)
+        try:
+            way.connect(f"\0{inbox}")
+            while True:
+                with contextlib.suppress(BlockingIOError):
+                    return bool(socket.send_fds(way, [b"."], [connection.fileno()]))
+                await asyncio.sleep(0.01)
+        except OSError:
+            return False
+
+
 async def accept(listener: socket.socket) -> tuple[socket.socket, tuple[str, int]]:
     """asyncio's `sock_accept` prints a traceback if it is cancelled just as a caller comes."""
-    loop, is_called = asyncio.get_running_loop(), asyncio.Event()
-    loop.add_reader(listener, is_called.set)
+    while True:
+        with contextlib.suppress(BlockingIOError):
+            is_inbox = listener.family == socket.AF_UNIX
+            connection, caller = _taken_from(listener) if is_inbox else listener.accept()
+            connection.setblocking(False)
+            return connection, caller
+        await until_readable(listener)
+
+
+def _taken_from(inbox: socket.socket) -> tuple[socket.socket, tuple[str, int]]:
+    if not (descriptors := socket.recv_fds(inbox, 1, 1)[1]):
+        raise OSError("there is no descriptor to spare")
+    with contextlib.ExitStack() as unless_connected:
+        connection = unless_connected.enter_context(socket.socket(fileno=descriptors[0]))
+        connection.set_inheritable(False)
+        if connection.family != socket.AF_INET:
+            raise OSError("what was handed over is no connection")
+        caller = connection.getpeername()
+        unless_connected.pop_all()
+    return connection, caller
+
+
+async def until_readable(plain: socket.socket) -> None:
+    loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(plain, is_readable.set)
     try:
-        while True:
-            with contextlib.suppress(BlockingIOError):
-                connection, caller = listener.accept()
-                connection.setblocking(False)
-                return connection, caller
-            is_called.clear()
-            await is_called.wait()
+        await is_readable.wait()
     finally:
-        loop.remove_reader(listener)
+        loop.remove_reader(plain)
 
 
 def without_delay(connection: socket.socket) -> socket.socket:

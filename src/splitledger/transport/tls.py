@@ -50,8 +50,9 @@ def _may_widen_buffers() -> bool:
 class Tls:
     """Turns plain connections into secure ones, on the side that dials or on the other."""
 
-    def __init__(self, credentials: Credentials, is_server: bool) -> None:
-        self._is_server = is_server
+    def __init__(self, credentials: Credentials, is_server: bool, label: str = RELEASE) -> None:
+        """Both ends name their `label` in the handshake: see `protocol/release.py`."""
+        self._is_server, self._label = is_server, label
         self._credentials = credentials
         self._sessions = self._load()
 
@@ -61,7 +62,9 @@ class Tls:
         authorities = [own.core_authority, *([own.edge_authority] if self._is_server else [])]
         try:
             own.key.read_bytes()  # OpenSSL does not tell a passing failure from a bad file
-            loaded = sessions_with(own.certificate, own.key, authorities, self._is_server, RELEASE)
+            loaded = sessions_with(
+                own.certificate, own.key, authorities, self._is_server, self._label
+            )
         except OSError as error:
             raise BadInputError(
                 f"{own.folder}: cannot load the credentials ({error.strerror or error}). "

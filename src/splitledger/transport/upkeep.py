@@ -40,7 +40,7 @@ async def keep_up(network: TlsNetwork, waits: Waits, through: Asking | None = No
             return await channel.receive(Revoked)
 
     every_s = HOSPITAL_REVOCATIONS_EVERY_S if through else CORE_REVOCATIONS_EVERY_S
-    await race(_keep_asking(network, through or ask, every_s), _watch(network, waits))
+    await race(_keep_asking(network, through or ask, every_s), watch(network, waits))
 
 
 async def _keep_asking(network: TlsNetwork, ask: Asking, every_s: float) -> None:
@@ -57,9 +57,11 @@ async def _keep_asking(network: TlsNetwork, ask: Asking, every_s: float) -> None
         await asyncio.sleep(pause_s)
 
 
-async def _watch(network: TlsNetwork, waits: Waits) -> None:
+async def watch(network: TlsNetwork, waits: Waits) -> None:
+    """The part of `keep_up` that dials nobody."""
     warned_s = -math.inf
     while True:
+        network.trust.revocations.read_again()
         own = network.trust.own
         if own.expires_soon and not own.has_expired and now_s() - warned_s > EXPIRY_WARNING_EVERY_S:
             warned_s = now_s()
@@ -68,4 +70,5 @@ async def _watch(network: TlsNetwork, waits: Waits) -> None:
             with waits.on(obstacle):
                 while network.trust.obstacle == obstacle:
                     await asyncio.sleep(LOOK_S)
+                    network.trust.revocations.read_again()
         await asyncio.sleep(LOOK_S)

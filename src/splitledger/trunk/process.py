@@ -23,7 +23,7 @@ from splitledger.storage.files import PartFiles
 from splitledger.storage.ownership import own_records
 from splitledger.storage.room import Gauge
 from splitledger.transport.network import TlsNetwork
-from splitledger.transport.upkeep import keep_up
+from splitledger.transport.upkeep import keep_up, watch
 from splitledger.trunk.forks import ROUNDS_FORK_BYTES, ForkedTrunk
 from splitledger.trunk.server import ServerPorts, TrunkServer
 
@@ -40,7 +40,8 @@ def check_budget(job: Job, path: Path, model: TrunkModel) -> None:
         )
 
 
-async def run_server(config: NodeConfig) -> None:
+async def run_server(config: NodeConfig, closed_at: int | None = None) -> None:
+    """`closed_at` is where the log ends, if the job has given the ledger up to another."""
     job = load_job(Path(config.job))
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
     model = ForkedTrunk(job, credentials.starting_weights())
@@ -63,11 +64,12 @@ async def run_server(config: NodeConfig) -> None:
     owner = f"a trunk server of run {config.run}"
 
     async def serve_a_generation(network: TlsNetwork, waits: Waits) -> None:
+        is_open = closed_at is None
         revocations = network.trust.revocations
         generation, tls = revocations.generation, revocations.guard(credentials.client_context())
         async with contextlib.AsyncExitStack() as stack:
             records = await stack.enter_async_context(own_records(state, owner, waits))
-            ledger = EtcdLedger(members, tls, generation.number)
+            ledger = EtcdLedger(members, tls, generation.number, credentials.job)
             stack.push_async_callback(ledger.close)
             files = stack.enter_context(contextlib.closing(BlobFiles(state)))
             blobs, parts = BlobStore(files), PartFiles(state, waits)
@@ -89,9 +91,9 @@ async def run_server(config: NodeConfig) -> None:
             network.trust.has_left = lambda name: name in server.archive.state.retired
             later = revocations.until_later_than(*generation.rank)
             await race(
-                server.run(),
+                server.run() if closed_at is None else server.run_closed(closed_at),
                 model.keep_ending_the_stopped(),
-                keep_up(network, waits),
+                keep_up(network, waits) if is_open else watch(network, waits),
                 gauge.run(),
                 later,
             )
@@ -100,6 +102,8 @@ async def run_server(config: NodeConfig) -> None:
         with contextlib.closing(TlsNetwork(credentials, config.servers, config.listen)) as network:
             while True:
                 await serve_a_generation(network, waits)
+                if closed_at is not None:
+                    return
                 log.warning("starts again, as the operator is recovering the ledger")
 
     try:

@@ -5,10 +5,10 @@ import logging
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from splitledger.concurrency import Waits, race
+from splitledger.concurrency import Waits, now_s, race
 from splitledger.config.job import Job
 from splitledger.config.node import role_of
-from splitledger.config.timing import ANSWER_S, LONGEST_LEASE_S, RETRY_SOON_S
+from splitledger.config.timing import ANSWER_S, CLOSED_IDLE_S, LONGEST_LEASE_S, LOOK_S, RETRY_SOON_S
 from splitledger.protocol import messages
 from splitledger.protocol.budget import Budget, bytes_for_passes
 from splitledger.protocol.entries import Begin, Retire, Score
@@ -165,6 +165,36 @@ class TrunkServer:
                 self._lifecycle.run(),
                 self._election.run(),
                 self._coordinate_when_elected(),
+            )
+
+    async def run_closed(self, end: int) -> None:
+        """Serves a job whose log ends at `end`, until it has all its replicas and is not needed."""
+        asked_s = now_s()
+
+        async def answer(channel: Channel, opening: Message) -> None:
+            nonlocal asked_s
+            asked_s = now_s()
+            if isinstance(opening, messages.Ask | Propose | messages.Attach | messages.Store):
+                raise DeclinedError("closed")
+            await self._answer(channel, opening)
+
+        async def until_idle() -> None:
+            state = self._state
+            while now_s() < asked_s + CLOSED_IDLE_S or (state.finished and not self._holds_all()):
+                # No coordinator says who is there, and whoever is dialled is started.
+                healths = dict.fromkeys(self._peers.ring(0), messages.Health(0, ready=True))
+                self._peers.note(self._name, messages.Heartbeat(True, healths, 0, b"", {}))
+                await asyncio.sleep(LOOK_S)
+
+        async with self._tasks:
+            await race(
+                until_idle(),
+                self._network.serve(answer),
+                self._reader.run_closed(end),
+                self.archive.keep_writing(),
+                self._admission.run(),
+                self._snapshots.keep_holding(),
+                self._repair.run(),
             )
 
     async def _coordinate_when_elected(self) -> None:

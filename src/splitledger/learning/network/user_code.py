@@ -1,4 +1,5 @@
-"""Finds the code that a job's `[network]` names. It is installed at each party, and never sent.
+"""Finds the code that a job's `[network]` names. It is installed at each party, or comes with
+a job that the party has approved (`installation/code.py`).
 
 A kit has its own copy of that code, and so has the folder of a `run`. A module that lies in the
 folder which `network.path` names is taken from there, even if another of its name is installed or
@@ -29,6 +30,13 @@ def code_digest(choice: NetworkChoice) -> str:
         return "stand-in"
     code = [(name, path.read_bytes()) for name, path in sources(choice)]
     files = [(name, file_digest(choice, name)) for name in sorted(choice.files)]
+    return digest_of(choice, code, files)
+
+
+def digest_of(
+    choice: NetworkChoice, code: list[tuple[str, bytes]], files: list[tuple[str, str]]
+) -> str:
+    """Of its Python by the names that `sources` gives, and of its files' digests, both in order."""
     chosen = choice.build, choice.options, choice.cut_after, choice.weights
     described = msgspec.msgpack.encode((*chosen, code, *files), order="sorted")
     return blake3(described).hexdigest(16)

@@ -119,7 +119,8 @@ class _Member:
             for name, member in config.members.items()
             if name != config.name
         }
-        self._endpoints = RecoveryEndpoints(config.members, generation.number, by_address)
+        job = Credentials(Path(config.credentials)).job
+        self._endpoints = RecoveryEndpoints(config.members, generation.number, by_address, job)
         self._disk = Disk(config, generation.number)
         self._at_disk = ThreadWorkers(1, "disk")  # so no clearing overlaps the next etcd's start
         self._supervisor = Supervisor(

@@ -21,6 +21,8 @@ import secrets
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from splitledger.concurrency import race
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import BOOTSTRAP_APART_S, MEMBER_RETRY_S, MEMBER_WRITE_S
@@ -74,7 +76,9 @@ class Supervisor:
             if await self._is_the_member(await self._endpoints.nonces([name]), endpoint):
                 try:
                     async with asyncio.timeout(4 * MEMBER_WRITE_S):
-                        return await seats.be_admitted(name, members, member)
+                        admission = await seats.be_admitted(name, members, member)
+                        if await self._commits_for_us(member):  # or we slept into the next job
+                            return admission
                 except (MemberError, TimeoutError) as error:
                     log.info("could not join through %s: %s", member.address, error)
                     await asyncio.sleep(MEMBER_RETRY_S)
@@ -85,14 +89,17 @@ class Supervisor:
         while True:
             try:
                 async with asyncio.timeout(patience_s):
-                    bootstrap = await member.bootstrap_of((await member.probe()).cluster_id)
-                if bootstrap.generation == self._generation.number:
-                    return member
+                    if await self._commits_for_us(member):
+                        return member
             except TimeoutError:  # it may only be slow
                 patience_s = min(patience_s + MEMBER_RETRY_S, 3 * MEMBER_WRITE_S)
             except MemberError:
                 pass
             await asyncio.sleep(MEMBER_RETRY_S)
+
+    async def _commits_for_us(self, member: Gateway) -> bool:
+        its = await member.bootstrap_of((await member.probe()).cluster_id)
+        return (its.job, its.generation) == (self._endpoints.job, self._generation.number)
 
     async def _bootstrap(self, endpoint: RecoveryEndpoint) -> Invitation:
         """Asks the rules again and again until they allow a bootstrap, and enough accept it."""
@@ -117,6 +124,7 @@ class Supervisor:
                     waited_turns += 1
                     await asyncio.sleep(BOOTSTRAP_APART_S)
                 case BootstrapFrom(bootstrap, carried):
+                    bootstrap = replace(bootstrap, job=self._endpoints.job)
                     invitation = Invitation(name, nonces, secrets.token_hex(8), bootstrap, carried)
                     if await self._invite(invitation) and endpoint.accept(invitation):
                         return invitation

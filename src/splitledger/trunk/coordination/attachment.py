@@ -71,6 +71,8 @@ class Attachment:
     @property
     def is_in_touch(self) -> bool:
         """With the ledger and a coordinator. It outlasts an election, so that hospitals stay."""
+        if self._reader.has_closed_log:
+            return True  # there is neither
         is_behind = self._to_read and self._archive.state.position < self._to_read[0].position
         lags = self._to_read and is_behind and now_s() - self._to_read[1] > GRACE_S
         return self._reader.ready and not lags and now_s() < self._in_touch_until_s

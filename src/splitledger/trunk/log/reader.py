@@ -8,6 +8,8 @@ The ledger keeps only the end of the log. A server that is further behind copies
 
 If the ledger has lost entries, or its generation is ending, the server stops reading and proposing.
 It stays up, because `splitledger recover` needs its log.
+
+Once a job is *closed* the ledger is the next job's. Its servers then only answer from their logs.
 """
 
 import asyncio
@@ -73,6 +75,7 @@ class LogReader:
         self._state = self._archive.state
         self._heard_s = -math.inf  # from the ledger
         self._caught_up = False
+        self.has_closed_log = False  # all of it
         self._spoilt = ""  # how the ledger has seemed so, since the last entry
         self._halted: asyncio.Future[str] = asyncio.get_running_loop().create_future()  # and why
         if self._generation.is_ending or self._generation != self._archive.generation:
@@ -88,6 +91,12 @@ class LogReader:
             )
         with self._waits.on(f"{AWAITED_RECOVERY}, because {self._halted.result()}"):
             await asyncio.Event().wait()
+
+    async def run_closed(self, end: int) -> None:
+        self._halt("the job is closed")
+        await self._copy_from_peers(end)
+        self.has_closed_log = True
+        await asyncio.Event().wait()
 
     def _note_failure(self, error: LedgerUnavailableError) -> None:
         if isinstance(error, LedgerSpoiltError):
@@ -108,7 +117,7 @@ class LogReader:
     @property
     def ready(self) -> bool:
         """Caught up since it started, hearing from the ledger, and getting it onto its disk."""
-        return (
+        return self.has_closed_log or (
             self._caught_up
             and not self._halted.done()
             and self._state.roster.counts(self._peers.name)

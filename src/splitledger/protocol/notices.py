@@ -1,0 +1,213 @@
+"""All that can be said of an alliance's jobs, and who may say it.
+
+The queue of jobs is a set of signed *notices*, of which every node keeps a copy. Two notices with
+the same `key` are about the same thing, and the one of higher `rank` replaces the other. So copies
+can be merged in any order, a copy that is old or empty does no harm, and nothing needs a vote.
+`queue.py` reads the set.
+
+An *attempt* is the number of a job's latest offer. To try a failed job again is to offer it again.
+"""
+
+import functools
+from typing import Annotated, Literal
+
+import msgspec
+from blake3 import blake3
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
+from cryptography.hazmat.primitives import hashes
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import NameOID
+
+from splitledger.config.job import Job
+from splitledger.config.node import Address, role_of
+from splitledger.protocol.entries import Tagged, encode
+from splitledger.protocol.steps import Blob, Digest, Number
+
+JOB_NAME = r"^[A-Za-z0-9][A-Za-z0-9_-]{0,63}\Z"
+MOST_WORDS = 500  # characters
+
+RunId = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{8,12}\Z", max_length=12)]
+Words = Annotated[str, msgspec.Meta(max_length=MOST_WORDS)]
+FullDigest = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
+Certificate = Annotated[bytes, msgspec.Meta(max_length=1024)]
+Proof = Annotated[bytes, msgspec.Meta(max_length=139)]
+
+_NOTICING = b"splitledger: notice "
+
+
+class CodeFile(msgspec.Struct, frozen=True, array_like=True):
+    size_bytes: Annotated[int, msgspec.Meta(ge=0)]
+    digest: FullDigest
+
+
+class Inheritance(msgspec.Struct, frozen=True):
+    """The snapshot of an earlier job from which a job starts. Each party has its own part."""
+
+    run: RunId
+    snapshot: Number
+    trunk: Blob
+    parts: dict[str, Digest]  # of the hospitals, as the earlier log has them
+
+
+class Plan(msgspec.Struct, frozen=True, dict=True):
+    """All that a site approves. The job's run ID follows from it."""
+
+    alliance: RunId
+    name: Annotated[str, msgspec.Meta(pattern=JOB_NAME)]
+    job_file: str  # its text, which names no path on any machine
+    code: Annotated[str, msgspec.Meta(pattern=r"^(stand-in|[0-9a-f]{32})\Z")]  # its digest
+    files: dict[str, CodeFile]  # that go with the job, unless its code is installed
+    servers: dict[str, Address]
+    start: Inheritance | None = None
+
+    @functools.cached_property
+    def digest(self) -> bytes:
+        return blake3(encode(self)).digest()
+
+    @property
+    def run(self) -> str:
+        return self.digest.hex()[:12]
+
+    @functools.cached_property
+    def job(self) -> Job:
+        return msgspec.toml.decode(self.job_file, type=Job)
+
+
+# What an operator says.
+
+
+class Offer(Tagged, frozen=True):
+    run: RunId
+    attempt: Number  # higher than that of any job that the operator knew of
+    plan: Plan | None  # every kit has the job that was provisioned
+
+
+class LeftOut(Tagged, frozen=True):
+    run: RunId
+    site: str
+
+
+class Cancelled(Tagged, frozen=True):
+    run: RunId
+    attempt: Number
+
+
+# What a site says. It crosses the boundary, so there is no place in it for a text.
+
+
+class Answer(Tagged, frozen=True):
+    """The operator can make a certificate in any name, so a site believes only its own `seal`."""
+
+    run: RunId
+    says: Literal["approved", "declined", "withdrawn"]
+    seal: Digest  # of what it says and the plan's whole digest, keyed by the site's secret
+
+
+class SiteReport(Tagged, frozen=True):
+    run: RunId
+    attempt: Number
+    turn: Number
+    says: Literal["running", "failing", "done"]
+
+
+# What a trunk server says.
+
+
+class Began(Tagged, frozen=True):
+    run: RunId
+    attempt: Number
+    place: Number  # after every job that the server knew to have begun
+
+
+class ServerReport(Tagged, frozen=True):
+    run: RunId
+    attempt: Number
+    turn: Number
+    error: Words  # with which the job's process keeps ending, if it does
+
+
+class Ended(Tagged, frozen=True):
+    run: RunId
+    attempt: Number
+    failure: Words  # empty if the job has finished
+    saved: Number
+    hospitals: tuple[str, ...]
+    position: Number = 0  # by which the log has its final snapshot, if it has one
+    generation: bytes = b""  # of its ledger, as the operator has signed it
+
+
+Statement = Offer | LeftOut | Cancelled | Answer | SiteReport | Began | ServerReport | Ended
+
+_MAY_SAY: dict[str, tuple[type[Statement], ...]] = {
+    "operator": (Offer, LeftOut, Cancelled),
+    "hospital": (Answer, SiteReport),
+    "trunk": (Began, ServerReport, Ended),
+}
+
+
+class Notice(Tagged, frozen=True):
+    statement: Statement
+    certificate: Certificate
+    proof: Proof
+
+
+class SiteNotice(Tagged, frozen=True):
+    """A `Notice` in the form that a hospital's boundary lets out."""
+
+    statement: Answer | SiteReport
+    certificate: Certificate
+    proof: Proof
+
+
+def signed(statement: Statement, certificate: bytes, key: ec.EllipticCurvePrivateKey) -> Notice:
+    scheme = ec.ECDSA(hashes.SHA256(), deterministic_signing=True)
+    return Notice(statement, certificate, key.sign(_NOTICING + encode(statement), scheme))
+
+
+def author_of(notice: Notice | SiteNotice, authorities: tuple[bytes, bytes] | None) -> str | None:
+    """Who has signed it, if that one may say it. `authorities` are the core's and the edge's.
+
+    Without them, it only checks the form. A notice outlasts its certificate's expiry or renewal.
+    """
+    try:
+        certificate = x509.load_der_x509_certificate(notice.certificate)
+        [name] = certificate.subject.get_attributes_for_oid(NameOID.COMMON_NAME)
+        author, key = str(name.value), certificate.public_key()
+        if authorities:
+            issuer = authorities[0 if role_of(author) == "trunk" else 1]
+            certificate.verify_directly_issued_by(x509.load_der_x509_certificate(issuer))
+        if not isinstance(key, ec.EllipticCurvePublicKey):
+            return None
+        key.verify(notice.proof, _NOTICING + encode(notice.statement), ec.ECDSA(hashes.SHA256()))
+    except (ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion):
+        return None
+    return author if isinstance(notice.statement, _MAY_SAY.get(role_of(author), ())) else None
+
+
+Key = tuple[str, str, str]  # the run, the kind of statement, and whom it is about
+
+
+def key_of(statement: Statement, author: str) -> Key:
+    about = author if isinstance(statement, Answer | SiteReport | ServerReport) else ""
+    about = statement.site if isinstance(statement, LeftOut) else about
+    return statement.run, type(statement).__name__, about
+
+
+def rank_of(statement: Statement) -> tuple[tuple[int, ...], bytes]:
+    """The statement's bytes break a tie in the same way at every node."""
+    rank: tuple[int, ...]
+    match statement:
+        case Offer() | Cancelled():
+            rank = (statement.attempt,)
+        case Answer():
+            rank = (("approved", "declined", "withdrawn").index(statement.says),)
+        case SiteReport() | ServerReport():
+            rank = statement.attempt, statement.turn
+        case Began():
+            rank = statement.attempt, -statement.place
+        case Ended():
+            rank = not statement.failure, statement.attempt, statement.position, statement.saved
+        case LeftOut():
+            rank = ()
+    return rank, encode(statement)

@@ -1,0 +1,168 @@
+"""What a set of notices says: how each job stands, and which job has the machines.
+
+Nodes whose sets differ may disagree for a while on which job runs. That costs only time. Each job
+has its own folders, log and keys, so to be stopped for another job is like any other crash. What
+must be agreed for good is decided in the job's own log: a job is planned for all the sites that it
+was offered to, and the log retires those that stay away.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import Literal
+
+from splitledger.config.job import Job
+from splitledger.protocol.notices import (
+    Answer,
+    Began,
+    Cancelled,
+    Ended,
+    Key,
+    LeftOut,
+    Offer,
+    Plan,
+    ServerReport,
+    SiteReport,
+    Statement,
+)
+
+FIRST = "first"  # the name of the job that was provisioned
+CANCELLED = "the operator has cancelled it"
+NO_SITE = "no site takes part"
+
+JobState = Literal["waiting", "running", "finished", "failed"]
+
+
+@dataclass
+class Queued:
+    """One job. All but the answers and `has_begun` are of its latest attempt."""
+
+    run: str
+    job: Job
+    plan: Plan | None = None
+    attempt: int = 0
+    answers: dict[str, str] = field(default_factory=dict)
+    left_out: set[str] = field(default_factory=set)
+    has_begun: bool = False
+    place: int | None = None  # in the order in which jobs have begun
+    is_cancelled: bool = False
+    sites: dict[str, SiteReport] = field(default_factory=dict)
+    servers: dict[str, ServerReport] = field(default_factory=dict)
+    ended: Ended | None = None
+
+    @property
+    def name(self) -> str:
+        return self.plan.name if self.plan else FIRST
+
+    @property
+    def label(self) -> str:
+        """As `Credentials.job` has it."""
+        return self.run if self.plan else ""
+
+    def answer_of(self, site: str) -> str | None:
+        """To be given a kit for the first job was to be asked about it."""
+        return self.answers.get(site, None if self.plan else "approved")
+
+    def takes_part(self, site: str) -> bool:
+        return self.answer_of(site) == "approved" and site not in self.left_out
+
+    @property
+    def hospitals(self) -> list[str]:
+        if self.ended:
+            return list(self.ended.hospitals)
+        return list(filter(self.takes_part, self.job.hospitals))
+
+    @property
+    def unanswered(self) -> list[str]:
+        asked = (site for site in self.job.hospitals if site not in self.left_out)
+        return [site for site in asked if not self.answer_of(site)]
+
+    @property
+    def failure(self) -> str:
+        """Why it has failed, if it has. Only a trunk server ends a job that has begun."""
+        if self.ended or self.place is not None:
+            return self.ended.failure if self.ended else ""
+        if self.is_cancelled:
+            return CANCELLED
+        return "" if self.hospitals or self.unanswered else NO_SITE
+
+    @property
+    def is_over(self) -> bool:
+        return bool(self.ended or self.failure)
+
+    @property
+    def has_final_snapshot(self) -> bool:
+        return bool(self.ended and self.ended.position)
+
+    def site_is(self, site: str, says: str) -> bool:
+        return site in self.sites and self.sites[site].says == says
+
+    @property
+    def server_errors(self) -> dict[str, str]:
+        return {server: report.error for server, report in self.servers.items() if report.error}
+
+    def _note(self, about: str, statement: Statement) -> None:
+        match statement:
+            case Answer():
+                self.answers[about] = statement.says
+            case LeftOut():
+                self.left_out.add(about)
+            case Began():
+                self.has_begun = True
+                self.place = statement.place if statement.attempt == self.attempt else self.place
+            case Ended() if statement.attempt == self.attempt or not statement.failure:
+                self.ended = statement
+            case Cancelled() if statement.attempt == self.attempt:
+                self.is_cancelled = True
+            case SiteReport() if statement.attempt == self.attempt:
+                self.sites[about] = statement
+            case ServerReport() if statement.attempt == self.attempt:
+                self.servers[about] = statement
+
+
+class Queue:
+    def __init__(self, first_run: str, first_job: Job, said: Mapping[Key, Statement]) -> None:
+        jobs = {first_run: Queued(first_run, first_job, has_begun=True, place=0)}
+        for offer in (each for each in said.values() if isinstance(each, Offer)):
+            job = offer.plan.job if offer.plan else first_job
+            jobs[offer.run] = Queued(offer.run, job, offer.plan, offer.attempt)
+        jobs[first_run].has_begun = True
+        for (run, _, about), statement in said.items():
+            jobs[run]._note(about, statement)
+        self.jobs = sorted(jobs.values(), key=lambda each: (each.attempt, each.run))
+        self.by_run = jobs
+        begun = [each for each in self.jobs if each.place is not None]
+        self._begun = sorted(begun, key=lambda each: each.place or 0)
+
+    @property
+    def running(self) -> Queued | None:
+        return next((each for each in self._begun if not each.is_over), None)
+
+    @property
+    def open(self) -> Queued | None:
+        """The job that has the ledger. One that has finished keeps it until the next begins."""
+        lingering = (each for each in self._begun[-1:] if not each.failure)
+        return self.running or next(lingering, None)
+
+    @property
+    def next(self) -> Queued | None:
+        """The job to begin now. One that waits for an answer holds up no other."""
+        waiting = (each for each in self.jobs if each.place is None and not each.is_over)
+        ready = (each for each in waiting if not each.unanswered)
+        return None if self.running else next(ready, None)
+
+    @property
+    def next_attempt(self) -> int:
+        return 1 + self.jobs[-1].attempt
+
+    @property
+    def next_place(self) -> int:
+        return 1 + max((each.place or 0 for each in self._begun), default=0)
+
+    def state_of(self, job: Queued) -> JobState:
+        if job.is_over:
+            return "failed" if job.failure else "finished"
+        return "running" if job is self.running else "waiting"
+
+    def named(self, name: str) -> list[Queued]:
+        """Two operators may have chosen one name at the same time. A run ID tells those apart."""
+        return [each for each in self.jobs if name in (each.name, each.run)]
