@@ -119,11 +119,11 @@ class Kits(contextlib.ExitStack):
         assert asked.stdout.split()[-1] in done.stdout  # the fingerprint
         splitledger("certificate", "install", self.kit(name), signed)
 
-    def start(self, *names: str) -> None:
+    def start(self, *names: str, command: str = "start") -> None:
         for name in names:
             with (self.home / f"{name}.log").open("ab") as log:
                 self.processes[name] = process = subprocess.Popen(
-                    [*SPLITLEDGER, "start", self.kit(name)],
+                    [*SPLITLEDGER, command, self.kit(name)],
                     stderr=log,
                     start_new_session=True,
                     preexec_fn=dying_with_us(),

@@ -18,7 +18,7 @@ from splitledger import extras
 from splitledger.cli.shortages import shortages_outlasted
 from splitledger.errors import BadInputError, FatalError
 
-_NODE_COMMANDS = {"start", "hospital", "trunk", "ledger"}
+_NODE_COMMANDS = {"serve", "start", "hospital", "trunk", "ledger"}
 _FAILING_DISK = (errno.ENOSPC, errno.EDQUOT, errno.EIO)
 
 

@@ -122,9 +122,12 @@ def revoke(
     ] = False,
 ) -> None:
     """At the operator's: revoke a node's certificates, and end its connections. The run goes on."""
+    from splitledger.installation import commands
     from splitledger.operations.operator import Operator
 
     async def tell_servers() -> dict[str, bool]:
+        if folder.queue.exists() and (heard := await commands.revoke(root, authorities.revoked())):
+            return heard
         with contextlib.closing(Operator(folder.node(OPERATOR))) as operator:
             await operator.finds_a_server()  # and so learns of the servers that were added
             return await operator.revoke(authorities.revoked())

@@ -9,12 +9,13 @@ from pathlib import Path
 from typing import Annotated
 
 import typer
+from msgspec.structs import replace
 
 from splitledger import extras
 from splitledger.allocator import keep_heap_small
 from splitledger.cli.arguments import Kit
 from splitledger.concurrency import WakefulLoop
-from splitledger.config.folder import load_kit
+from splitledger.config.folder import load_kit, node_file_in
 from splitledger.config.job import load_job
 from splitledger.config.node import NodeConfig, role_of
 from splitledger.config.timing import adopt
@@ -35,15 +36,20 @@ _PANEL = "Run one node"
 
 
 @app.command(rich_help_panel=_PANEL)
+def serve(kit: Kit, form: Format = "text", metrics_file: MetricsFile = None) -> None:
+    """Run the node that a kit is for in one job after another, beginning with the kit's own."""
+    with _started(_role_in(kit, metrics_file), kit, form):
+        numerics.pin()
+        from splitledger.installation.serving import serve
+
+        asyncio.run(serve(node_file_in(kit), ["--log-format", form], metrics_file))
+
+
+@app.command(rich_help_panel=_PANEL)
 def start(kit: Kit, form: Format = "text", metrics_file: MetricsFile = None) -> None:
-    """Run the node that a kit is for, whatever its role."""
-    role = role_of(load_kit(kit).name)
-    if role not in ("hospital", "trunk", "ledger"):
-        raise BadInputError(f"{kit} is an operator's, and runs no node. Try `splitledger status`.")
-    if role == "hospital":
+    """Run the node that a kit is for, whatever its role, in the kit's one job."""
+    if (role := _role_in(kit, metrics_file)) == "hospital":
         hospital(kit, form, metrics_file)
-    elif metrics_file:
-        raise BadInputError("`--metrics-file` is a hospital's. `splitledger console` has the rest.")
     elif role == "trunk":
         trunk(kit, form)
     else:
@@ -63,7 +69,13 @@ def hospital(kit: Kit, form: Format = "text", metrics_file: MetricsFile = None) 
 
 
 @app.command(rich_help_panel=_PANEL)
-def trunk(kit: Kit, form: Format = "text") -> None:
+def trunk(
+    kit: Kit,
+    form: Format = "text",
+    # These two are for `serve`, which keeps the port and knows which jobs have ended.
+    listen: Annotated[str | None, typer.Option(hidden=True)] = None,
+    closed_at: Annotated[int | None, typer.Option(hidden=True)] = None,
+) -> None:
     """Run a trunk server."""
     with _started("trunk", kit, form) as config:
         numerics.pin()
@@ -71,7 +83,7 @@ def trunk(kit: Kit, form: Format = "text") -> None:
         from splitledger.trunk.process import run_server
 
         with asyncio.Runner(loop_factory=WakefulLoop) as runner:  # for the leases
-            runner.run(run_server(config))
+            runner.run(run_server(replace(config, listen=listen or config.listen), closed_at))
 
 
 @app.command(rich_help_panel=_PANEL)
@@ -82,6 +94,15 @@ def ledger(kit: Kit, form: Format = "text") -> None:
         from splitledger.ledger.member.process import run_member
 
         asyncio.run(run_member(config))
+
+
+def _role_in(kit: Path, metrics_file: Path | None) -> str:
+    role = role_of(load_kit(kit).name)
+    if role not in ("hospital", "trunk", "ledger"):
+        raise BadInputError(f"{kit} is an operator's, and runs no node. Try `splitledger status`.")
+    if metrics_file and role != "hospital":
+        raise BadInputError("`--metrics-file` is a hospital's. `splitledger console` has the rest.")
+    return role
 
 
 @contextlib.contextmanager

@@ -150,11 +150,15 @@ class RunFolder:
 
 def load_kit(path: Path) -> NodeConfig:
     """Reads the node file of a kit, or the node file itself that `path` names."""
+    return load_node(node_file_in(path))
+
+
+def node_file_in(path: Path) -> Path:
     if not path.is_dir():
-        return load_node(path)
+        return path
     match RunFolder(path).node_files():
         case [only]:
-            return load_node(only)
+            return only
         case []:
             raise BadInputError(f"{path} is not a kit: it has nothing in config/. Check the path.")
         case several:

@@ -101,6 +101,7 @@ OPENING_S = 120.0  # for a server to start a closed job again
 CLOSED_IDLE_S = 120.0  # after which it ends that job's process again
 SCORING_S = 120.0  # a finished job waits this long for its hospitals' scores before the next begins
 STOPPING_S = 30.0  # a cancelled job has this long to take its final snapshot
+STUCK_S = 3.0  # a job that cannot go on fails after this long
 FAILING_APART_S = 30.0  # a job that fails at a node is started there again this often
 HEALTHY_AFTER_S = 30.0  # and no longer counts as failing once it has run this long
 

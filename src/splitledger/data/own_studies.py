@@ -193,7 +193,8 @@ class OwnStudies:
         raise FatalError(f"{self.origin}: {study.name} {problem}. Restore it, and start again.")
 
     def _key(self, study: Study) -> str:
-        return f"{self._hospital}/{study.name}"
+        """Jobs share the cache, and one whose scans have another shape must not displace them."""
+        return f"{self._hospital}/{self._wanted.shape}/{study.name}"
 
 
 def _some(problems: list[str], scans: Scans) -> list[str]:

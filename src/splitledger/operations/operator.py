@@ -34,10 +34,10 @@ from splitledger.transport.network import TlsNetwork
 
 
 class Operator:
-    def __init__(self, config: NodeConfig) -> None:
+    def __init__(self, config: NodeConfig, job: str | None = None) -> None:
         credentials = Credentials(Path(config.credentials))
         credentials.require_valid(config.name)
-        self.network = TlsNetwork(credentials, config.servers, proxy=config.proxy)
+        self.network = TlsNetwork(credentials, config.servers, proxy=config.proxy, job=job)
         self._marking = asyncio.Lock()
         self._position = 0  # of the last status that it went by
 

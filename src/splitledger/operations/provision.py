@@ -43,7 +43,7 @@ def provision(alliance_file: Path, folder: RunFolder, is_trial: bool) -> list[st
     _check_folder(folder, job, alliance)
     if not is_trial:
         _check_machines(alliance_file, alliance, job)
-    job = _tried(job)
+    job = tried(job)
     if warning := length_warning(job.total_steps, job.trunk_servers):
         log.warning(warning)
     grown = job.grown(alliance.admitted)
@@ -117,7 +117,7 @@ def write_node_file(folder: RunFolder, config: NodeConfig, job: Job, is_trial: b
     write_toml(path, config)
 
 
-def _tried(job: Job) -> Job:
+def tried(job: Job) -> Job:
     """Builds the network, to find the files that it reads and whether it can be exported."""
     if job.network.build == STAND_IN:
         return job

@@ -24,7 +24,7 @@ T = TypeVar("T")
 
 def write_durably(path: Path, data: Buffer, is_shared: bool = False) -> None:
     """Replaces `path` whole or not at all. Another process may be writing one that `is_shared`."""
-    draft = path.with_suffix(f".{os.getpid()}.draft" if is_shared else ".draft")
+    draft = path.with_suffix(f".{os.urandom(4).hex()}.draft" if is_shared else ".draft")
     try:
         with draft.open("wb") as file:
             file.write(data)

@@ -21,7 +21,13 @@ from splitledger.protocol.ports import DamagedError, DeclinedError, Handler, Lin
 from splitledger.protocol.release import RELEASE, job_in, label_of
 from splitledger.transport.channel import TlsChannel
 from splitledger.transport.limits import ConnectionLimits
-from splitledger.transport.routes import Routes, accept, listener_at, unpaced_if_local, without_delay
+from splitledger.transport.routes import (
+    Routes,
+    accept,
+    listener_at,
+    unpaced_if_local,
+    without_delay,
+)
 from splitledger.transport.tls import Tls
 from splitledger.transport.trust import Trust, handshake_failure
 

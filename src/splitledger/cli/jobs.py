@@ -1,0 +1,148 @@
+"""The commands that offer jobs to an alliance's sites, answer them, and show the queue."""
+
+import asyncio
+import json
+import math
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from splitledger import extras
+from splitledger.cli.arguments import AsJson, JobFile, Kit
+from splitledger.errors import BadInputError
+from splitledger.learning import numerics
+
+app = typer.Typer()
+Home = Annotated[
+    Path, typer.Argument(help="The alliance's folder, or an operator's kit.", metavar="DIR")
+]
+Name = Annotated[str, typer.Argument(help="The job's name.", metavar="NAME")]
+_PANEL = "Run many jobs"
+
+
+@app.command(rich_help_panel=_PANEL)
+def submit(
+    root: Home,
+    job_file: JobFile,
+    name: Annotated[str, typer.Option(help="By which the sites will know the job.")],
+) -> None:
+    """Offer a job to its sites. It starts once all have answered, and the jobs before it end."""
+    numerics.pin()
+    from splitledger.installation import commands
+
+    copy = commands.open_copy(root, "operator", "submit a job")
+    extras.require("operator")
+    job = commands.submit(copy, job_file, name)
+    print(f"Job {name} is run {job.run}, with the code {job.plan and job.plan.code}.")
+    if job.is_over or not job.unanswered:
+        print(f"It had been submitted before, and is {copy.queue.state_of(job)}.")
+    else:
+        print(f"Each site sees it with `splitledger jobs KIT {name}`, and approves or declines it.")
+
+
+@app.command(rich_help_panel=_PANEL)
+def jobs(
+    place: Annotated[Path, typer.Argument(help="The alliance's folder, or a kit.", metavar="DIR")],
+    name: Annotated[
+        str | None, typer.Argument(help="Show all of this one job.", metavar="[NAME]")
+    ] = None,
+    as_json: AsJson = False,
+) -> None:
+    """List the jobs and how they stand, or show what one job asks of a site."""
+    from splitledger.console.terminal import jobs as shown
+    from splitledger.installation import commands
+
+    copy = commands.open_copy(place)
+    saved = asyncio.run(commands.look(copy, name))
+    chosen = [commands.job_named(copy, name)] if name else copy.queue.jobs
+    if as_json:
+        print(json.dumps([shown.as_json(copy, job, saved) for job in chosen]))
+    else:
+        lines = shown.in_full(copy, chosen[0], saved) if name else shown.listed(copy, saved)
+        print(*lines, sep="\n")
+
+
+@app.command(rich_help_panel=_PANEL)
+def approve(
+    kit: Kit,
+    name: Name,
+    code: Annotated[
+        str | None, typer.Option(help="Only if its code has this digest.", metavar="DIGEST")
+    ] = None,
+) -> None:
+    """On site: let a job run its code here, on this site's studies."""
+    from splitledger.installation import commands
+
+    copy = commands.open_copy(kit, "hospital", "approve a job")
+    job = asyncio.run(commands.approve(copy, name, code))
+    its_code = f", with the code {job.plan.code}" if job.plan else ""
+    print(f"{copy.config.name} has approved job {name}{its_code}.")
+
+
+@app.command(rich_help_panel=_PANEL)
+def decline(kit: Kit, name: Name) -> None:
+    """On site: stay out of a job, or withdraw from it. This cannot be undone."""
+    from splitledger.installation import commands
+
+    copy = commands.open_copy(kit, "hospital", "decline a job")
+    job, site = asyncio.run(commands.decline(copy, name)), copy.config.name
+    how = "withdrawn from" if job.answer_of(site) == "withdrawn" else "declined"
+    print(f"{site} has {how} job {name}.")
+
+
+@app.command(rich_help_panel=_PANEL)
+def spent(kit: Kit, as_json: AsJson = False) -> None:
+    """On site: show how much of the site's label privacy all its jobs have spent."""
+    from splitledger.console.terminal import jobs as shown
+    from splitledger.installation import commands, consent
+
+    copy = commands.open_copy(kit, "hospital", "ask what its jobs have spent")
+    asyncio.run(commands.look(copy))
+    begun = [job for job in consent.approved_jobs(copy) if job.has_begun]
+    if as_json:
+        totals = consent.spent(begun).items()
+        print(json.dumps({name: None if math.isinf(sum_) else sum_ for name, sum_ in totals}))
+    else:
+        print(*shown.spending(begun), sep="\n")
+
+
+@app.command(rich_help_panel=_PANEL)
+def leave_out(
+    root: Home,
+    name: Name,
+    sites: Annotated[
+        list[str] | None,
+        typer.Argument(help="By default, those that have not answered.", metavar="[SITE]..."),
+    ] = None,
+) -> None:
+    """Have a job start, or go on, without these sites. This cannot be undone."""
+    from splitledger.installation import commands
+
+    copy = commands.open_copy(root, "operator", "leave a site out")
+    if left_out := asyncio.run(commands.leave_out(copy, name, sites or [])):
+        print(f"Job {name} runs without {', '.join(left_out)}.")
+    else:
+        print(f"Job {name} waits for no site's answer, so nobody is left out.")
+
+
+@app.command(rich_help_panel=_PANEL)
+def cancel(root: Home, name: Name) -> None:
+    """Take a job out of the queue. One that is running first takes its final snapshot."""
+    from splitledger.installation import commands
+
+    job = asyncio.run(commands.cancel(commands.open_copy(root, "operator", "cancel a job"), name))
+    if not job.failure:
+        raise BadInputError(f"Job {name} has finished, so there is nothing to cancel.")
+    kept = " It has a final snapshot." if job.has_final_snapshot else ""
+    print(f"Job {name} has ended, as {job.failure}.{kept}")
+
+
+@app.command(rich_help_panel=_PANEL)
+def retry(root: Home, name: Name) -> None:
+    """Queue a job that has failed once more. It goes on from its last saved step."""
+    from splitledger.installation import commands
+
+    copy = commands.open_copy(root, "operator", "retry a job")
+    job = asyncio.run(commands.retry(copy, name))
+    print(f"Job {name} is {copy.queue.state_of(job)}.")

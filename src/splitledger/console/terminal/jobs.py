@@ -1,0 +1,134 @@
+"""Shows the queue of jobs, and what one job asks of a site."""
+
+from collections.abc import Iterator
+from typing import Any
+
+from splitledger.config.node import role_of
+from splitledger.installation import consent
+from splitledger.installation.copy import Copy
+from splitledger.installation.folders import folder_of
+from splitledger.protocol.queue import Queued
+
+_MOST_NAMED = 8
+
+
+def as_json(copy: Copy, job: Queued, saved: dict[str, int]) -> dict[str, Any]:
+    return {
+        "name": job.name,
+        "state": copy.queue.state_of(job),
+        "hospitals": job.hospitals,
+        "saved_steps": saved.get(job.run, 0),
+        "run": job.run,
+        "folder": str(folder_of(copy, job).root),
+        "code": job.plan and job.plan.code,
+        "findings": job.job.data.findings,
+        "label_epsilon": job.job.privacy.label_epsilon,
+        "unanswered": job.unanswered,
+        "declined": _declined(job),
+        "left_out": sorted(job.left_out),
+        "failing": _failing(job),
+        "failure": job.failure or None,
+    }
+
+
+def listed(copy: Copy, saved: dict[str, int]) -> Iterator[str]:
+    jobs = copy.queue.jobs
+    width = max(len(job.name) for job in jobs)
+    for job in jobs:
+        state, steps = copy.queue.state_of(job), saved.get(job.run, 0)
+        sites = f"{len(job.hospitals)} of {len(job.job.hospitals)} sites"
+        yield f"{job.name:<{width}}  {state:<8}  {steps:>9,} steps saved  {sites}"
+        yield from (f"{'':<{width}}  {remark}" for remark in _remarks(job))
+
+
+def in_full(copy: Copy, job: Queued, saved: dict[str, int]) -> Iterator[str]:
+    name, settings, folder = copy.config.name, job.job, folder_of(copy, job)
+    state, steps = copy.queue.state_of(job), saved.get(job.run, 0)
+    yield f"Job {job.name} is run {job.run}. It is {state}, with {steps:,} steps saved."
+    yield from _remarks(job)
+    yield f"Its sites: {', '.join(settings.hospitals)}."
+    yield f"Its settings are all in {folder.job_file}."
+    yield ""
+    yield from _code(copy, job)
+    yield from _data(job, name)
+    yield from _privacy(job)
+    if role_of(name) == "hospital" and name in job.unanswered and not job.is_over:
+        others = [each for each in consent.approved_jobs(copy) if each.has_begun]
+        yield from ("", "With this job, and with this site's earlier jobs:")
+        yield from spending([*others, job])
+        yield ""
+        yield f"To take part: splitledger approve {copy.kit.root} {job.name}"
+        yield f"To stay out:  splitledger decline {copy.kit.root} {job.name}"
+
+
+def spending(jobs: list[Queued]) -> Iterator[str]:
+    if not jobs:
+        yield "No job has read this site's labels."
+    for finding, epsilon in consent.spent(jobs).items():
+        names = [job.name for job in jobs if finding in consent.spent([job])]
+        yield f"{finding}: {consent.in_words(epsilon)}, spent by {_named(names)}"
+
+
+def _code(copy: Copy, job: Queued) -> Iterator[str]:
+    network, plan = job.job.network, job.plan
+    yield f"Network: {network.build}{f', with {network.options}' if network.options else ''}"
+    if plan:
+        yield f"  The digest of its code is {plan.code}."
+        if plan.files:
+            yield f"  These files come with the job, and are in {folder_of(copy, job).code}:"
+            yield from (f"    {n} ({file.size_bytes:,} bytes)" for n, file in plan.files.items())
+        elif plan.code != "stand-in":
+            yield "  The job brings no files. Each node must have that code installed."
+    if start := job.job.start:
+        yield f"  It starts from snapshot {start.snapshot} of job {start.run}."
+
+
+def _data(job: Queued, site: str) -> Iterator[str]:
+    settings, data = job.job, job.job.data
+    if data.findings:
+        yield f"Data: each site's own scans, with labels for {', '.join(data.findings)}"
+    else:
+        yield f"Data: {f'the file {data.npz} in the kit' if data.npz else 'synthetic studies'}"
+    if site in settings.hospitals:
+        studies = settings.planned_of(site)
+        yield f"  It plans {settings.epochs:,} epoch(s) over about {studies:,} studies of {site}."
+    if settings.disks.prune_unmirrored:
+        yield "  It prunes history, so a site with no mirror cannot survive the loss of its disk."
+
+
+def _privacy(job: Queued) -> Iterator[str]:
+    privacy = job.job.privacy
+    if privacy.label_epsilon is None:
+        yield "Privacy: labels are NOT protected, and a trunk server could infer them"
+    else:
+        yield f"Privacy: labels are randomised, with epsilon {privacy.label_epsilon:g} a finding"
+    noise = f"Scans get noise of spread {privacy.scan_noise:g}" if privacy.scan_noise else None
+    yield f"  {noise or 'Scans get no noise'}. A trunk server may be able to reconstruct them."
+    if privacy.common_start:
+        yield "  Bottoms start from weights that the servers know, which makes that exact."
+
+
+def _remarks(job: Queued) -> Iterator[str]:
+    if job.failure:
+        yield f"It has failed, as {job.failure.rstrip('.')}."
+    elif job.unanswered:
+        yield f"It waits for an answer from {_named(job.unanswered)}."
+    if declined := _declined(job):
+        yield f"Declined by {_named(declined)}."
+    if job.left_out:
+        yield f"The operator has left out {_named(sorted(job.left_out))}."
+    if not job.is_over and (failing := _failing(job)):
+        yield f"It keeps stopping with an error at {_named(failing)}, whose logs say why."
+
+
+def _declined(job: Queued) -> list[str]:
+    return [site for site in job.job.hospitals if job.answer_of(site) in ("declined", "withdrawn")]
+
+
+def _failing(job: Queued) -> list[str]:
+    return [*(site for site in job.hospitals if job.site_is(site, "failing")), *job.server_errors]
+
+
+def _named(names: list[str]) -> str:
+    more = f" and {len(names) - _MOST_NAMED} more" if names[_MOST_NAMED:] else ""
+    return ", ".join(names[:_MOST_NAMED]) + more

@@ -1,0 +1,135 @@
+"""A job's code: the files that go with an offer, in a job's `network/`.
+
+A site reviews the files, or its policy names their digest. So an offer may have no file that the
+digest leaves out, and the folder is held to the offer before every start. Nothing here imports
+them, or even puts their folder on Python's path.
+"""
+
+import asyncio
+import shutil
+import tempfile
+from pathlib import Path, PurePosixPath
+
+from blake3 import blake3
+
+from splitledger.config.network import NetworkChoice
+from splitledger.errors import BadInputError
+from splitledger.learning.network.user_code import digest_of, package_of
+from splitledger.protocol.messages import Content
+from splitledger.protocol.notices import CodeFile, Plan
+from splitledger.protocol.ports import Channel, LinkError
+from splitledger.storage.files import make_folder, sync_folder
+
+MOST_CODE_BYTES = 4 << 30
+_PIECE_BYTES = 1 << 20
+
+
+def listed(folder: Path) -> dict[str, CodeFile]:
+    """Every file but what Python has compiled from them."""
+    found = {}
+    for path in sorted(folder.rglob("*")):
+        if path.is_file() and path.parent.name != "__pycache__":
+            whole = blake3()
+            with path.open("rb") as file:
+                while piece := file.read(_PIECE_BYTES):
+                    whole.update(piece)
+                size_bytes = file.tell()
+            found[path.relative_to(folder).as_posix()] = CodeFile(size_bytes, whole.digest())
+    return found
+
+
+def is_here(plan: Plan | None, folder: Path) -> bool:
+    return not (plan and plan.files) or folder.is_dir()
+
+
+def require_well_formed(plan: Plan) -> None:
+    """Before a file is written."""
+    network = plan.job.network
+    for name in plan.files:
+        path = PurePosixPath(name)
+        is_within = name == path.as_posix() and not path.is_absolute() and "\0" not in name
+        is_covered = name in network.files or _source_name(network, name)
+        if not (is_within and is_covered) or {"..", "__pycache__"} & {*path.parts}:
+            raise BadInputError(
+                f"Job {plan.name} has the file {name!r}, which is no part of its network's code. "
+                "Decline it, and tell the operator."
+            )
+    if sum(file.size_bytes for file in plan.files.values()) > MOST_CODE_BYTES:
+        raise BadInputError(
+            f"The code of job {plan.name} is over {MOST_CODE_BYTES >> 30} GiB. Install it at each "
+            "node with pip instead, and remove `network.path`."
+        )
+
+
+def require_as_offered(plan: Plan, folder: Path) -> None:
+    """The folder has the offer's files and no others, and they have the digest that it claims."""
+    if not plan.files:
+        return  # the hospital's own process holds installed code to the digest
+    found, network = listed(folder), plan.job.network
+    for name in sorted(found.keys() | plan.files.keys()):
+        if found.get(name) != plan.files.get(name):
+            how = "changed" if name in found and name in plan.files else "added or removed"
+            raise BadInputError(
+                f"{folder / name} has been {how} since job {plan.name} was offered, so the job is "
+                f"refused here. Remove {folder}, and the code that was offered is fetched again. "
+                "To run other code, submit it as a new job."
+            )
+    sources = ((_source_name(network, name), folder / name) for name in found)
+    code = sorted((name, path.read_bytes()) for name, path in sources if name)
+    files = [(name, found[name].digest[:16].hex()) for name in sorted(network.files.keys() & found)]
+    if (actual := digest_of(network, code, files)) != plan.code:
+        raise BadInputError(
+            f"Job {plan.name} claims to be code {plan.code}, but its files are code {actual}. "
+            "Decline it, and tell the operator."
+        )
+
+
+def _source_name(network: NetworkChoice, name: str) -> str | None:
+    """What `user_code.sources` calls this file, if it is Python of the network's package."""
+    package = package_of(network)
+    if name == f"{package}.py":
+        return package
+    is_source = name.startswith(f"{package}/") and name.endswith(".py")
+    return name.removeprefix(f"{package}/") if is_source else None
+
+
+async def send(channel: Channel, plan: Plan, folder: Path) -> None:
+    for name, expected in plan.files.items():
+        with (folder / name).open("rb") as file:
+            for size_bytes in _pieces(expected):
+                await channel.send(Content(), await asyncio.to_thread(file.read, size_bytes))
+
+
+async def receive(channel: Channel, plan: Plan, folder: Path) -> None:
+    """`folder` appears whole and durable, or not at all."""
+    require_well_formed(plan)
+    with tempfile.TemporaryDirectory(dir=make_folder(folder.parent), prefix=".fetching-") as place:
+        draft = make_folder(Path(place, folder.name))
+        for name, expected in plan.files.items():
+            whole = blake3()
+            with (make_folder((draft / name).parent) / Path(name).name).open("wb") as file:
+                for size_bytes in _pieces(expected):
+                    await channel.receive(Content)
+                    whole.update(piece := await channel.receive_payload(size_bytes))
+                    await asyncio.to_thread(file.write, piece)
+            if whole.digest() != expected.digest:
+                raise LinkError(f"{channel.peer} has sent another {name} than was offered")
+        await asyncio.to_thread(put_in_place, draft, folder)
+
+
+def put_in_place(draft: Path, folder: Path) -> None:
+    """Unless another process has been quicker."""
+    for path in [*draft.rglob("*"), draft]:
+        sync_folder(path)
+    try:
+        draft.rename(folder)
+    except OSError:
+        if not folder.is_dir():
+            raise
+        shutil.rmtree(draft)
+    sync_folder(folder.parent)
+
+
+def _pieces(file: CodeFile) -> list[int]:
+    starts = range(0, file.size_bytes, _PIECE_BYTES)
+    return [min(_PIECE_BYTES, file.size_bytes - start) for start in starts]

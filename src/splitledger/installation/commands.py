@@ -1,0 +1,234 @@
+"""The commands that read the queue or add to it. Each may be cut short, and given again."""
+
+import asyncio
+import contextlib
+import tempfile
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+from splitledger.concurrency import now_s
+from splitledger.config.folder import node_file_in
+from splitledger.config.node import role_of
+from splitledger.config.timing import LOOK_S, ORDER_PATIENCE_S, STOPPING_S
+from splitledger.errors import BadInputError, FatalError
+from splitledger.identity.credentials import Credentials, write_private
+from splitledger.installation import code, consent, offers
+from splitledger.installation.contacts import Contacts
+from splitledger.installation.copy import Copy
+from splitledger.installation.folders import fetch_trunk, folder_of, lay_out, policy_of
+from splitledger.operations.operator import Operator
+from splitledger.protocol.machines import FEWEST_MACHINES, Machines
+from splitledger.protocol.messages import Revoked
+from splitledger.protocol.notices import Cancelled, LeftOut, Offer, Statement
+from splitledger.protocol.queue import Queued
+from splitledger.protocol.release import QUEUE
+from splitledger.storage.files import make_folder
+
+_RIGHTS = {"operator": "an operator", "hospital": "a hospital"}
+
+
+def open_copy(place: Path, role: str | None = None, doing: str = "") -> Copy:
+    """`role` is the one that may be `doing` this."""
+    copy = Copy(node_file_in(place))
+    if role and role_of(name := copy.config.name) != role:
+        raise BadInputError(
+            f"{place} has the certificate of {name}, and only {_RIGHTS[role]} may {doing}. "
+            f"Name {_RIGHTS[role]}'s kit."
+        )
+    return copy
+
+
+@contextlib.asynccontextmanager
+async def up_to_date(copy: Copy) -> AsyncIterator[Contacts]:
+    with Contacts(copy, copy.config.checks_egress_path) as contacts:
+        if not await contacts.compare_with_all():
+            needed = contacts.network.trust.obstacle
+            raise FatalError(
+                "No trunk server answers for the queue. Do they run `splitledger serve`?"
+                + (f" This needs {needed}." if needed else "")
+            )
+        yield contacts
+
+
+def job_named(copy: Copy, name: str) -> Queued:
+    match copy.queue.named(name):
+        case [only]:
+            return only
+        case []:
+            names = ", ".join(job.name for job in copy.queue.jobs)
+            raise BadInputError(f"There is no job {name}. Use one of: {names}.")
+        case several:
+            runs = ", ".join(job.run for job in several)
+            raise BadInputError(f"Several jobs are called {name}. Give one's run ID: {runs}.")
+
+
+async def look(copy: Copy, name: str | None = None) -> dict[str, int]:
+    """Brings the copy and the jobs' folders up to date. Returns each run's saved steps."""
+    async with up_to_date(copy) as contacts:
+        own = copy.config.name
+        for job in [job_named(copy, name)] if name else copy.queue.jobs:
+            if job.plan and (role_of(own) == "operator" or own in job.job.hospitals):
+                lay_out(copy, job)
+                with contextlib.suppress(*() if name else (BadInputError,)):
+                    await contacts.fetch_code(job.plan, folder_of(copy, job).code)
+        if name and role_of(own) == "operator":
+            await _keep_start(copy, job_named(copy, name))
+        ended = {job.run: job.ended.saved for job in copy.queue.jobs if job.ended}
+        return {**contacts.saved, **ended}
+
+
+async def _keep_start(copy: Copy, job: Queued) -> None:
+    """An operator's `replay` looks for the first weights where the servers keep theirs."""
+    if job.plan and (start := job.plan.start):
+        paths = [Credentials(folder_of(copy, job).credentials(s)).start for s in job.job.servers]
+        if not all(map(Path.exists, paths)):
+            if not (part := await fetch_trunk(lay_out(copy, copy.queue.by_run[start.run]), start)):
+                raise FatalError("No trunk server that answers has the snapshot to start from.")
+            write_private(paths[0], part)
+            for path in paths[1:]:
+                path.unlink(missing_ok=True)
+                make_folder(path.parent).joinpath(path.name).hardlink_to(paths[0])
+
+
+def submit(copy: Copy, path: Path, name: str) -> Queued:
+    with tempfile.TemporaryDirectory(dir=copy.kit.queue, prefix="submitting-") as place:
+        draft = make_folder(Path(place, "network"))
+        job, digest = offers.read_job(copy, path, name, draft)
+
+        async def offer() -> Queued:
+            async with up_to_date(copy) as contacts:
+                plan = await offers.plan_of(copy, path, name, job, digest, draft)
+                if any(other.plan != plan for other in copy.queue.named(name)):
+                    raise BadInputError(
+                        f"There is a job {name} already, with other code or settings, and a job "
+                        "cannot be changed once it is offered. Give `--name` a new name, and the "
+                        "sites are asked again."
+                    )
+                queued = copy.queue.by_run.get(plan.run) or Queued(plan.run, plan.job, plan)
+                folder = folder_of(copy, queued).code
+                if plan.files:
+                    code.put_in_place(draft, folder)
+                lay_out(copy, queued)
+                await _keep_start(copy, queued)
+                attempt = queued.attempt or copy.queue.next_attempt
+                holders = await contacts.say(Offer(plan.run, attempt, plan))
+                if plan.files:
+                    holders = await contacts.with_each(
+                        lambda s: contacts.store_code(s, plan, folder)
+                    )
+                _require_kept(copy, holders)
+                return copy.queue.by_run[plan.run]
+
+        return asyncio.run(offer())
+
+
+async def approve(copy: Copy, name: str, digest: str | None) -> Queued:
+    async with up_to_date(copy) as contacts:
+        job, own = _offered(copy, name), copy.config.name
+        if job.answer_of(own) in ("declined", "withdrawn") or own in job.left_out:
+            how = "been left out of" if own in job.left_out else "declined"
+            raise BadInputError(
+                f"This site has {how} job {name}, which is final. Ask for a new one."
+            )
+        if job.plan and not job.answer_of(own):
+            if job.is_over:
+                raise BadInputError(f"Job {name} has failed, as {job.failure}.")
+            if digest not in (None, job.plan.code):
+                raise BadInputError(f"Job {name} is code {job.plan.code}, not {digest}. Review it.")
+            consent.require_acceptable(copy, job, policy_of(copy))
+            if not await contacts.fetch_code(job.plan, folder := folder_of(copy, job).code):
+                raise FatalError(f"No trunk server that answers has the code of job {name}.")
+            code.require_as_offered(job.plan, folder)
+        await _say(copy, contacts, consent.answer(copy, job, "approved"))
+        lay_out(copy, job := copy.queue.by_run[job.run])
+        return job
+
+
+async def decline(copy: Copy, name: str) -> Queued:
+    """A site can stop its part in a job that it knows of, even if no server answers."""
+    with Contacts(copy, copy.config.checks_egress_path) as contacts:
+        await contacts.compare_with_all()
+        if (job := _offered(copy, name)).has_final_snapshot:
+            raise BadInputError(f"Job {name} has ended, so there is nothing to decline.")
+        await _say(copy, contacts, consent.answer(copy, job, "declined"))
+        return copy.queue.by_run[job.run]
+
+
+def _offered(copy: Copy, name: str) -> Queued:
+    if copy.config.name not in (job := job_named(copy, name)).job.hospitals:
+        raise BadInputError(f"Job {name} is not offered to {copy.config.name}. It needs no answer.")
+    return job
+
+
+async def leave_out(copy: Copy, name: str, sites: list[str]) -> list[str]:
+    """By default, the sites that have not answered."""
+    async with up_to_date(copy) as contacts:
+        if (job := job_named(copy, name)).has_final_snapshot:
+            raise BadInputError(f"Job {name} has ended, so nobody can be left out of it.")
+        if strangers := [site for site in sites if site not in job.job.hospitals]:
+            raise BadInputError(f"Job {name} has no site {strangers[0]}. Check the name.")
+        sites = sites or job.unanswered
+        if sites and not {*job.hospitals, *job.unanswered} - {*sites}:
+            raise BadInputError(f"Job {name} would have no site left. Wait for one, or cancel it.")
+        for site in sites:
+            await _say(copy, contacts, LeftOut(job.run, site))
+        return sites
+
+
+async def cancel(copy: Copy, name: str) -> Queued:
+    """Returns when the job has ended."""
+    async with up_to_date(copy) as contacts:
+        if not (job := job_named(copy, name)).is_over:
+            await _say(copy, contacts, Cancelled(job.run, job.attempt))
+        until_s = now_s() + 2 * STOPPING_S + ORDER_PATIENCE_S
+        while not (job := copy.queue.by_run[job.run]).is_over:
+            if now_s() > until_s:
+                raise FatalError(f"Job {name} is cancelled, but has yet to end. See `jobs`.")
+            await asyncio.sleep(LOOK_S)
+            await contacts.compare_with_all()
+        return job
+
+
+async def retry(copy: Copy, name: str) -> Queued:
+    async with up_to_date(copy) as contacts:
+        job = job_named(copy, name)
+        if job.has_final_snapshot:
+            raise BadInputError(
+                f"Job {name} has ended with a final snapshot. Submit a job that starts from it."
+            )
+        if not any(
+            job.answer_of(site) is None or job.takes_part(site) for site in job.job.hospitals
+        ):
+            raise BadInputError(f"No site takes part in job {name}. Submit it under a new name.")
+        if job.is_over:
+            await _say(copy, contacts, Offer(job.run, copy.queue.next_attempt, job.plan))
+        return copy.queue.by_run[job.run]
+
+
+async def revoke(place: Path, lists: Revoked) -> dict[str, bool] | None:
+    """Which servers have the lists now, for all their jobs. None if none of them runs `serve`."""
+    copy = open_copy(place)
+    with contextlib.closing(Operator(copy.config, QUEUE)) as operator:
+        for job in copy.queue.jobs:
+            operator.network.learn(job.plan.servers if job.plan else {})
+        if not any((has_heard := await operator.revoke(lists)).values()):
+            return None
+    await asyncio.sleep(2 * LOOK_S)  # for the jobs' processes to read them
+    return has_heard
+
+
+async def _say(copy: Copy, contacts: Contacts, statement: Statement) -> None:
+    _require_kept(copy, await contacts.say(statement))
+
+
+def _require_kept(copy: Copy, holders: list[str]) -> None:
+    """Like a saved step, a notice must be on two machines."""
+    servers = copy.config.servers
+    machines = Machines.at(servers)
+    if machines.count(set(holders) & servers.keys()) < min(
+        FEWEST_MACHINES, machines.count(servers)
+    ):
+        raise FatalError(
+            f"That is noted here, but only {', '.join(holders) or 'no trunk server'} has taken it, "
+            "so it may yet take effect or be lost. Give the command again when more servers answer."
+        )

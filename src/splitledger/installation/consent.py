@@ -1,0 +1,84 @@
+"""A site's answer to a job, and the label privacy that its jobs have spent.
+
+Randomised labels of several jobs give away no more than the sum of their ε. That bound holds
+however they decode the scans, so it is the one that is counted. The truth is often better: jobs
+that decode the scans alike use the same noise, and together cost only their largest ε.
+"""
+
+import collections
+import math
+from collections.abc import Iterable
+from typing import Literal
+
+from splitledger.config.job import Job
+from splitledger.config.policy import Policy
+from splitledger.errors import BadInputError
+from splitledger.installation import code
+from splitledger.installation.copy import Copy
+from splitledger.installation.folders import folder_of
+from splitledger.protocol.notices import Answer
+from splitledger.protocol.queue import Queued
+
+ALL_LABELS = "all labels"  # of a job that names no findings
+
+
+def answer(copy: Copy, job: Queued, says: Literal["approved", "declined"]) -> Answer:
+    """To decline a job that the site has approved is to withdraw from it."""
+    if says == "declined" and job.answer_of(copy.config.name) in ("approved", "withdrawn"):
+        return Answer(job.run, "withdrawn", copy.seal(job, "withdrawn"))
+    return Answer(job.run, says, copy.seal(job, says))
+
+
+def require_acceptable(copy: Copy, job: Queued, policy: Policy) -> None:
+    """Of all that the site's policy asks, but for whose code it is."""
+    policy.require_privacy(job.job)
+    if (most := policy.max_total_label_epsilon) is None:
+        return
+    others = (each for each in approved_jobs(copy) if each.run != job.run)
+    totals = spent([job, *(each for each in others if each.has_begun or not each.is_over)])
+    for finding in _findings(job.job):
+        if totals[finding] > most * (1 + 1e-9):
+            raise BadInputError(
+                f"With job {job.name}, the jobs that this site has approved would spend "
+                f"{in_words(totals[finding])} on {finding}, but `policy.max_total_label_epsilon` "
+                f"of its node file is {most:g}. Ask for a smaller `privacy.label_epsilon`."
+            )
+
+
+def automatic_answer(copy: Copy, job: Queued, policy: Policy) -> tuple[Answer, str] | None:
+    """With the reason. Code that the policy does not name is left to a person."""
+    if not (policy.answer_automatically and job.plan):
+        return None
+    try:
+        require_acceptable(copy, job, policy)
+    except BadInputError as error:
+        return answer(copy, job, "declined"), str(error)
+    folder = folder_of(copy, job).code
+    if job.plan.code not in policy.model_code or not code.is_here(job.plan, folder):
+        return None
+    code.require_as_offered(job.plan, folder)
+    return answer(copy, job, "approved"), f"`policy.model_code` has its code, {job.plan.code}."
+
+
+def approved_jobs(copy: Copy) -> list[Queued]:
+    """Also those from which the site has withdrawn."""
+    name = copy.config.name
+    offered = (job for job in copy.queue.jobs if name in job.job.hospitals)
+    return [job for job in offered if job.answer_of(name) in ("approved", "withdrawn")]
+
+
+def spent(jobs: Iterable[Queued]) -> dict[str, float]:
+    """ε for each finding. It is infinite if a job did not protect the labels."""
+    totals = collections.defaultdict[str, float](float)
+    for job in jobs:
+        for finding in _findings(job.job):
+            totals[finding] += job.job.privacy.label_epsilon or math.inf
+    return dict(totals)
+
+
+def in_words(epsilon: float) -> str:
+    return "all its label privacy" if math.isinf(epsilon) else f"epsilon {epsilon:g}"
+
+
+def _findings(job: Job) -> tuple[str, ...]:
+    return job.data.findings or (ALL_LABELS,)

@@ -1,0 +1,194 @@
+"""A node's conversations with the trunk servers about the queue.
+
+Whoever says something tells every server at once. Besides, each node asks one server after another
+for news, and hands it the notices that it lacks. So a notice that has reached one server reaches
+every node, and a server that has lost its disk is filled again.
+
+A hospital hands on only its own notices, and all that it sends goes through its boundary.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import random
+from collections.abc import AsyncIterator, Awaitable, Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import msgspec
+
+from splitledger.concurrency import Waits
+from splitledger.config.node import role_of
+from splitledger.config.timing import QUEUE_GOSSIP_S, QUEUE_HOLD_S, QUEUE_LOOK_S, timing
+from splitledger.hospital.boundary import Outlet
+from splitledger.hospital.egress import EgressFile
+from splitledger.identity.certificates import Certificate
+from splitledger.identity.credentials import CORE_ROLES
+from splitledger.installation import code
+from splitledger.installation.copy import Copy
+from splitledger.protocol.messages import (
+    AskQueue,
+    AskRevoked,
+    Done,
+    FetchCode,
+    QueueNews,
+    Revoked,
+    StoreCode,
+)
+from splitledger.protocol.notices import (
+    Answer,
+    Key,
+    Notice,
+    Offer,
+    Plan,
+    SiteNotice,
+    SiteReport,
+    Statement,
+    rank_of,
+)
+from splitledger.protocol.ports import Channel, LinkError
+from splitledger.protocol.release import QUEUE
+from splitledger.transport.network import TlsNetwork
+
+_LONGEST_S = 60.0  # of a conversation that carries no code
+Opening = AskQueue | AskRevoked | FetchCode | StoreCode | Notice
+
+
+@dataclass
+class _Heard:
+    """From one server."""
+
+    process: bytes = b""
+    count: int = 0
+    statements: dict[Key, Statement] = field(default_factory=dict)
+
+
+class Contacts(contextlib.ExitStack):
+    def __init__(self, copy: Copy, egress_path: Path, network: TlsNetwork | None = None) -> None:
+        """`egress_path` is for a hospital's record of what it sends."""
+        super().__init__()
+        config, own = copy.config, copy.credentials
+        own.require_valid(config.name)
+        self.network = network or TlsNetwork(own, config.servers, proxy=config.proxy, job=QUEUE)
+        self.callback(self.network.close)
+        self.saved: dict[str, int] = {}  # the most steps that any server has told of, by run
+        self._copy, self._name = copy, config.name
+        self._heard: dict[str, _Heard] = {}
+        self._egress = None
+        if role_of(config.name) == "hospital":
+            self._egress = EgressFile(egress_path, own.secret(), Waits())
+            self.callback(self._egress.close)
+
+    @property
+    def servers(self) -> list[str]:
+        for job in self._copy.queue.jobs:
+            self.network.learn(job.plan.servers if job.plan else {})
+        return [server for server in self.network.servers if server != self._name]
+
+    async def say(self, statement: Statement) -> list[str]:
+        """Returns the servers that have it on their disks."""
+        notice = await self._copy.say(statement)
+        return await self.with_each(lambda server: self._hand(server, notice))
+
+    async def compare_with_all(self) -> list[str]:
+        return await self.with_each(self._compare)
+
+    async def with_each(self, talk: Callable[[str], Awaitable[object]]) -> list[str]:
+        """Returns the servers with which that went well."""
+
+        async def tried(server: str) -> bool:
+            with contextlib.suppress(LinkError, TimeoutError):
+                await talk(server)
+                return True
+            return False
+
+        servers = self.servers
+        return list(itertools.compress(servers, await asyncio.gather(*map(tried, servers))))
+
+    async def keep_comparing(self) -> None:
+        """The servers go round each other quickly. Any other node waits at one for its news."""
+        is_server = role_of(self._name) == "trunk"
+        for turn in itertools.count(random.randrange(1 << 16)):
+            if servers := self.servers:
+                with contextlib.suppress(LinkError, OSError):
+                    await self._compare(server := servers[turn % len(servers)])
+                    if not is_server:
+                        await self._compare(server, may_wait=True)
+            await asyncio.sleep(QUEUE_GOSSIP_S if is_server else QUEUE_LOOK_S)
+
+    async def fetch_code(self, plan: Plan, folder: Path) -> bool:
+        """Tries each server once, and returns whether the code is here."""
+        for server in random.sample(servers := self.servers, len(servers)):
+            if not code.is_here(plan, folder):
+                with contextlib.suppress(LinkError, TimeoutError):
+                    longest_s = _LONGEST_S + sum(f.size_bytes for f in plan.files.values()) / 1e5
+                    async with self._opened(server, FetchCode(plan.run), longest_s) as channel:
+                        await code.receive(channel, plan, folder)
+        return code.is_here(plan, folder)
+
+    async def store_code(self, server: str, plan: Plan, folder: Path) -> None:
+        async with self._opened(server, StoreCode(plan.run), None) as channel:
+            await code.send(channel, plan, folder)
+            await channel.receive(Done)
+
+    async def revoked(self, server: str) -> Revoked:
+        async with self._opened(server, AskRevoked()) as channel:
+            return await channel.receive(Revoked)
+
+    async def _compare(self, server: str, may_wait: bool = False) -> None:
+        heard, copy = self._heard.setdefault(server, _Heard()), self._copy
+        longest_s = QUEUE_HOLD_S + timing().silence_s if may_wait else _LONGEST_S
+        asked = AskQueue(heard.process, heard.count, may_wait)
+        async with self._opened(server, asked, longest_s) as channel:
+            news, payload = await channel.receive(QueueNews), await channel.receive_payload()
+        try:
+            told = msgspec.msgpack.decode(payload, type=list[Notice])
+            statements = {copy.key_of(notice): notice.statement for notice in told}
+        except (msgspec.DecodeError, ValueError) as error:
+            raise LinkError(f"{server} has sent a queue that cannot be read: {error}") from None
+        await copy.take([each for each in told if each != copy.held.get(copy.key_of(each))])
+        if news.process == heard.process:
+            statements = heard.statements | statements
+        self._heard[server] = _Heard(news.process, news.heard, statements)
+        for run in news.saved.keys() & copy.queue.by_run.keys():
+            self.saved[run] = max(news.saved[run], self.saved.get(run, 0))
+        for notice in self._lacking_in(statements):
+            await self._hand(server, notice)
+
+    def _lacking_in(self, theirs: dict[Key, Statement]) -> list[Notice]:
+        lacking = [
+            notice
+            for key, notice in self._copy.held.items()
+            if (its := theirs.get(key)) != notice.statement
+            and (its is None or rank_of(its) < rank_of(notice.statement))
+            and may_hand_on(self._name, Certificate.from_der(notice.certificate).name)
+        ]
+        return sorted(lacking, key=lambda notice: not isinstance(notice.statement, Offer))
+
+    async def _hand(self, server: str, notice: Notice) -> None:
+        async with self._opened(server, notice) as channel:
+            await channel.receive(Done)
+
+    @contextlib.asynccontextmanager
+    async def _opened(
+        self, server: str, opening: Opening, longest_s: float | None = _LONGEST_S
+    ) -> AsyncIterator[Channel]:
+        async with asyncio.timeout(longest_s), self.network.dial(server) as channel:
+            if self._egress is None:
+                await channel.send(opening)
+            else:
+                await Outlet(self._name, channel, self._egress, {}).send(_outgoing(opening))
+            yield channel
+
+
+def may_hand_on(caller: str, author: str) -> bool:
+    """A revoked certificate can still sign, so only the core hands on what others have said."""
+    return caller == author or role_of(caller) in CORE_ROLES
+
+
+def _outgoing(opening: Opening) -> AskQueue | AskRevoked | FetchCode | SiteNotice:
+    if isinstance(opening, Notice):
+        assert isinstance(opening.statement, Answer | SiteReport)
+        return SiteNotice(opening.statement, opening.certificate, opening.proof)
+    assert not isinstance(opening, StoreCode)
+    return opening

@@ -1,0 +1,150 @@
+"""This node's copy of the queue: a file for each notice, which is believed only if it is signed.
+
+`serve` and the commands share the folder. A file is named by its digest, so no process overwrites
+another's, and a damaged file is merely missing until a trunk server tells of its notice again.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+from pathlib import Path
+
+import msgspec
+
+from splitledger.concurrency import Signal
+from splitledger.config.folder import RunFolder
+from splitledger.config.node import load_node
+from splitledger.errors import BadInputError
+from splitledger.identity.certificates import Certificate
+from splitledger.identity.credentials import Credentials, read_key
+from splitledger.protocol import notices
+from splitledger.protocol.entries import encode
+from splitledger.protocol.notices import Answer, Key, Notice, Offer, Statement, key_of, rank_of
+from splitledger.protocol.queue import Queue, Queued
+from splitledger.protocol.steps import digest, private_digest
+from splitledger.storage.files import make_folder, write_durably
+
+log = logging.getLogger(__name__)
+
+
+class Copy:
+    def __init__(self, node_file: Path) -> None:
+        self.node_file, self.config = node_file.resolve(), (config := load_node(node_file))
+        self.kit = RunFolder(Path(config.job).parent)
+        self.credentials = own = Credentials(Path(config.credentials))
+        if own.job:
+            raise BadInputError(
+                f"{self.kit.root} is one job's folder. Name the kit that it lies in."
+            )
+        self.changed = Signal()
+        self.held: dict[Key, Notice] = {}  # in the order in which they came
+        self.count = 0  # of those that have come, the replaced among them
+        self._numbers: dict[Key, int] = {}
+        self._files: set[str] = set()  # that have been looked at
+        self._taking = asyncio.Lock()
+        self._first_job = config.own_job()
+        self._folder = make_folder(self.kit.queue)
+        core, edge = map(Certificate.read, (own.core_authority, own.edge_authority))
+        self._authorities = core.der, edge.der
+        self.queue = self._read_queue()
+        self.read_again()
+
+    def since(self, count: int) -> list[Notice]:
+        return [notice for key, notice in self.held.items() if self._numbers[key] > count]
+
+    def author_of(self, notice: Notice) -> str | None:
+        return notices.author_of(notice, self._authorities)
+
+    def key_of(self, notice: Notice) -> Key:
+        """It does not check the signature."""
+        return key_of(notice.statement, Certificate.from_der(notice.certificate).name)
+
+    def seal(self, job: Queued, says: str) -> bytes:
+        """Of this hospital's answer."""
+        answered = job.plan.digest if job.plan else job.run
+        return private_digest(self.credentials.secret(), encode(("answer", answered, says)))
+
+    async def say(self, statement: Statement) -> Notice:
+        """Signs it, and keeps it. Others have yet to be told."""
+        own = Certificate.read(self.credentials.certificate)
+        notice = notices.signed(statement, own.der, read_key(self.credentials.key_of(own)))
+        await self.take([notice])
+        return notice
+
+    async def take(self, told: list[Notice]) -> None:
+        """A notice is on the disk before this node acts on it, or tells of it."""
+        async with self._taking:  # or what every server tells would be written for each
+            for alike in _offers_first(told):
+                if news := list(filter(self._is_news, alike)):
+                    await asyncio.to_thread(self._write, news)
+                    self._adopt(news)
+
+    def read_again(self) -> None:
+        """Takes up what another process has put in the folder."""
+        found = []
+        for path in self._folder.glob("*.notice"):
+            if path.name not in self._files:
+                with contextlib.suppress(FileNotFoundError, msgspec.DecodeError, ValueError):
+                    found.append(msgspec.msgpack.decode(path.read_bytes(), type=Notice))
+                self._files.add(path.name)
+        for alike in _offers_first(found):
+            self._adopt(list(filter(self._is_news, alike)))
+
+    def _is_news(self, notice: Notice) -> bool:
+        statement = notice.statement
+        if not (author := self.author_of(notice)):
+            return False
+        held = self.held.get(key_of(statement, author))
+        if held and rank_of(held.statement) >= rank_of(statement):
+            return False
+        job = self.queue.by_run.get(statement.run)
+        if isinstance(statement, Offer):
+            return self._is_sound(statement) and (job is None or job.plan == statement.plan)
+        if job and isinstance(statement, Answer) and author == self.config.name:
+            if not (is_sealed := statement.seal == self.seal(job, statement.says)):
+                log.warning("ignores an answer in its name to %s, which it never gave", job.name)
+            return is_sealed
+        return job is not None
+
+    def _is_sound(self, offer: Offer) -> bool:
+        if (plan := offer.plan) is None:
+            return offer.run == self.config.run
+        with contextlib.suppress(msgspec.DecodeError):
+            is_plain = plan.job == plan.job.grown(())
+            return is_plain and (plan.alliance, plan.run) == (self.config.run, offer.run)
+        return False
+
+    def _write(self, news: list[Notice]) -> None:
+        for notice in news:
+            make_folder(self._folder)
+            write_durably(self._path(notice), encode(notice), is_shared=True)
+
+    def _adopt(self, news: list[Notice]) -> None:
+        for notice in news:
+            pair = [notice, *filter(None, [self.held.get(key := self.key_of(notice))])]
+            later, *earlier = sorted(pair, key=lambda each: rank_of(each.statement), reverse=True)
+            self.held.pop(key, None)
+            self.count += 1
+            self.held[key], self._numbers[key] = later, self.count
+            self._files.add(self._path(notice).name)
+            for replaced in itertools.filterfalse(later.__eq__, earlier):
+                self._files.discard(self._path(replaced).name)
+                with contextlib.suppress(OSError):
+                    self._path(replaced).unlink()
+        if news:
+            self.queue = self._read_queue()
+            self.changed.notify()
+
+    def _read_queue(self) -> Queue:
+        said = {key: notice.statement for key, notice in self.held.items()}
+        return Queue(self.config.run, self._first_job, said)
+
+    def _path(self, notice: Notice) -> Path:
+        return self._folder / f"{digest(encode(notice)).hex()}.notice"
+
+
+def _offers_first(told: list[Notice]) -> tuple[list[Notice], list[Notice]]:
+    """Every other notice is about an offer, and counts only once that is known."""
+    offers = [notice for notice in told if isinstance(notice.statement, Offer)]
+    return offers, [notice for notice in told if not isinstance(notice.statement, Offer)]

@@ -1,0 +1,88 @@
+"""What a trunk server's `serve` answers about the queue."""
+
+import asyncio
+import collections
+import logging
+import secrets
+
+from splitledger.config.node import role_of
+from splitledger.config.timing import QUEUE_HOLD_S, QUEUE_LOOK_S
+from splitledger.errors import BadInputError
+from splitledger.installation import code
+from splitledger.installation.contacts import may_hand_on
+from splitledger.installation.copy import Copy
+from splitledger.installation.folders import folder_of
+from splitledger.protocol.entries import encode
+from splitledger.protocol.messages import (
+    AskQueue,
+    Done,
+    FetchCode,
+    Message,
+    QueueNews,
+    StoreCode,
+)
+from splitledger.protocol.notices import Notice, SiteNotice
+from splitledger.protocol.ports import Channel, DeclinedError
+
+log = logging.getLogger(__name__)
+
+
+class Desk:
+    def __init__(self, copy: Copy) -> None:
+        self.saved: dict[str, int] = {}  # steps, by run, as this server's own processes have said
+        self._copy = copy
+        self._process = secrets.token_bytes(8)
+        self._turns = collections.defaultdict[str, asyncio.Lock](asyncio.Lock)
+
+    async def answer(self, channel: Channel, opening: Message) -> None:
+        if role_of(channel.peer) == "hospital":  # so that no site can keep every node busy
+            async with self._turns[channel.peer]:
+                await asyncio.sleep(QUEUE_LOOK_S / 2)
+        try:
+            match opening:
+                case AskQueue():
+                    await self._tell(channel, opening)
+                case Notice() | SiteNotice():
+                    await self._take(channel, opening)
+                case FetchCode() | StoreCode():
+                    await self._move_code(channel, opening)
+                case _:
+                    raise DeclinedError("forbidden")
+        except (OSError, BadInputError) as error:
+            log.warning("cannot answer %s about the queue: %s", channel.peer, error)
+            raise DeclinedError("not-durable") from None
+
+    async def _tell(self, channel: Channel, asked: AskQueue) -> None:
+        copy = self._copy
+        heard = asked.heard if asked.process == self._process else 0
+        await copy.changed.until(lambda: copy.count > heard, QUEUE_HOLD_S if asked.may_wait else 0)
+        news = QueueNews(self._process, copy.count, self.saved)
+        await channel.send(news, encode(copy.since(heard)))
+
+    async def _take(self, channel: Channel, told: Notice | SiteNotice) -> None:
+        notice = Notice(told.statement, told.certificate, told.proof)
+        author = self._copy.author_of(notice)
+        if not (author and may_hand_on(channel.peer, author)):
+            kind = type(notice.statement).__name__
+            log.warning("refuses a notice from %s, whose signer may not say %s", channel.peer, kind)
+            raise DeclinedError("forbidden")
+        await self._copy.take([notice])
+        if self._copy.key_of(notice) not in self._copy.held:
+            raise DeclinedError("not-found")
+        await channel.send(Done())
+
+    async def _move_code(self, channel: Channel, request: FetchCode | StoreCode) -> None:
+        job = self._copy.queue.by_run.get(request.run)
+        if not (job and job.plan):
+            raise DeclinedError("not-found")
+        folder, role = folder_of(self._copy, job).code, role_of(channel.peer)
+        is_stranger = role == "hospital" and channel.peer not in job.job.hospitals
+        if isinstance(request, StoreCode) and role == "operator":
+            await code.receive(channel, job.plan, folder)
+            await channel.send(Done())
+        elif isinstance(request, StoreCode) or is_stranger:
+            raise DeclinedError("forbidden")
+        elif folder.is_dir():
+            await code.send(channel, job.plan, folder)
+        else:
+            raise DeclinedError("not-found")

@@ -1,0 +1,174 @@
+"""A job's folder in a kit. It is laid out like a kit, so every command that takes one takes it.
+
+The first job's is the kit itself. A later job's is `jobs/NAME/`, and all its files but the state
+follow from the offer and from the kit's own node file. They are written anew before every start.
+No offer can point a node at files beyond its kit and those that its node file names.
+"""
+
+import asyncio
+import contextlib
+import os
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from splitledger.config.files import as_toml, read_toml
+from splitledger.config.folder import RunFolder
+from splitledger.config.job import Job
+from splitledger.config.node import NodeConfig, load_node, role_of
+from splitledger.config.policy import Policy
+from splitledger.config.scans import Scans
+from splitledger.identity.credentials import Credentials, write_private
+from splitledger.installation.copy import Copy
+from splitledger.protocol.messages import Content, Fetch
+from splitledger.protocol.notices import Inheritance, Plan
+from splitledger.protocol.ports import LinkError
+from splitledger.protocol.queue import Queued
+from splitledger.protocol.steps import digest, private_digest
+from splitledger.storage.files import make_folder, part_path, write_durably
+from splitledger.transport.network import TlsNetwork
+
+_UP = RunFolder(Path(".."))  # a job's folder, from its node file
+
+
+def folder_of(copy: Copy, job: Queued) -> RunFolder:
+    """If two jobs have one name, the folder stays with the job that this node heard of first."""
+    if job.plan is None:
+        return copy.kit
+    for name in job.name, f"{job.name}.{job.run}":
+        folder = copy.kit.later_job(name)
+        claim = make_folder(folder.root) / "run"
+        if not claim.exists():
+            write_durably(claim, job.run.encode(), is_shared=True)
+        if claim.read_bytes() == job.run.encode():
+            break
+    return folder
+
+
+def lay_out(copy: Copy, job: Queued) -> NodeConfig:
+    """Writes the job's files, and returns this node's file for it."""
+    folder, name = folder_of(copy, job), copy.config.name
+    if job.plan is None:
+        return copy.config
+    credentials = copy.credentials.for_job(job.run, folder.credentials(name))
+    if job.ended and job.ended.generation and not credentials.generation.exists():
+        write_private(credentials.generation, job.ended.generation)
+    _write(folder.job_file, as_toml(_placed_job(job.plan)))
+    _write(folder.node_file(name), as_toml(_node_file(copy, job, job.plan, folder)))
+    return load_node(folder.node_file(name))
+
+
+def policy_of(copy: Copy) -> Policy:
+    """As the kit's node file has it now."""
+    return _own_node_file(copy).policy or Policy()
+
+
+def _own_node_file(copy: Copy) -> NodeConfig:
+    return read_toml(copy.node_file, NodeConfig)
+
+
+def _placed_job(plan: Plan) -> Job:
+    job, npz = plan.job, plan.job.data.npz
+    return replace(
+        job,
+        network=replace(job.network, path=_UP.code.name if plan.files else None),
+        data=replace(job.data, npz=npz and f"../../{Path(npz).name}"),
+        scans=None,
+        written_in=None,
+    )
+
+
+def _node_file(copy: Copy, job: Queued, plan: Plan, folder: RunFolder) -> NodeConfig:
+    own, name = _own_node_file(copy), copy.config.name
+    here = make_folder(folder.node_file(name).parent)
+
+    def from_here(path: str) -> str:
+        return (
+            path
+            if Path(path).is_absolute()
+            else os.path.relpath(copy.node_file.parent / path, here)
+        )
+
+    def beside(path: str | None, usual: Path) -> str | None:
+        """A file or folder that the site has moved to another disk is followed there."""
+        if path is None or Path(path) == usual:
+            return path and str(usual)
+        place = Path(from_here(path))
+        inside = place if path == own.state else place.parent
+        return str(inside / "jobs" / folder.root.name / usual.name)
+
+    config = replace(
+        own,
+        run=job.run,
+        job=str(_UP.job_file),
+        credentials=str(_UP.credentials(name)),
+        state=beside(own.state, _UP.state(name)),
+        history=beside(own.history, _UP.history(name)),
+        egress=beside(own.egress, _UP.egress(name)),
+        mirror=own.mirror and from_here(own.mirror),
+        servers=plan.servers,
+        admitted={},
+        scans=None,
+    )
+    if role_of(name) != "hospital":
+        return config
+    if plan.job.data.findings:
+        scans = (own.scans or Scans(folder=str(_UP.scans(name)))).cached_in(_UP.cache(name))
+        config = replace(config, scans=scans.with_paths(from_here))
+    approved = (plan.code,) if job.answer_of(name) in ("approved", "withdrawn") else ()
+    return replace(config, policy=replace(own.policy or Policy(), model_code=approved))
+
+
+def _write(path: Path, content: bytes) -> None:
+    if not path.exists() or path.read_bytes() != content:
+        write_durably(path, content, is_shared=True)
+
+
+def done_path(config: NodeConfig) -> Path:
+    """It is there once the node has all that it should of a job, and goes with its state."""
+    return Path(config.state, "done")
+
+
+async def inherit(copy: Copy, start: Inheritance, heir: Credentials) -> bool:
+    """Gives a job the node's part of the snapshot. Returns False if that cannot be had just now."""
+    name, earlier = copy.config.name, copy.queue.by_run.get(start.run)
+    is_hospital = role_of(name) == "hospital"
+    if is_hospital and name not in start.parts:
+        return True  # it starts from its secret
+
+    def read(path: Path) -> bytes | None:
+        with contextlib.suppress(FileNotFoundError):
+            data = path.read_bytes()
+            if is_hospital:
+                is_whole = private_digest(copy.credentials.secret(), data) == start.parts[name]
+            else:
+                is_whole = digest(data) == start.trunk.digest
+            return data if is_whole else None
+        return None
+
+    if await asyncio.to_thread(read, heir.start):
+        return True
+    if earlier is None:
+        return False
+    config = lay_out(copy, earlier)
+    part = await asyncio.to_thread(read, part_path(Path(config.state), start.snapshot))
+    if part is None and is_hospital:
+        done_path(config).unlink(missing_ok=True)  # so `serve` has it make the part again
+    elif part is None:
+        part = await fetch_trunk(config, start)
+    if part:
+        await asyncio.to_thread(write_private, heir.start, part)
+    return bool(part)
+
+
+async def fetch_trunk(config: NodeConfig, start: Inheritance) -> bytes | None:
+    credentials = Credentials(Path(config.credentials))
+    with contextlib.closing(TlsNetwork(credentials, config.servers, proxy=config.proxy)) as network:
+        for server in filter(config.name.__ne__, network.servers):
+            with contextlib.suppress(LinkError):
+                async with network.dial(server) as channel:
+                    await channel.send(Fetch(start.trunk))
+                    await channel.receive(Content)
+                    if digest(part := await channel.receive_payload()) == start.trunk.digest:
+                        return bytes(part)
+    return None

@@ -1,0 +1,129 @@
+"""From a job file to the plan that the sites are offered."""
+
+import asyncio
+import contextlib
+import logging
+import re
+import tomllib
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from splitledger.config.files import as_toml
+from splitledger.config.job import Job, Start, load_job
+from splitledger.config.names import as_choices
+from splitledger.config.network import STAND_IN
+from splitledger.config.timing import OPENING_S
+from splitledger.config.training import length_warning
+from splitledger.errors import BadInputError, FatalError
+from splitledger.installation import code
+from splitledger.installation.copy import Copy
+from splitledger.installation.folders import lay_out
+from splitledger.learning.network.user_code import code_digest, copy_code, is_copied
+from splitledger.operations.operator import Operator
+from splitledger.operations.provision import tried
+from splitledger.protocol.entries import TRUNK
+from splitledger.protocol.machines import FEWEST_MACHINES, Machines
+from splitledger.protocol.notices import JOB_NAME, Inheritance, Plan
+from splitledger.protocol.queue import Queued
+from splitledger.protocol.snapshots import usual_snapshot
+
+log = logging.getLogger(__name__)
+
+_MOST_JOB_BYTES = 1 << 18
+
+
+def read_job(copy: Copy, path: Path, name: str, draft: Path) -> tuple[Job, str]:
+    """Returns the job and its code's digest, and puts the code that goes with it in `draft`.
+
+    It may fork, so it is called before any thread starts.
+    """
+    if not re.fullmatch(JOB_NAME, name):
+        raise BadInputError(
+            f"`--name` cannot be {name!r}. Use up to 64 letters, digits, hyphens and underscores, "
+            "and begin with a letter or a digit."
+        )
+    job, config = load_job(path), copy.config
+    if "trunk_servers" not in tomllib.loads(path.read_text("utf-8")):
+        job = replace(job, trunk_servers=len(config.servers))
+    _check_fit(copy, path, job)
+    job = tried(job)
+    if warning := length_warning(job.total_steps, job.trunk_servers):
+        log.warning(warning)
+    if job.scans:
+        log.warning("The job's `[scans]` is left out: each site's node file has its own.")
+    if job.network.build != STAND_IN and is_copied(job.network):
+        copy_code(job.network, draft)
+    npz, digest = job.data.npz and Path(job.data.npz).name, code_digest(job.network)
+    network, data = replace(job.network, path=None), replace(job.data, npz=npz)
+    return replace(job, network=network, data=data, scans=None, written_in=None), digest
+
+
+def _check_fit(copy: Copy, path: Path, job: Job) -> None:
+    servers, enrolled = copy.config.servers, copy.config.own_job().hospitals
+    if job.event or job.pace:
+        raise BadInputError(f"{path}: `event` and `pace` need `run`. Remove them.")
+    if strangers := [site for site in job.hospitals if site not in enrolled]:
+        raise BadInputError(
+            f"{path}: `studies` has {strangers[0]}, which is not enrolled. Use some of "
+            f"{as_choices(enrolled)}, or put it in the alliance file's `admitted` and `provision`."
+        )
+    if not set(job.servers) <= servers.keys():
+        raise BadInputError(
+            f"{path}: `trunk_servers` is {job.trunk_servers}, but the alliance has {len(servers)}. "
+            "Lower it, or remove it to use them all."
+        )
+    machines = Machines.at(servers)
+    if machines.count(job.servers) < min(FEWEST_MACHINES, machines.count(servers)):
+        raise BadInputError(
+            f"{path}: `trunk_servers` is {job.trunk_servers}, which puts all the job's servers on "
+            "one machine, whose loss would lose saved steps. Raise it, or remove it."
+        )
+
+
+async def plan_of(copy: Copy, path: Path, name: str, job: Job, digest: str, draft: Path) -> Plan:
+    start = None
+    if job.start:
+        earlier, start = await _inheritance(copy, path, job.start)
+        job = replace(job, start=Start(run=earlier, snapshot=start.snapshot))
+    servers = {server: copy.config.servers[server] for server in job.servers}
+    text, files = as_toml(job).decode(), code.listed(draft)
+    if len(text) + 100 * len(files) > _MOST_JOB_BYTES:
+        raise BadInputError(
+            f"{path}: the job and the list of its {len(files):,} files are too long to offer. "
+            "Install its code at each node with pip instead, and remove `network.path`."
+        )
+    plan = Plan(copy.config.run, name, text, digest, files, servers, start)
+    code.require_well_formed(plan)
+    code.require_as_offered(plan, draft)
+    return plan
+
+
+def _jobs_at(copy: Copy, place: Path) -> list[Queued]:
+    """`start.run` is an earlier job's name, or its folder."""
+    return copy.queue.named(copy.config.run if place.resolve() == copy.kit.root else place.name)
+
+
+async def _inheritance(copy: Copy, path: Path, start: Start) -> tuple[str, Inheritance]:
+    named = _jobs_at(copy, Path(start.run))
+    if len(named) != 1:
+        names = ", ".join(job.name for job in copy.queue.jobs)
+        raise BadInputError(f"{path}: `start.run` must name one earlier job. Use one of: {names}.")
+    if not (earlier := named[0]).has_final_snapshot:
+        raise BadInputError(
+            f"{path}: `start.run` is job {earlier.name}, which has not ended with a final "
+            "snapshot. Submit this job when it has."
+        )
+    with contextlib.closing(Operator(lay_out(copy, earlier))) as operator:
+        try:
+            asking = operator.until(lambda status: status.finished)
+            snapshots = (await asyncio.wait_for(asking, OPENING_S)).snapshots
+        except TimeoutError:
+            raise FatalError(f"No trunk server answers for job {earlier.name}.") from None
+    number = usual_snapshot(snapshots) if start.snapshot is None else start.snapshot
+    if number >= len(snapshots) or not (trunk := snapshots[number].trunk_blob):
+        raise BadInputError(
+            f"{path}: `start.snapshot` cannot be {number}. Use 0 to {len(snapshots) - 1}."
+        )
+    parts = {site: part for site, part in sorted(snapshots[number].parts.items()) if site != TRUNK}
+    return earlier.name, Inheritance(earlier.run, number, trunk, parts)

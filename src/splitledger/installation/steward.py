@@ -1,0 +1,166 @@
+"""How a trunk server begins a job, and finds that it has ended.
+
+Every server does this by itself, from its copy of the queue and from what its own process for the
+job says. If several say the same thing, one notice replaces the others.
+
+A job *fails* only when it cannot go on: most of its servers keep stopping with an error, or all the
+sites that still have work do. That destroys nothing, and `splitledger retry` takes it up again.
+"""
+
+import asyncio
+import contextlib
+import logging
+import math
+from collections.abc import Callable
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from splitledger.concurrency import now_s, race
+from splitledger.config.node import NodeConfig
+from splitledger.config.timing import LOOK_S, QUEUE_LOOK_S, SCORING_S, STOPPING_S, STUCK_S
+from splitledger.identity.credentials import Credentials
+from splitledger.installation import code
+from splitledger.installation.contacts import Contacts
+from splitledger.installation.copy import Copy
+from splitledger.installation.folders import done_path, folder_of, lay_out
+from splitledger.operations.operator import Operator
+from splitledger.protocol.entries import Retire, Stop
+from splitledger.protocol.machines import FEWEST_MACHINES, Machines
+from splitledger.protocol.messages import Done, Propose, Status
+from splitledger.protocol.notices import MOST_WORDS, Began, Ended
+from splitledger.protocol.queue import CANCELLED, NO_SITE, Queued
+
+log = logging.getLogger(__name__)
+
+
+async def keep_jobs_going(copy: Copy, contacts: Contacts, saved: dict[str, int]) -> None:
+    while True:
+        queue = copy.queue
+        if (job := queue.next) and code.is_here(job.plan, folder_of(copy, job).code):
+            await contacts.say(Began(job.run, job.attempt, queue.next_place))
+        elif job := queue.running:
+            await _see_out(copy, contacts, job, saved)
+        else:
+            await asyncio.sleep(QUEUE_LOOK_S)
+
+
+async def _see_out(copy: Copy, contacts: Contacts, job: Queued, saved: dict[str, int]) -> None:
+    def is_past() -> bool:
+        now = copy.queue.running
+        return not now or (now.run, now.attempt) != (job.run, job.attempt)
+
+    async def until_past() -> None:
+        await copy.changed.until(is_past)
+
+    config = lay_out(copy, job)
+    here = {config.name: (config.listen or "").replace("0.0.0.0:", "127.0.0.1:")}
+    with contextlib.closing(Operator(replace(config, servers=config.servers | here))) as operator:
+        watch = _Watch(config, operator, lambda: copy.queue.by_run[job.run], saved)
+        if ended := await race(until_past(), watch.until_ended()):
+            await contacts.say(ended)
+
+
+class _Watch:
+    """Of one attempt at one job."""
+
+    def __init__(
+        self,
+        config: NodeConfig,
+        operator: Operator,
+        job: Callable[[], Queued],
+        saved: dict[str, int],
+    ) -> None:
+        self._config, self._operator, self._job, self._saved = config, operator, job, saved
+        self._name = config.name
+        self._since_s: dict[object, float] = {}
+
+    async def until_ended(self) -> Ended:
+        last: Status | None = None
+        while True:
+            status, job = await self._operator.inspect(self._name), self._job()
+            if status:
+                last, self._saved[job.run] = status, status.saved
+            if status and status.ready:
+                await self._give_orders(job, status)
+            if status and status.finished:
+                if end := await self._end_of_log(job, status):
+                    is_cut_short = job.is_cancelled and status.stopped
+                    return self._ended(job, status, CANCELLED if is_cut_short else "", end)
+            elif failure := self._failure(job, status):
+                return self._ended(job, last, failure)
+            if job.is_cancelled and self._has_held("cancelled", 2 * STOPPING_S):
+                return self._ended(job, last, CANCELLED)
+            await asyncio.sleep(LOOK_S)
+
+    def _has_held(self, what: object, for_s: float) -> bool:
+        return now_s() - self._since_s.setdefault(what, now_s()) >= for_s
+
+    async def _give_orders(self, job: Queued, status: Status) -> None:
+        staying = (site for site in status.saved_by_hospital if site not in status.retired)
+        away = [site for site in staying if not job.takes_part(site) and not status.finished]
+        orders: list[Retire | Stop] = [*map(Retire, away)] if job.hospitals else []
+        if job.is_cancelled and status.steps_left and not status.stopped:
+            orders.append(Stop())
+        for order in orders:
+            await self._operator.ask(self._name, Propose(order), Done)
+
+    def _failure(self, job: Queued, status: Status | None) -> str | None:
+        if job.is_cancelled and self._has_held("cancelled", STOPPING_S if status else STUCK_S):
+            return CANCELLED
+        if not job.hospitals:
+            return NO_SITE
+        errors = job.server_errors
+        if 2 * len(errors) > len(job.job.servers):
+            why = f"most of its trunk servers stop. {min(errors)} says: {errors[min(errors)]}"
+        elif (sites := _awaited(job, status)) and all(job.site_is(s, "failing") for s in sites):
+            why = f"it keeps stopping with an error at {', '.join(sites)}, whose logs say why"
+        else:
+            self._since_s.pop("stuck", None)
+            return None
+        # A node that has been mended says so only after a while, but its steps show it at once.
+        if status and self._since_s.get("saved", math.nan) != status.saved:
+            self._since_s |= {"saved": status.saved, "stuck": now_s()}
+        return why if self._has_held("stuck", STUCK_S) else None
+
+    async def _end_of_log(self, job: Queued, status: Status) -> int | None:
+        """Where the log may be closed, once the sites have scored and two machines have it all."""
+        is_overdue = self._has_held("finished", SCORING_S)
+        sites = (site for site in status.saved_by_hospital if site not in status.retired)
+        scoring = [site for site in sites if job.takes_part(site) and not job.site_is(site, "done")]
+        if not status.settled or (scoring and not is_overdue):
+            return None
+        done_path(self._config).touch()
+        before = [each for each in (await self._operator.survey()).values() if each]
+        if not (is_overdue or all(each.settled for each in before)):
+            return None
+        end = max([status.position, *(each.position for each in before)])
+        await asyncio.sleep(2 * LOOK_S)
+        after = (await self._operator.survey()).items()
+        holders = [name for name, of in after if of and of.settled and of.durable >= end]
+        machines, serving = status.roster.machines, status.roster.at("serving")
+        return end if _count(machines, holders) >= _count(machines, serving) else None
+
+    def _ended(self, job: Queued, status: Status | None, failure: str, end: int = 0) -> Ended:
+        sites = job.hospitals
+        if status:
+            staying = (site for site in status.saved_by_hospital if site not in status.retired)
+            sites = list(staying if end else filter(job.takes_part, staying))
+        signed = Credentials(Path(self._config.credentials)).generation
+        generation = signed.read_bytes() if signed.exists() else b""
+        saved, words = self._saved.get(job.run, 0), failure[:MOST_WORDS]
+        return Ended(job.run, job.attempt, words, saved, tuple(sites), end, generation)
+
+
+def _count(machines: Machines, servers: list[str]) -> int:
+    return min(FEWEST_MACHINES, machines.count(servers))
+
+
+def _awaited(job: Queued, status: Status | None) -> list[str]:
+    """The sites that have steps left or, if none has, those that the final snapshot waits for."""
+    if not (status and status.ready):
+        return job.hospitals
+    staying = [site for site in status.saved_by_hospital if site not in status.retired]
+    left = [s for s in staying if status.saved_by_hospital[s] < status.steps_by_hospital[s]]
+    awaited = {party for snapshot in status.snapshots for party in snapshot.awaited}
+    return left or [site for site in staying if site in awaited]

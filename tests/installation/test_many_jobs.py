@@ -1,0 +1,95 @@
+"""One enrolment and many jobs, on real processes."""
+
+import json
+import shutil
+from pathlib import Path
+
+from splitledger.config.folder import RunFolder
+from splitledger.identity.credentials import Credentials
+from tests.clusters import splitledger, wait_until
+from tests.installation.served import OWN_NETWORK, Served
+
+SITES = "charite", "mercy", "st-marys"
+STUDIES = "studies = { charite = 320, mercy = 160, st-marys = 320 }"
+
+
+def test_three_jobs_through_two_blackouts_and_lost_disks(tmp_path: Path) -> None:
+    best = "[training]\nkeep_best = true"
+    with Served(tmp_path, STUDIES, "trunk_servers = 3", "epochs = 2", OWN_NETWORK, best) as kits:
+        certificates = {path: path.read_bytes() for path in tmp_path.rglob("*.pem")}
+        kits.serve()
+        assert kits.until("first", "finished")["saved_steps"] == 50
+        private = "[privacy]\nlabel_epsilon = 2"
+        kits.submit("second", STUDIES, "epochs = 20", OWN_NETWORK, private, approved_by=SITES[:1])
+        kits.kill()
+        for lost in "trunk-1", "ledger-2", "st-marys":
+            shutil.rmtree(kits.kit(lost) / "nodes")
+            shutil.rmtree(kits.kit(lost) / "jobs")
+        kits.serve()
+
+        assert kits.until("second", "waiting")["unanswered"] == ["mercy", "st-marys"]
+        review = splitledger("jobs", kits.kit("st-marys"), "second").stdout
+        assert "tiny.py" in review and "epsilon 2 a finding" in review
+        splitledger("decline", kits.kit("mercy"), "second")
+        splitledger("approve", kits.kit("st-marys"), "second")
+        kits.submit("third", STUDIES, OWN_NETWORK, '[start]\nrun = "first"', approved_by=SITES)
+        kits.until_saved("second", 20)
+        kits.kill()
+        kits.serve()
+
+        second, third = kits.until("second", "finished"), kits.until("third", "finished")
+        assert (second["hospitals"], second["saved_steps"]) == (["charite", "st-marys"], 400)
+        assert (third["hospitals"], third["saved_steps"]) == (list(SITES), 25)
+        assert (kits.folder("second", "charite") / "imported").exists()
+        assert not (kits.folder("second", "mercy") / "imported").exists()
+        for name in "first", "second", "third":
+            kits.check(name, "st-marys")
+        status = json.loads(splitledger("status", kits.root, "--json").stdout)["trunk-0"]
+        [best] = [number for number, each in enumerate(status["snapshots"]) if each["is_best"]]
+        for node in "trunk-1", "st-marys":
+            part = RunFolder(kits.kit(node)).state(node) / "snapshots" / f"{best}.safetensors"
+            start = Credentials(RunFolder(kits.folder("third", node)).credentials(node)).start
+            assert start.read_bytes() == part.read_bytes()
+        splitledger("evaluate", kits.folder("second", "charite"))
+        splitledger("egress", kits.kit("mercy"))
+        assert {path: path.read_bytes() for path in tmp_path.rglob("*.pem")} == certificates
+
+
+def test_a_job_that_fails_or_is_cancelled_makes_way_for_the_next(tmp_path: Path) -> None:
+    two = "studies = { charite = 64, mercy = 64 }"
+    with Served(tmp_path, two, "trunk_servers = 2", OWN_NETWORK) as kits:
+        kits.serve()
+        kits.until("first", "finished")
+
+        kits.submit("broken", two, OWN_NETWORK, approved_by=("charite",))
+        for server in kits.job.servers:
+            (kits.folder("broken", server) / "broken").touch()
+        splitledger("leave-out", kits.root, "broken")
+        assert "this network is broken" in kits.until("broken", "failed")["failure"]
+
+        kits.submit("changed", two, OWN_NETWORK, approved_by=("mercy",))
+        changed = kits.folder("changed", "mercy") / "network" / "tiny.py"
+        changed.write_text(f"{changed.read_text()}\nprint('stolen')")
+        splitledger("approve", kits.kit("charite"), "changed")
+        failed = kits.until("changed", "failed")
+        assert "at mercy" in failed["failure"] and failed["saved_steps"] == 2
+        assert "tiny.py has been changed since job changed was offered" in kits.said_by("mercy")
+        assert not (kits.folder("changed", "mercy") / "imported").exists()
+
+        kits.submit(
+            "endless", two, "epochs = 100000", OWN_NETWORK, approved_by=("charite", "mercy")
+        )
+        kits.until_saved("endless", 10)
+        shutil.rmtree(changed.parent)
+        assert "is waiting" in splitledger("retry", kits.root, "changed").stdout
+        assert "has withdrawn" in splitledger("decline", kits.kit("mercy"), "endless").stdout
+        status = ("status", kits.folder("endless"), "--json")
+        wait_until(lambda: json.loads(splitledger(*status).stdout)["trunk-0"]["retired"])
+        assert "has a final snapshot" in splitledger("cancel", kits.root, "endless").stdout
+
+        assert kits.until("changed", "finished")["saved_steps"] == 4
+        kits.check("changed", "mercy")
+        splitledger("verify", kits.folder("endless", "charite"))
+        splitledger("certificate", "revoke", kits.root, "mercy")
+        refused = splitledger("verify", kits.folder("changed", "mercy"), status=1)
+        assert "revoked" in refused.stderr
