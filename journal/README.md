@@ -27,6 +27,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Counting by machine](machines.md) | hosts in the log, and one rule for every layout | hosts from each node's file; a special case for one host |
 | [Suspicion](suspicion.md) | keep what reads badly until a good copy replaces it | deleting it; rebuilding from nothing |
 | [Room](room.md) | memory is granted before a byte is sent | two simpler rules for how many passes run at once |
+| [The queue of jobs](queue.md) | signed notices that need no vote, and one port that `serve` shares out | a second ledger; the running job's log; Paxos among the servers |
 | [Membership](membership.md) | each change to a live run is an entry in the log | editing the job and node files |
 | [Counting studies](counting.md) | the job estimates, and a hospital's first `Join` settles its count | a number that must match; waiting for every count |
 | [Mirrors and pruning](disks.md) | each hospital signs away the steps that it has mirrored | automatic snapshots; consent held by the servers |

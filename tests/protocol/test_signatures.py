@@ -128,3 +128,12 @@ def test_a_hospital_knows_its_own_voucher_and_signature_again() -> None:
 def test_no_server_can_share_an_evaluation_in_a_hospitals_name(state: State) -> None:
     land(state, Mark(0), Evaluation(A, 0, (None,)), THIEF.signed(Evaluation(A, 0, ())))
     assert [each.findings for each in state.evaluations_of(0)] == [(None,)]
+
+
+def test_a_join_from_another_job_gives_a_hospital_no_key(state: State) -> None:
+    """The jobs of an alliance share their authority, and each hospital's certificate and secret."""
+    land(state, Admit(C, 1))
+    earlier, voucher = Signer(secret_of(C), "earlier"), voucher_of(C, "earlier")
+    for replayed in voucher, replace(voucher, run=voucher_of(C).run):
+        assert kinds(state, earlier.signed(Join(C, 1, DIGEST, (), replayed))) == []
+    assert kinds(state, Join(C, 1, DIGEST, ())) == ["Joined"]

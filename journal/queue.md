@@ -1,0 +1,63 @@
+# The queue of jobs
+
+**The problem.** A run's ID was the name of its certificate authority, so every experiment needed new kits and certificates at every
+hospital. An alliance should be enrolled once. The list of its jobs then has to live somewhere that survives what a run survives,
+and all jobs have to share the same certificates and the one port that the hospitals' firewalls allow.
+
+**The decision.** The queue is a set of signed notices that every node copies, with no vote. Each job is an ordinary run in a folder
+of its own. A small process at each node, `serve`, starts the job's node as its child. The options below were reasoned through, and
+only the chosen ones were built.
+
+## Where the queue lives
+
+| option | why not |
+|---|---|
+| in a ledger of its own | It needs a second etcd at each member, and two more ports, which an installation must not need. |
+| in the running job's ledger, whose last entry names the next job | A job whose ledger is spoilt, or whose servers cannot start, would hold up every later job. The entry could also be trimmed before all had read it. |
+| Paxos among the trunk servers | It needs a majority of the servers, which a run does not. An old disk breaks it, and mending that is the ledger's whole supervisor over again. |
+| **signed notices, merged by rank** | Chosen. An old or empty copy is only behind. |
+
+We first took it for certain that the queue needs agreement, for two questions. Neither does.
+
+*Which sites does a job run with?* A site may approve at the moment at which the operator leaves it out. If the job file were cut down
+to the sites that approved, two servers could begin two different runs. So the job file stays as it was offered, and the job's own
+log retires the sites that stay away. That is an existing entry, decided by the existing rules. The learning rates still suit, since
+a step's progress is `saved / (saved + steps left)`, and a retired site's steps are no longer left.
+
+*Which job runs now?* Two servers may each begin another job. Every node then picks the same one from the merged notices, and stops
+the other. To be stopped is a crash like any other, and the job goes on later from its own disks. Disagreement costs seconds.
+
+## One port
+
+A job's server cannot own the port, since the queue must be reachable between jobs and while a job's code fails to start. A relay in
+`serve` would copy every payload once more. Instead `serve` peeks at the first TLS record, whose ALPN label names the job, and
+passes the socket itself to that job's process. The cost is one datagram for each new connection, and nothing for each step.
+
+The label also keeps jobs apart without a job's ID in any message: a connection of one job never reaches another's process.
+
+## What sharing certificates broke
+
+Three things had been safe only because each run had its own authority. We found them by listing all that a key signs or admits.
+
+- The voucher that ties a hospital's signing key to its certificate did not name the run. A server could have replayed the first
+  job's `Join` in the second, and then that job's votes.
+- etcd admits any trunk server, and all jobs' ledgers use the same ports. A server that slept through the end of its job would have
+  read the next job's log as its own. A cluster's bootstrap and every entry now carry the job.
+- The operator's signature on a ledger's generation did not name the job, so one `recover` would have ended every job's ledger.
+
+A fourth came with approvals. The operator holds the authority, and so can make a certificate in any site's name. A signed approval
+is therefore enough for the servers, but not for the site. An answer also carries a seal that is keyed by the site's secret, and a
+site runs only what it has sealed.
+
+## Finished jobs
+
+A hospital's `evaluate`, `predict` and `replay` go through the trunk servers. With only one job's processes at a time, a site could
+not have used its model once the next job began, which may be seconds later. Handing each site the trunk would change who may see
+it. So a server starts a process for a closed job on demand. That process has no ledger and no coordinator, and answers from its log
+and replicas. The same process refills a lost disk, or old jobs would lose a replica with every replaced machine.
+
+## Failure
+
+A job that cannot go on must make way, but an expired certificate or a bad upgrade looks the same as broken code, and may strike a
+job that has trained for days. We considered withdrawing a failing site automatically, and failing only jobs that have saved nothing.
+Both were special cases of one simpler rule: failure destroys nothing, and `retry` offers the same run again.

@@ -1,0 +1,102 @@
+"""How a set of notices is read as a queue of jobs."""
+
+import itertools
+
+from splitledger.config.job import Job
+from splitledger.protocol.notices import (
+    Answer,
+    Began,
+    Cancelled,
+    Ended,
+    Key,
+    LeftOut,
+    Offer,
+    Plan,
+    Statement,
+    key_of,
+    rank_of,
+)
+from splitledger.protocol.queue import CANCELLED, NO_SITE, Queue
+
+FIRST, SITES = "0" * 8, ("mercy", "st-marys")
+Said = tuple[str, Statement]
+
+
+def plan(name: str) -> Plan:
+    return Plan(FIRST, name, "studies = { mercy = 64, st-marys = 64 }", "stand-in", {}, {})
+
+
+A, B = plan("a"), plan("b")
+FIRST_ENDS: Said = "trunk-0", Ended(FIRST, 0, "", 4, SITES, 9)
+OFFERS: list[Said] = [("operator", Offer(A.run, 1, A)), ("operator", Offer(B.run, 2, B))]
+
+
+def answers(to: Plan, *says: str) -> list[Said]:
+    return [
+        (site, Answer(to.run, each, bytes(16))) for site, each in zip(SITES, says, strict=False)
+    ]
+
+
+def queue_of(*said: Said) -> Queue:
+    held: dict[Key, Statement] = {}
+    for author, statement in said:
+        key = key_of(statement, author)
+        held[key] = max(held.get(key, statement), statement, key=rank_of)
+    return Queue(FIRST, Job(studies=dict.fromkeys(SITES, 64)), held)
+
+
+def states(queue: Queue) -> list[str]:
+    return [f"{job.name} {queue.state_of(job)}" for job in queue.jobs]
+
+
+def test_the_first_job_runs_unasked_and_keeps_the_ledger_until_another_begins() -> None:
+    ready = [*OFFERS, *answers(A, "approved", "approved")]
+    assert states(queue_of(*ready)) == ["first running", "a waiting", "b waiting"]
+    assert queue_of(*ready).next is None
+    ended = queue_of(*ready, FIRST_ENDS)
+    assert (ended.running, ended.open.name, ended.next.name) == (None, "first", "a")
+    assert queue_of(*ready, FIRST_ENDS, ("trunk-1", Began(A.run, 1, 1))).open.name == "a"
+
+
+def test_a_job_that_waits_for_an_answer_holds_up_no_other_until_that_site_is_left_out() -> None:
+    said = [FIRST_ENDS, *OFFERS, *answers(A, "approved"), *answers(B, "declined", "approved")]
+    assert (queue_of(*said).next.name, queue_of(*said).next.hospitals) == ("b", ["st-marys"])
+    late = [("operator", LeftOut(A.run, "st-marys")), *answers(A, "approved", "approved")]
+    assert (queue_of(*said, *late).next.name, queue_of(*said, *late).next.hospitals) == (
+        "a",
+        ["mercy"],
+    )
+
+
+def test_a_job_that_has_not_begun_fails_if_all_decline_or_it_is_cancelled() -> None:
+    queue = queue_of(
+        *OFFERS, *answers(A, "declined", "declined"), ("operator", Cancelled(B.run, 2))
+    )
+    assert [job.failure for job in queue.jobs] == ["", NO_SITE, CANCELLED]
+
+
+def test_a_retry_keeps_the_answers_and_forgets_the_failure() -> None:
+    failed: list[Said] = [
+        *(FIRST_ENDS, *OFFERS, *answers(A, "approved", "approved")),
+        ("trunk-0", Began(A.run, 1, 1)),
+        ("operator", Cancelled(A.run, 1)),
+        ("trunk-0", Ended(A.run, 1, CANCELLED, 2, SITES)),
+    ]
+    assert states(queue_of(*failed))[1] == "a failed" and queue_of(*failed).open is None
+    again = queue_of(*failed, ("operator", Offer(A.run, 3, A)))
+    assert states(again)[2] == "a waiting" and again.next.name == "a" and again.next.has_begun
+
+
+def test_nodes_that_have_heard_the_same_in_any_order_run_the_same_job() -> None:
+    rivals: list[Said] = [
+        ("trunk-0", Began(B.run, 2, 1)),
+        ("trunk-1", Began(A.run, 1, 1)),
+        ("trunk-2", Began(A.run, 1, 2)),
+        *answers(A, "approved"),
+        *answers(A, "withdrawn"),
+        ("trunk-1", Ended(FIRST, 0, CANCELLED, 3, SITES)),
+    ]
+    for order in itertools.permutations(rivals):
+        queue = queue_of(*OFFERS, *order, FIRST_ENDS)
+        assert states(queue) == ["first finished", "a running", "b waiting"]
+        assert not queue.running.takes_part("mercy")
