@@ -17,7 +17,7 @@ from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import Credentials
 from splitledger.ledger.gateway import Gateway, MemberError, open_session
 from splitledger.protocol import messages as m
-from splitledger.protocol.entries import Join, Mark, Part, Refuse, Retire
+from splitledger.protocol.entries import Join, Mark, Part, Refuse, Retire, Stop
 from splitledger.protocol.ports import Channel, DeclinedError, LinkError
 from splitledger.protocol.signatures import Signer
 from splitledger.protocol.steps import Blob, Step, StepId, first_chain_hash
@@ -145,8 +145,12 @@ def each_role_keeps_to_its_own(kits: Kits) -> None:
             m.Version(0),
         ],
         "ledger-0": [m.CheckIn(0, "")],
-        "operator": [m.Inspect(), m.Propose(Mark(0)), m.Propose(Retire("hospital-0")), lists],
+        "operator": [m.Examine(), m.Propose(Mark(0)), m.Propose(Retire("trunk-1")), lists],
     }
+    # A trunk server's `serve` may do these too, as the server could write them to the ledger.
+    for who in (issue(kits, "hospital-1"), issue(kits, "ledger-0")):
+        for opening in (m.Inspect(), m.Propose(Retire("hospital-0")), m.Propose(Stop())):
+            assert answer(kits, who, opening) == "forbidden", opening
     for name in own_openings:
         who = issue(kits, name)
         for opening in (each for n, own in own_openings.items() if n != name for each in own):

@@ -7,7 +7,6 @@ import numpy as np
 import pytest
 
 from splitledger.config.alliance import load_alliance
-from splitledger.config.files import write_toml
 from splitledger.config.job import Data, Job, load_job
 from splitledger.config.names import MOST_NAME_CHARACTERS
 from splitledger.config.node import role_of
@@ -20,7 +19,7 @@ from splitledger.protocol.rights import may_open, may_propose
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import MOST_NUMBER, Blob, Step, StepId
 from splitledger.transport.limits import SITE_MESSAGE_BYTES
-from tests.clusters import event, write_job
+from tests.clusters import write_job
 from tests.protocol.scripts import DIGEST, kinds
 
 LONGEST = "x" * MOST_NAME_CHARACTERS
@@ -79,15 +78,6 @@ def test_the_order_of_a_table_changes_nothing(tmp_path: Path) -> None:
             assert np.array_equal(*first)
     assert Job(studies={"a": 1}).identity() != Job(studies={"b": 1}).identity()
     assert json.loads(Job(studies=(3, 5)).identity())["studies"] == "[3,5]"  # as older logs have it
-
-
-def test_a_job_with_only_some_hospitals_is_written_and_read_back(tmp_path: Path) -> None:
-    events = [event(0.5, "kill", target) for target in ("hospital-1", "hospital-*")]
-    job = load_job(write_job(tmp_path, "studies = [32, 64, 96]", *events))
-    write_toml(tmp_path / "some.toml", some := job.only(["hospital-2", "hospital-0"]))
-    assert load_job(tmp_path / "some.toml") == some and job.only(job.hospitals) == job
-    assert (some.planned_of("hospital-2"), some.total_steps) == (96, 4)
-    assert [some.targets(each.target) for each in some.event] == [["hospital-0", "hospital-2"]]
 
 
 def test_an_alliance_admits_new_names_only(tmp_path: Path) -> None:

@@ -132,7 +132,7 @@ def supervisors_in(world: World) -> Iterator[None]:
     stand_ins: dict[object, dict[str, object]] = {
         client: {"Gateway": FakeGateway},
         process: {
-            "Credentials": lambda _: SimpleNamespace(server_context=lambda: None),
+            "Credentials": lambda _: SimpleNamespace(server_context=lambda: None, job=""),
             "Gateway": FakeGateway,
             "RecoveryEndpoint": _RecoveryEndpoint,
             "RecoveryEndpoints": _RecoveryEndpoints,

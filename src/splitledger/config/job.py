@@ -204,19 +204,6 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
         admitted = {name: count for name, count in given.items() if name not in self.founding}
         return replace(self, admitted=admitted, added_servers=added_servers, counted={})
 
-    def only(self, hospitals: Iterable[str]) -> "Job":
-        """The same job, begun with just these hospitals, and without others' paces and events."""
-        studies = {name: self.planned[name] for name in in_order(hospitals)}
-        left_out = self.planned.keys() - studies.keys()
-        return replace(
-            self,
-            studies=listed_if_numbered(studies),
-            admitted={},
-            counted={name: count for name, count in self.counted.items() if name in studies},
-            pace=tuple(pace for pace in self.pace if pace.target not in left_out),
-            event=tuple(event for event in self.event if event.target not in left_out),
-        )
-
     def counting(self, counted: Mapping[str, int]) -> "Job":
         """With these hospitals' own numbers of studies. `total_steps` stays as it was planned."""
         return replace(self, counted={**self.counted, **counted})
