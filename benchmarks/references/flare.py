@@ -21,6 +21,7 @@ from nvflare.fuel.f3.cellnet.utils import make_reply
 from nvflare.fuel.f3.message import Message
 from nvflare.lighter import utils as pki
 
+from splitledger.config.node import host_of
 from splitledger.protocol.models import Buffer
 
 _ROUTE = {"channel": "split", "topic": "step"}
@@ -38,7 +39,10 @@ def _unpack(message: Message) -> Buffer:
 
 
 def _credentials(side: str) -> dict[str, str]:
-    """FLARE wants certificates of its own making. Whichever node comes first is the authority."""
+    """FLARE wants certificates of its own making. Whichever node comes first is the authority.
+
+    On separate machines, copy that node's `credentials/flare.*` into the other kits.
+    """
     own, issuer = Path(config.credentials), pki.Identity("flare")
     root_key, root = own.parent / "flare.key", own.parent / "flare.pem"
     key, certificate = own / "flare.key", own / "flare.pem"
@@ -50,7 +54,8 @@ def _credentials(side: str) -> dict[str, str]:
             root.write_bytes(pki.serialize_cert(signed))
     private, public = pki.generate_keys()
     signer, subject = pki.load_private_key_file(root_key), pki.Identity(config.name)
-    signed = pki.generate_cert(subject, issuer, signer, public, server_default_host="127.0.0.1")
+    host = host_of(config.servers[config.name]) if role == "trunk" else None
+    signed = pki.generate_cert(subject, issuer, signer, public, server_default_host=host)
     key.write_bytes(pki.serialize_pri_key(private))
     certificate.write_bytes(pki.serialize_cert(signed))
     files = {"ca_cert": root, f"{side}_cert": certificate, f"{side}_key": key}

@@ -4,7 +4,7 @@ In Flower the server asks and the client answers. So the answer to one `fit` car
 hospital has to say, and the next `fit` what the trunk makes of it: two round trips a step, and no
 barrier between clients. The bytes go in as they are, without NumPy's serialisation.
 Words: `numpy` serialises them as Flower's examples do, and `tls` encrypts the link and proves the
-server's name.
+server's name, on one machine.
 """
 
 import logging
@@ -66,17 +66,21 @@ class Driver(flwr.server.Server):
             answer = self._server.answer(client.cid, _unpack(said.parameters))
 
 
-def main() -> None:
-    logging.getLogger("flwr").setLevel(logging.ERROR)
+def _keys() -> tuple[bytes, ...]:
     authorities = Authorities(RunFolder(Path(config.job).parent).authorities)
     own = authorities.issue(config.name, Path(config.credentials), ["127.0.0.1"])  # gRPC checks it
-    keys = tuple(path.read_bytes() for path in (own.core_authority, own.certificate, own.key))
+    return tuple(path.read_bytes() for path in (own.core_authority, own.certificate, own.key))
+
+
+def main() -> None:
+    logging.getLogger("flwr").setLevel(logging.ERROR)
+    keys = _keys() if "tls" in words else None
     if role == "trunk":
         lanes = max(1, job.in_flight * len(parties.hospitals_of(job, config.name)))
         flwr.server.start_server(
             server_address=config.listen,
             server=Driver(parties.Server(config, job), lanes),
-            certificates=keys if "tls" in words else None,
+            certificates=keys,
         )
     hospital = parties.Hospital(config, job)
     address = config.servers[parties.server_of(job, config.name)]
@@ -87,7 +91,7 @@ def main() -> None:
         lambda _: flwr.client.start_client(
             server_address=address,
             client=Lane(hospital),
-            root_certificates=keys[0] if "tls" in words else None,
+            root_certificates=keys and keys[0],
         ),
     )
 

@@ -4,7 +4,8 @@ The arithmetic is splitledger's own. Each hospital keeps to one server, and each
 trunk of its own, so no weights or trunk gradients travel and nothing is written to a disk.
 
 The allocator is set as splitledger's is. Words, for any of them: `free` lets PyTorch choose its
-kernels, and `crowded` lets every pass compute as soon as it can.
+kernels, `crowded` lets every pass compute as soon as it can, and `turns` lets only two of a
+hospital's steps upload at once, which keeps them from going in lockstep on a long link.
 """
 
 import itertools
@@ -66,13 +67,15 @@ class Hospital:
         self._batches = itertools.count()
         self._history = History(Path(config.history))
         self._updating = threading.Lock()
+        self._uplink = threading.Semaphore(2 if "turns" in sys.argv else job.in_flight)
 
     def lane(self) -> Generator[Buffer, Buffer, None]:
         """One step after another. It yields what goes to the server, and is sent the answer."""
         while True:
             with self._computing:
                 own = self._model.begin(self._state, next(self._batches))
-            features = yield own.activations
+            with self._uplink:
+                features = yield own.activations
             activation_gradient = yield own.turn(features)
             assert len(activation_gradient) == CUT_BYTES
             with self._computing:

@@ -1,7 +1,8 @@
 """The step on `torch.distributed.rpc`, over sockets and without TLS, which it has not got.
 
 A server and its hospitals are one group. Bytes travel as tensors, which TensorPipe sends from
-their own memory. Words: `multiplexed` spreads each tensor over several connections.
+their own memory. Words: `multiplexed` spreads each tensor over several connections. On separate
+machines, name each one's network interface in `TP_SOCKET_IFNAME`.
 """
 
 import os
@@ -31,7 +32,7 @@ def main() -> None:
     role, config, job, words = command_line()
     server = config.name if role == "trunk" else parties.server_of(job, config.name)
     group = [server, *parties.hospitals_of(job, server)]
-    os.environ.update(TP_SOCKET_IFNAME="lo", GLOO_SOCKET_IFNAME="lo")
+    os.environ["GLOO_SOCKET_IFNAME"] = os.environ.setdefault("TP_SOCKET_IFNAME", "lo")
     options = rpc.TensorPipeRpcBackendOptions(
         init_method=f"tcp://{config.servers[server]}",
         rpc_timeout=600,
