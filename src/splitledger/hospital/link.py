@@ -7,6 +7,7 @@ too. This keeps the queues short instead (journal/flow-control.md):
 - Whoever receives a payload times it. The best recent rates of a direction give its speed.
 - Payloads are *paced* just below that speed. Now and then one goes faster, to find any more.
 - Uploads follow a timetable: each begins as the last byte of the one before is due to leave.
+- On a thin link they are also a download apart, as downloads that overlap there lose packets.
 - A step asks when the bytes ahead of it will last only until its grant has come.
 - No more steps are open than can finish within their leases, judging by the last that was saved.
 """
@@ -104,6 +105,7 @@ class Link:
         self._is_thin = False  # the last upload was too long for another step to wait out
         self._step_s = 0.0  # what a step takes, by the last that was saved, if credits are free
         self._queue: list[Crossing] = []  # of the open steps, from their grants to their features
+        self._next_upload_s = -math.inf  # one that began sooner would make two downloads overlap
         self._changed = Signal()
 
     async def until_time_to_ask(self) -> None:
@@ -111,7 +113,7 @@ class Link:
         if self._is_thin:  # so the upload under way may end long after it is due
             await self._changed.until(lambda: all(each.is_sent for each in self._queue))
         ahead_s = min(ASKS_AHEAD * self._ask_s, timing().reclaim_s / 2)
-        await self._wait_out(lambda: sum(each.left_s for each in self._queue) - ahead_s)
+        await self._wait_out(lambda: self._busy_s(self._queue) - ahead_s)
 
     def plan(self, size_bytes: int) -> Crossing:
         """Downloads begin as often as uploads do, so a slower pace would only make them overlap."""
@@ -144,8 +146,14 @@ class Link:
             return self._queue[: self._queue.index(crossing)]
 
         await self._changed.until(lambda: all(each.is_sent for each in ahead()))
-        await self._wait_out(lambda: sum(each.left_s for each in ahead()))
+        await self._wait_out(lambda: self._busy_s(ahead()))
         crossing.began_s = now_s()
+        if self._is_thin:
+            self._next_upload_s = crossing.began_s + crossing.size_bytes / self._down.last_bytes_s
+
+    def _busy_s(self, ahead: list[Crossing]) -> float:
+        """How long until the timetable has room for an upload after these."""
+        return max(sum(each.left_s for each in ahead), self._next_upload_s - now_s())
 
     async def _wait_out(self, left_s: Callable[[], float]) -> None:
         """An upload that is answered sooner than it was due gives up the rest of its time."""
