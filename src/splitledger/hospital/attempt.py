@@ -166,7 +166,8 @@ class Attempts:
             features = await exchange.features()
         with declined_if_non_finite():
             feature_gradient, head_s = await self._turn(own, features), self.head_s
-            activation_gradient = await exchange.turn_back(feature_gradient)
+            async with self._link.downlink(crossing):
+                activation_gradient = await exchange.turn_back(feature_gradient)
             self._link.note_crossed(crossing, exchange.upload_s, exchange.download_s)
             downloaded_s = now_s()
             gradient = await self._workers.run(own.finish, activation_gradient)

@@ -7,7 +7,7 @@ too. This keeps the queues short instead (journal/flow-control.md):
 - Whoever receives a payload times it. The best recent rates of a direction give its speed.
 - Payloads are *paced* just below that speed. Now and then one goes faster, to find any more.
 - Uploads follow a timetable: each begins as the last byte of the one before is due to leave.
-- On a thin link they are also a download apart, as downloads that overlap there lose packets.
+- On a thin link downloads take turns too, or they lose packets until their servers seem silent.
 - A step asks when the bytes ahead of it will last only until its grant has come.
 - No more steps are open than can finish within their leases, judging by the last that was saved.
 """
@@ -15,7 +15,7 @@ too. This keeps the queues short instead (journal/flow-control.md):
 import collections
 import contextlib
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from dataclasses import dataclass
 
 from splitledger.concurrency import Signal, now_s
@@ -27,6 +27,7 @@ GENTLE_PROBE = 1.25  # times the pace
 SLOW = 0.65  # of the rate of a good payload: one below that met a narrower place than this link
 ASKS_AHEAD = 3  # times the quickest ask, as most take longer
 HITCHES = 1.1  # times the best case is how long a step takes a site that runs flat out
+LONGEST_TURN = 1.1  # times a download. The next step's backward pass may overlap what is left.
 LEASE_SHARE = 0.75  # that steps are planned to use. The rest is for a link that falters.
 _REMEMBERED = 256  # payloads. So many, since too high a pace costs less than too low a one.
 _LATELY = 64  # payloads
@@ -63,18 +64,17 @@ class _Direction:
     def last_bytes_s(self) -> float:
         return self._rates[-1] if self._rates else math.inf
 
-    def paced(self, bytes_s: float, is_thin: bool) -> int:
-        """The limit for the next payload, or 0 for none.
+    def paced(self, bytes_s: float, probe: float) -> int:
+        """The limit for the next payload, or 0 for none. Now and then it is `probe` times as high.
 
-        The first payloads have none, and say little, as their connections are new. On a thin link a
-        later one without a limit would fill the queue for seconds.
+        The first payloads have none, and say little, as their connections are new.
         """
         if self._measured_s < PROBE_EVERY_S:
             return 0
         self._paced += 1
         if self._paced > _PACED_IN_A_ROW and now_s() - self._probed_s >= PROBE_EVERY_S:
             self._probed_s, self._paced = now_s(), 0
-            bytes_s *= GENTLE_PROBE if is_thin else math.inf
+            bytes_s *= probe
         return math.ceil(bytes_s) if bytes_s < MOST_NUMBER else 0
 
 
@@ -105,7 +105,8 @@ class Link:
         self._is_thin = False  # the last upload was too long for another step to wait out
         self._step_s = 0.0  # what a step takes, by the last that was saved, if credits are free
         self._queue: list[Crossing] = []  # of the open steps, from their grants to their features
-        self._next_upload_s = -math.inf  # one that began sooner would make two downloads overlap
+        self._turn_s = 0.0  # for which the last download had the downlink to itself
+        self._next_upload_s = self._next_download_s = -math.inf
         self._changed = Signal()
 
     async def until_time_to_ask(self) -> None:
@@ -116,10 +117,15 @@ class Link:
         await self._wait_out(lambda: self._busy_s(self._queue) - ahead_s)
 
     def plan(self, size_bytes: int) -> Crossing:
-        """Downloads begin as often as uploads do, so a slower pace would only make them overlap."""
+        """Downloads begin as often as uploads do, so a slower pace would only make them overlap.
+
+        On a thin link, a payload without a limit would fill the queue for seconds. A download there
+        does not probe at all, as it would crowd out the keepalives of the step that is uploading.
+        """
         up_bytes_s, down_bytes_s = self._up.bytes_s, self._down.bytes_s
-        up_pace = self._up.paced(up_bytes_s, self._is_thin)
-        down_pace = self._down.paced(max(up_bytes_s, down_bytes_s), self._is_thin)
+        up_probe, down_probe = (GENTLE_PROBE, 1.0) if self._is_thin else (math.inf, math.inf)
+        up_pace = self._up.paced(up_bytes_s, up_probe)
+        down_pace = self._down.paced(max(up_bytes_s, down_bytes_s), down_probe)
         upload_s = size_bytes / (self._up.last_bytes_s if self._is_thin else up_bytes_s)
         cycle_s = max(upload_s, size_bytes / down_bytes_s, self._step_s / self._in_flight)
         return Crossing(size_bytes, up_pace, down_pace, upload_s, cycle_s)
@@ -148,8 +154,23 @@ class Link:
         await self._changed.until(lambda: all(each.is_sent for each in ahead()))
         await self._wait_out(lambda: self._busy_s(ahead()))
         crossing.began_s = now_s()
-        if self._is_thin:
-            self._next_upload_s = crossing.began_s + crossing.size_bytes / self._down.last_bytes_s
+        # If uploads came more often than turns, steps would queue for those in a server's memory.
+        self._next_upload_s = crossing.began_s + self._turn_s
+
+    @contextlib.asynccontextmanager
+    async def downlink(self, crossing: Crossing) -> AsyncIterator[None]:
+        """A step's turn, from sending its features' gradient to having the activations'."""
+        await self._wait_out(lambda: self._next_download_s - now_s())
+        download_s = crossing.size_bytes / self._down.last_bytes_s if self._is_thin else 0.0
+        began_s = now_s()
+        self._next_download_s = ends_s = began_s + LONGEST_TURN * download_s
+        try:
+            yield
+        finally:
+            self._turn_s = min(now_s(), ends_s) - began_s
+            if now_s() < ends_s:
+                self._next_download_s = -math.inf
+                self._changed.notify()
 
     def _busy_s(self, ahead: list[Crossing]) -> float:
         """How long until the timetable has room for an upload after these."""
