@@ -26,8 +26,10 @@ class Link:
     slow_server: str = ""  # to which the path has half the speed
     at_once: collections.Counter[str] = field(default_factory=collections.Counter)
     last_server: str = ""
+    overlaps: collections.Counter[str] = field(default_factory=collections.Counter)
 
     async def cross(self, direction: str, server: str) -> None:
+        self.overlaps[direction] += self.at_once[direction]
         self.at_once[direction] += 1
         self.last_server, left = server, float(_TICKS)
         try:
@@ -75,6 +77,24 @@ def test_a_link_is_kept_full_and_no_step_is_refused(
         steps_per_s(alliance, 3 + 4 * step_s)
         assert steps_per_s(alliance, 30 * step_s) * step_s >= 0.85
         assert outcomes(alliance).keys() == {"saved"}
+
+
+def test_downloads_take_turns_on_a_thin_link(link: Link) -> None:
+    """On a real link, those that overlap lose packets, and their servers then seem silent."""
+    link.alone_s = {"up": 4.5, "down": 5.0}
+    with running(replace(JOB, lease_s=None)) as alliance:
+        assert steps_per_s(alliance, 200) * 5.0 >= 0.85
+    assert not link.overlaps["down"]
+
+
+def test_a_thin_link_is_probed_by_uploads_alone() -> None:
+    async def paces() -> list[tuple[int, int]]:
+        link = hospital_link.Link(in_flight=4)
+        link.note_crossed(link.plan(1000), upload_s=10, download_s=10)
+        crossings = link.plan(1000), link.plan(1000)
+        return [(each.up_pace_bytes_s, each.down_pace_bytes_s) for each in crossings]
+
+    assert asyncio.run(paces()) == [(119, 95), (95, 95)]
 
 
 def test_a_server_whose_path_falls_to_half_speed_is_left(link: Link) -> None:
