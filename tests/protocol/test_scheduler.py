@@ -4,6 +4,7 @@ import collections
 import itertools
 
 import pytest
+from msgspec.structs import replace
 
 from splitledger.config.job import Job
 from splitledger.config.timing import LONGEST_SPACING_S
@@ -22,7 +23,7 @@ from splitledger.protocol.scheduler import (
     schedule,
 )
 from splitledger.protocol.state import State
-from splitledger.protocol.steps import StepId
+from splitledger.protocol.steps import StepId, microseconds
 from tests.protocol.scripts import DIGEST, A, land, save, step
 
 NOW_S, CYCLE_S, STEP_S = 100.0, 0.1, 0.3
@@ -210,10 +211,11 @@ class Server:
     def __init__(self) -> None:
         self.state = State.initial(JOB, "run")
         self.scheduler = Scheduler(in_flight=4, staleness_steps=100)
+        self.credits = 1
 
     def report(self, now_s: float, waiting=(), running=()) -> list[Request]:
         """Returns the requests that are answered."""
-        report = Report(Health(0, True), 1, list(waiting), list(running), [], [])
+        report = Report(Health(0, True), self.credits, list(waiting), list(running), [], [])
         self.scheduler.note("here", report, now_s)
         return [step.request for step in self.scheduler.decide(self.state, now_s)]
 
@@ -295,3 +297,19 @@ def test_a_step_at_a_server_that_offers_no_credits_does_not_use_up_its_sites_cap
     for credits, starts in (1, 0), (0, 1):
         now = situation(site, running=stuck, in_flight=1, credits={"here": 9, "deaf": credits})
         assert len(schedule(now, NOW_S)) == starts
+
+
+@pytest.mark.parametrize(("largest_s", "spacing_s"), [(0.1, 0.18), (0.4, 0.72), (9.0, 0.72)])
+def test_the_largest_sites_own_link_can_shorten_the_spacings_but_not_lengthen_them(
+    largest_s: float, spacing_s: float
+) -> None:
+    server = Server()
+    server.state = State.initial(job := Job(studies=(3200, 3200, 3200, 6400)), "run")
+    server.credits = 2
+    for now_s, name in enumerate(reversed(job.hospitals)):
+        cycle_us = microseconds(0.4 if now_s else largest_s)
+        assert server.report(now_s, [replace(request(name), cycle_us=cycle_us)])
+        server.report(now_s + 0.1)
+    again, largest = [request("hospital-0")], [request("hospital-3")]
+    for share, answered in (0.9, []), (1.1, again):
+        assert server.report(3 + share * spacing_s, again, running=largest) == answered

@@ -12,6 +12,7 @@ coordinator runs `schedule`, which hands them out by four rules:
 3. **No faster than the largest site could go.** A site waits out its spacing even if credits are
    free, or small sites would finish early, with bottoms that fit a trunk long since replaced. The
    spacing follows from how long steps usually take, and not from how far any one site has come.
+   The largest site often has the best link, so its own steps count instead if they are quicker.
 4. **Where it asked, unless that server is full,** because on a long link only a connection in
    constant use runs at full speed. A server at which steps take longer than most is full sooner.
 
@@ -78,7 +79,7 @@ class Situation(NamedTuple):
     started_s: Mapping[str, float]  # when each site last started a step, as its spacing counts it
     step_s: float  # how long a credit is usually held
     step_s_at: Mapping[str, float]  # the same, at each server
-    cycle_s: float  # how often a usual site could start a step, as its link and `in_flight` allow
+    cycle_s: float  # how often the largest site could start a step, by its link and `in_flight`
 
 
 class Means(NamedTuple):
@@ -172,6 +173,9 @@ class _Usual:
         heard_s = [self._voices_s[name] for name in training if name in self._voices_s]
         return max(_LEAST_S, statistics.median_low(heard_s or [self._guess_s]))
 
+    def at(self, hospital: str) -> float:
+        return max(_LEAST_S, self._voices_s.get(hospital, math.inf))
+
 
 class Scheduler:
     def __init__(self, in_flight: int, staleness_steps: int) -> None:
@@ -235,5 +239,12 @@ class Scheduler:
             started_s=self._started_s,
             step_s=self._step_s,
             step_s_at=self._step_s_at,
-            cycle_s=max(self._cycles.among(batches), self._step_s / self._in_flight),
+            cycle_s=self._cycle_s(batches),
         )
+
+    def _cycle_s(self, batches: Mapping[str, Batches]) -> float:
+        """No longer than is usual, or a largest site that is slow could hold up all the others."""
+        largest = max(batches, key=lambda name: batches[name].total, default="")
+        usual_s = max(self._cycles.among(batches), self._step_s / self._in_flight)
+        own_s = max(self._cycles.at(largest), self._steps.at(largest) / self._in_flight)
+        return min(usual_s, own_s)
