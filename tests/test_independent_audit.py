@@ -277,6 +277,7 @@ FORGERIES = [
     ("durable_at_the_trunk", enlist_another_machine),
     ("never_undone", lambda e: lines(e, "trunk", "read")[5].update(digest="00" * 16)),
     ("numbers", join_with_another_count),
+    ("numbers", lambda e: pad_a_voucher(e, 3)),
     ("numbers", lambda e: say_in(e, "Ask", 4, 3601)),
     ("boundary", lambda e: say_in(e, "Activations", 1, 4)),
     ("boundary", call_the_cut_sparse),

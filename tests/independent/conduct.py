@@ -29,7 +29,7 @@ _SAYINGS = re.compile(
     rf"|FeatureGradient|Vote {_STEP} N N D D S"
     r"|Follow N N D|AskRevoked|AskSnapshots|Failure R"
     rf"|Propose \[(Refuse {_STEP} R|Part N H N D|Waive H N"
-    rf"|Join H N D {_STEPS} (None|\[K C P\]) N) S\])\]"
+    rf"|Join H N D {_STEPS} (None|\[K C P D\]) N) S\])\]"
 )
 _IPV6_TRIAL = ["::1", 0]  # which urllib3 binds and closes when it is imported, as by pydicom
 _SCORE = "[Propose [Score H N N S]]"  # only if its policy allows
@@ -152,6 +152,8 @@ def numbers(evidence: Evidence, *_):
         for entry in (frame["message"][1] for frame in life.frames("sent", "Propose")):
             if entry[0] == "Join" and entry[6] not in (0, evidence.studies[life.node]):
                 yield f"{life.node} said that it has {entry[6]} studies"
+            if entry[0] == "Join" and entry[5] and entry[5][3] != digest(evidence.run.encode()):
+                yield f"{life.node} vouched for its key in another run than {evidence.run}"
 
 
 def payloads(evidence: Evidence, reading: Reading, retraining: Retraining):
