@@ -854,3 +854,12 @@ The worst of 600 aimed seeds then took 3.78 s.
 - **Symptom.** Seed 10200806 of 52ac581 resumed after 12 s, where 15 s are allowed.
 - **Cause.** A member looked at the length of Raft's log only after a commit. Once the first of three had left, the others had none.
 - **Fix.** It looks twice a second, whether or not its etcd commits.
+
+## A hospital trained on after its PyTorch was changed
+
+- **Symptom.** A hospital was stopped after 130 steps under PyTorch 2.13.0, and started again under 2.11.0. It saved 270 more steps
+  without a word. Stopped after 10 steps, or with an empty disk, it was refused as it should be.
+- **Cause.** A hospital compared its terms with the run's when its feed told of the log's first entry. From its first checkpoint on,
+  it never hears that entry again. So a changed job or changed code would also have passed. A trunk server compared its terms only
+  when the ledger gave it a new entry, and could compute rounds from its own disk before that.
+- **Fix.** A hospital's checkpoint holds its terms. Both roles compare the terms on their disk before they do anything else.

@@ -5,16 +5,11 @@ import os
 import re
 import tomllib
 from collections.abc import Iterator
-from importlib.metadata import version
 from pathlib import Path
 
 import pytest
 
-from splitledger.config.network import NetworkChoice
-from splitledger.errors import FatalError
 from splitledger.extras import MODULES
-from splitledger.learning.terms import fingerprint
-from splitledger.protocol.entries import Begin
 from tests.alliance.kits import Kits
 from tests.clusters import splitledger
 from tests.repository import ROOT
@@ -68,11 +63,3 @@ def test_the_extras_are_those_of_the_package() -> None:
         brought |= {name.replace("pillow", "PIL") for name in names} - {"splitledger"}
         assert brought == set(modules)
     assert not [each for each in project["dependencies"] if re.split(r"\W", each)[0] in brought]
-
-
-def test_a_node_with_another_pytorch_is_told_which_to_install() -> None:
-
-    release, numerics = version("torch").partition("+")[0], fingerprint(NetworkChoice())
-    other = Begin("job", numerics.replace(release, "2.0.1"))  # even with the same bits so far
-    with pytest.raises(FatalError, match=f"`pip install torch=={release}`"):
-        Begin("job", numerics).require(other)

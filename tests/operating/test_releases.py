@@ -1,11 +1,14 @@
-"""A node of another release is refused, and both ends say why."""
+"""A node of another release, or with another PyTorch, is refused, and says why."""
 
+import os
 import sys
+from importlib.metadata import version
 from pathlib import Path
 
 import pytest
 
 from splitledger.errors import FatalError
+from splitledger.hospital.store import CHECKPOINT_FACTS
 from splitledger.protocol.entries import Begin
 from splitledger.protocol.release import RELEASE
 from tests import clusters
@@ -35,3 +38,23 @@ def test_both_ends_of_a_connection_name_both_releases(
 def test_a_log_is_not_read_by_another_release() -> None:
     with pytest.raises(FatalError, match=r"begun with splitledger 9\.0"):
         Begin("job", "numerics", release=OTHER).require(Begin("job", "numerics"))
+
+
+def test_nodes_whose_pytorch_was_changed_in_a_run_stop_before_they_compute(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Each has a checkpoint past the log's first entry, and nobody is there to tell it anything."""
+    ours = version("torch").partition("+")[0]
+    with Kits(tmp_path, "studies = [64000]", "batch_size = 2", "trunk_servers = 1") as kits:
+        kits.provision("--trial")
+        kits.start(*kits.job.nodes)
+        kits.until_more_saved("hospital-0", 3 * CHECKPOINT_FACTS)
+        kits.close()
+
+        (other := tmp_path / "packages/torch-2.0.1.dist-info").mkdir(parents=True)
+        (other / "METADATA").write_text("Name: torch\nVersion: 2.0.1\n")
+        monkeypatch.setenv("PYTHONPATH", str(other.parent), prepend=os.pathsep)
+        kits.start("hospital-0", "trunk-0")
+        for name in "hospital-0", "trunk-0":
+            assert kits.processes[name].wait(timeout=120) == 1
+            assert f"`pip install torch=={ours}`" in kits.said_by(name)

@@ -128,6 +128,8 @@ class Hospital:
 
     async def run(self) -> None:
         """Returns when its part of the final snapshot is filed and its model is scored."""
+        if self.state.terms:  # the feed tells of them only once, and the machine may have changed
+            self.state.terms.require(self._terms)
         self._require_own_key(self.state.key)
         self._require_own_count(self.state.studies)
         await self._history.resume(self.state.cursor(self._name))  # even if it has finished
@@ -199,8 +201,12 @@ class Hospital:
         if logged not in (0, own := self._job.studies_of(self._name)):
             raise FatalError(recount_problem(own, logged))
 
+    def _note_terms(self, logged: Begin) -> None:
+        logged.require(self._terms)
+        self.state.terms = self._terms
+
     def _note_admitted(self, admitted: Admitted) -> None:
-        admitted.terms.require(self._terms)
+        self._note_terms(admitted.terms)
         if admitted.studies != self._job.planned_of(self._name):
             raise FatalError(
                 f"This hospital was admitted with {admitted.studies} studies. "
@@ -323,7 +329,7 @@ class Hospital:
             case Filed() as filed:
                 self._parts.note_filed(filed)
             case Begun(terms=terms):
-                terms.require(self._terms)
+                self._note_terms(terms)
             case Admitted() as admitted:
                 self._note_admitted(admitted)
             case Paused(paused=paused):

@@ -3,7 +3,7 @@
 import msgspec
 
 from splitledger.protocol.accounts import Batches
-from splitledger.protocol.entries import TRUNK, Filed, Joined, Marked, Refused, Save, Saved
+from splitledger.protocol.entries import TRUNK, Begin, Filed, Joined, Marked, Refused, Save, Saved
 from splitledger.protocol.messages import Follow, Item
 from splitledger.protocol.steps import StepId
 
@@ -32,6 +32,7 @@ class HospitalState(msgspec.Struct):
     scored: bool = False  # on the final snapshot, which is the last thing that it does
     paused: bool = False
     addresses: dict[str, str] = {}  # of the servers that were added to the run
+    terms: Begin | None = None  # its own, once the log has shown that they are the run's
 
     @property
     def applied(self) -> int:

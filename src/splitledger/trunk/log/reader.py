@@ -73,6 +73,8 @@ class LogReader:
 
     def __post_init__(self) -> None:
         self._state = self._archive.state
+        if self._state.terms is not None:  # before any round is computed from the log on its disk
+            self._state.terms.require(self._terms)
         self._heard_s = -math.inf  # from the ledger
         self._caught_up = False
         self.has_closed_log = False  # all of it
