@@ -32,9 +32,9 @@ def test_a_ledger_member_and_a_trunk_server_run_without_the_larger_extras(tmp_pa
         kits.provision("--trial")
         with installed_for("ledger", tmp_path):
             splitledger("preflight", kits.kit("ledger-0"))
-            kits.start(*kits.job.members)
+            kits.start(*kits.job.members, command="serve")
         with installed_for("trunk", tmp_path):
-            kits.start("trunk-0")
+            kits.start("trunk-0", command="serve")
         kits.start("hospital-0")
         assert kits.processes["hospital-0"].wait(timeout=300) == 0
         assert all(kits.processes[name].poll() is None for name in kits.hosts)
@@ -45,7 +45,7 @@ def test_a_command_that_lacks_a_package_names_the_extra(tmp_path: Path) -> None:
         kits.provision("--trial")
     job = tmp_path / "job.toml"
     for role, extra, *command in [
-        ("ledger", "trunk", "start", kits.kit("trunk-0")),
+        ("ledger", "trunk", "serve", kits.kit("trunk-0")),
         ("ledger", "trunk", "baseline", job, "--pooled"),
         ("trunk", "hospital", "preflight", kits.kit("hospital-0")),
         ("trunk", "hospital", "run", job, "--dir", tmp_path / "run"),

@@ -5,6 +5,8 @@
 #   docker compose run --rm operator provision alliance.toml --dir alliance --trial
 #   docker compose up --detach
 #   docker compose run --rm operator status alliance
+#   docker compose run --rm operator submit alliance job.toml --name second
+#   docker compose exec hospital-0 splitledger approve /kit second
 #
 # On a real machine, keep the one service that is its own, and publish the ports that it listens on.
 
@@ -21,17 +23,17 @@ x-confined: &confined
 x-node: &node
   <<: *confined
   restart: always
-  # With status 0 a node is done, and with 1 or 2 it has said what must be fixed first. Compose would
-  # restart it for ever, so the container then stays as it is, and shows as unhealthy.
+  # With status 1 or 2 a node has said what must be fixed first. Compose would restart it for ever,
+  # so the container then stays as it is, and shows as unhealthy.
   entrypoint:
     - sh
     - -c
     - |
       rm -f /tmp/stopped
-      splitledger start /kit
+      splitledger serve /kit
       status=$$?
-      [ $$status -gt 2 ] && exit $$status
-      echo "The node has ended with status $$status. Restart this container to start it again." >&2
+      [ $$status = 1 ] || [ $$status = 2 ] || exit $$status
+      echo "The node has stopped with status $$status. Mend that, and restart this container." >&2
       touch /tmp/stopped
       exec sleep infinity
   healthcheck: { test: [CMD, test, "!", -e, /tmp/stopped], interval: 10s, retries: 1 }

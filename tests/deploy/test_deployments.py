@@ -11,7 +11,7 @@ import psutil
 import pytest
 
 from splitledger.config.folder import RunFolder
-from tests.clusters import wait_until
+from tests.clusters import is_alive, wait_until
 from tests.deploy.deployments import NODES, Compose, Deployment, Systemd
 from tests.deploy.engine import MEMBER_IMAGE, TOOLS, Engine, engine_with_images
 
@@ -34,6 +34,26 @@ KILLS = {
     440: ["trunk-0", "trunk-1", "trunk-2"],
 }
 ALL_AT = 560
+# It brings code of its own, which every node must fetch, keep and run under its restrictions.
+SECOND_JOB = """
+studies = [3200, 3200]
+lease_s = 10
+[network]
+build = "own:build"
+path = "."
+"""
+OWN_CODE = """
+from torch import nn
+from splitledger import SplitNetwork
+
+def build(setting):
+    return SplitNetwork(
+        bottom=nn.Sequential(nn.Conv2d(1, 8, 4, stride=4), nn.ReLU()),
+        trunk=nn.Sequential(nn.Conv2d(8, 8, 4, stride=4), nn.Flatten(), nn.Linear(512, 32)),
+        head=nn.Linear(32, setting.findings),
+        input_shape=(1, 128, 128),
+    )
+"""
 
 
 @pytest.fixture(scope="module")
@@ -43,14 +63,30 @@ def engine(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Engine]:
         yield engine
 
 
-def events(deployment: Deployment, hospital: str) -> list[dict]:
-    path = RunFolder(deployment.kit(hospital)).history(hospital)
-    return [*map(json.loads, path.read_text().split("\n")[:-1])] if path.exists() else []
+def saved(deployment: Deployment, job: str = ".") -> list[str]:
+    """The steps that the hospitals were told are saved, in the job that has this folder."""
+    paths = (RunFolder(deployment.kit(name) / job).history(name) for name in HOSPITALS)
+    lines = (line for path in paths if path.exists() for line in path.read_text().split("\n")[:-1])
+    return [line["step_id"] for line in map(json.loads, lines) if line["event"] == "saved"]
 
 
-def saved(deployment: Deployment) -> list[str]:
-    lines = (line for hospital in HOSPITALS for line in events(deployment, hospital))
-    return [line["step_id"] for line in lines if line["event"] == "saved"]
+def until_finished(deployment: Deployment, jobs: int) -> None:
+    def states() -> list[str]:
+        listed = json.loads(deployment.splitledger("jobs", "alliance", "--json"))
+        assert not [job for job in listed if job["state"] == "failed"], listed
+        return [job["state"] for job in listed]
+
+    wait_until(lambda: states() == ["finished"] * jobs)
+
+
+def assert_promises_kept(deployment: Deployment, job: str, steps: int) -> None:
+    folder = Path("alliance", job)
+    deployment.splitledger("verify", folder)
+    parties = json.loads(deployment.splitledger("replay", folder, "--json"))
+    assert len(parties) == 5 and all(p["live"] == p["replayed"] for p in parties.values())
+    log = map(json.loads, deployment.splitledger("log", folder, "--json").splitlines())
+    logged = [step["step_id"] for step in log if step["outcome"] == "saved"]
+    assert sorted(logged) == sorted(saved(deployment, job)) and len(logged) == steps
 
 
 def running(deployment: Deployment, name: str) -> psutil.Process:
@@ -79,13 +115,25 @@ def test_nodes_that_are_killed_under_load_come_back_and_lose_nothing(
         deployment.kill_everything()
 
         wait_until(lambda: all("its work is done" in deployment.said_by(h) for h in HOSPITALS))
+        until_finished(deployment, jobs=1)
+
+        (deployment.desk / "second.toml").write_text(SECOND_JOB)
+        (deployment.desk / "own.py").write_text(OWN_CODE)
+        deployment.splitledger("submit", "alliance", "second.toml", "--name", "second")
+        for name in HOSPITALS:
+            deployment.splitledger("approve", ".", "second", at=name)
+        parents = [running(deployment, name) for name in ("hospital-0", "trunk-2", "ledger-1")]
+        wait_until(lambda: len(saved(deployment, "jobs/second")) >= 20)
+        for child in [child for parent in parents for child in parent.children()]:
+            child.kill()
+        assert len(saved(deployment, "jobs/second")) < 200
+        until_finished(deployment, jobs=2)
+        assert all(map(is_alive, parents))  # which started their children again themselves
+
+        deployment.splitledger("verify", "alliance/jobs/second")  # as the servers tell it
         deployment.gather()
-        deployment.splitledger("verify", "alliance")
-        parties = json.loads(deployment.splitledger("replay", "alliance", "--json"))
-        assert len(parties) == 5 and all(p["live"] == p["replayed"] for p in parties.values())
-        log = map(json.loads, deployment.splitledger("log", "alliance", "--json").splitlines())
-        logged = [step["step_id"] for step in log if step["outcome"] == "saved"]
-        assert sorted(logged) == sorted(saved(deployment)) and len(logged) == STEPS
+        assert_promises_kept(deployment, ".", STEPS)
+        assert_promises_kept(deployment, "jobs/second", 200)
 
 
 @each_kind
