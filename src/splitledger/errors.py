@@ -21,6 +21,10 @@ class DrainedError(FatalError):
     """A trunk server has left the run as it was asked to, so its command succeeds."""
 
 
+class ClosedError(FatalError):
+    """The job has ended, and its log takes no more entries."""
+
+
 class StartAgainError(Exception):
     """A node has put something on its disk that it can take up only by starting again."""
 

@@ -52,6 +52,14 @@ def test_three_jobs_through_two_blackouts_and_lost_disks(tmp_path: Path) -> None
             assert start.read_bytes() == part.read_bytes()
         splitledger("evaluate", kits.folder("second", "charite"))
         splitledger("egress", kits.kit("mercy"))
+        refused = splitledger("remove", kits.root, "first", "--yes", status=2)
+        assert "Remove job third first" in refused.stderr
+        splitledger("remove", kits.root, "second", "--yes")
+        for node in "trunk-0", "ledger-0":
+            state = RunFolder(kits.folder("second", node)).state(node)
+            wait_until(lambda state=state: not any(state.iterdir()))
+        assert any(RunFolder(kits.folder("second", "charite")).state("charite").iterdir())
+        splitledger("verify", kits.root)
         assert {path: path.read_bytes() for path in tmp_path.rglob("*.pem")} == certificates
 
 

@@ -146,3 +146,23 @@ def retry(root: Home, name: Name) -> None:
     copy = commands.open_copy(root, "operator", "retry a job")
     job = asyncio.run(commands.retry(copy, name))
     print(f"Job {name} is {copy.queue.state_of(job)}.")
+
+
+@app.command(rich_help_panel=_PANEL)
+def remove(
+    root: Home,
+    name: Name,
+    yes: Annotated[bool, typer.Option("--yes", help="Do it. It cannot be undone.")] = False,
+) -> None:
+    """Have the trunk servers and the ledger delete a job that has ended, to free their disks."""
+    from splitledger.installation import commands
+
+    asyncio.run(commands.remove(commands.open_copy(root, "operator", "remove a job"), name, yes))
+    if yes:
+        print(f"Job {name} is removed. Each server and member deletes it when it hears of that.")
+    else:
+        print(
+            f"This would delete the log and the trunk of job {name} for good. Nobody could then "
+            "verify, replay or use it, except through a trunk that has been exported. "
+            "Give `--yes` to do it."
+        )

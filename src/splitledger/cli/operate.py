@@ -33,7 +33,9 @@ def status(root: LiveRun, as_json: AsJson = False) -> None:
                 return [msgspec.json.encode(plain).decode()]
             return list(describe(folder, statuses, await operator.raft_roles(statuses)))
 
-    print(*asyncio.run(look(RunFolder(root))), sep="\n")
+    print(*asyncio.run(look(folder := RunFolder(root))), sep="\n")
+    if not as_json and any(folder.queue.parent.glob("*/job.toml")):
+        print(f"That is the first job. For a later one, name {folder.later_job('NAME').root}.")
 
 
 @app.command(rich_help_panel=_PANEL)

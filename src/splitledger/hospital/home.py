@@ -11,7 +11,7 @@ from typing import TypeVar
 
 from splitledger.concurrency import Signal, Waits, race
 from splitledger.config.timing import ANSWER_S, NO_NEWS_S, RETRY_SOON_S, timing
-from splitledger.errors import FatalError
+from splitledger.errors import ClosedError, FatalError
 from splitledger.hospital.boundary import Boundary, Parcel
 from splitledger.hospital.servers import Servers
 from splitledger.protocol.entries import Join, Part, Refuse, Score, Waive
@@ -24,10 +24,6 @@ T = TypeVar("T")
 
 class PrunedError(FatalError):
     """The trunk no longer has a version that this hospital needs."""
-
-
-class ClosedError(FatalError):
-    """The job has ended, and its log takes no more entries."""
 
 
 class FencedError(FatalError):

@@ -19,7 +19,7 @@ from splitledger.installation.folders import fetch_trunk, folder_of, lay_out, po
 from splitledger.operations.operator import Operator
 from splitledger.protocol.machines import FEWEST_MACHINES, Machines
 from splitledger.protocol.messages import Revoked
-from splitledger.protocol.notices import Cancelled, LeftOut, Offer, Statement
+from splitledger.protocol.notices import Cancelled, LeftOut, Offer, Removed, Statement
 from splitledger.protocol.queue import Queued
 from splitledger.protocol.release import QUEUE
 from splitledger.storage.files import make_folder
@@ -191,7 +191,8 @@ async def cancel(copy: Copy, name: str) -> Queued:
 
 async def retry(copy: Copy, name: str) -> Queued:
     async with up_to_date(copy) as contacts:
-        job = job_named(copy, name)
+        if (job := job_named(copy, name)).is_removed:
+            raise BadInputError(f"Job {name} has been removed. Submit it under a new name.")
         if job.has_final_snapshot:
             raise BadInputError(
                 f"Job {name} has ended with a final snapshot. Submit a job that starts from it."
@@ -203,6 +204,21 @@ async def retry(copy: Copy, name: str) -> Queued:
         if job.is_over:
             await _say(copy, contacts, Offer(job.run, copy.queue.next_attempt, job.plan))
         return copy.queue.by_run[job.run]
+
+
+async def remove(copy: Copy, name: str, is_confirmed: bool) -> None:
+    async with up_to_date(copy) as contacts:
+        if not (job := job_named(copy, name)).is_over:
+            raise BadInputError(f"Job {name} has not ended. Cancel it first.")
+        for heir in copy.queue.jobs:
+            is_heir = heir.plan and heir.plan.start and heir.plan.start.run == job.run
+            if is_heir and not (heir.is_removed or job.is_removed):
+                raise BadInputError(
+                    f"Job {heir.name} starts from job {name}, and needs it to make up for a lost "
+                    f"disk. Remove job {heir.name} first."
+                )
+        if is_confirmed:
+            await _say(copy, contacts, Removed(job.run))
 
 
 async def revoke(place: Path, lists: Revoked) -> dict[str, bool] | None:

@@ -40,7 +40,7 @@ def require_acceptable(copy: Copy, job: Queued, policy: Policy) -> None:
         if totals[finding] > most * (1 + 1e-9):
             raise BadInputError(
                 f"With job {job.name}, the jobs that this site has approved would spend "
-                f"{in_words(totals[finding])} on {finding}, but `policy.max_total_label_epsilon` "
+                f"{_in_words(totals[finding])} on {finding}, but `policy.max_total_label_epsilon` "
                 f"of its node file is {most:g}. Ask for a smaller `privacy.label_epsilon`."
             )
 
@@ -61,9 +61,15 @@ def automatic_answer(copy: Copy, job: Queued, policy: Policy) -> tuple[Answer, s
 
 
 def approved_jobs(copy: Copy) -> list[Queued]:
-    """Also those from which the site has withdrawn."""
+    """Also those from which the site has withdrawn, but not one that ended before it came."""
     name = copy.config.name
-    offered = (job for job in copy.queue.jobs if name in job.job.hospitals)
+
+    def was_in(job: Queued) -> bool:
+        if name in job.job.founding or not (job.ended and job.ended.known):
+            return name in job.job.hospitals
+        return name in job.ended.known or copy.config.history_path.exists()
+
+    offered = filter(was_in, copy.queue.jobs)
     return [job for job in offered if job.answer_of(name) in ("approved", "withdrawn")]
 
 
@@ -76,7 +82,7 @@ def spent(jobs: Iterable[Queued]) -> dict[str, float]:
     return dict(totals)
 
 
-def in_words(epsilon: float) -> str:
+def _in_words(epsilon: float) -> str:
     return "all its label privacy" if math.isinf(epsilon) else f"epsilon {epsilon:g}"
 
 

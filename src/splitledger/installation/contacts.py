@@ -22,7 +22,6 @@ from splitledger.config.node import role_of
 from splitledger.config.timing import QUEUE_GOSSIP_S, QUEUE_HOLD_S, QUEUE_LOOK_S, timing
 from splitledger.hospital.boundary import Outlet
 from splitledger.hospital.egress import EgressFile
-from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import CORE_ROLES
 from splitledger.installation import code
 from splitledger.installation.copy import Copy
@@ -44,6 +43,7 @@ from splitledger.protocol.notices import (
     SiteNotice,
     SiteReport,
     Statement,
+    holder_of,
     rank_of,
 )
 from splitledger.protocol.ports import Channel, LinkError
@@ -161,7 +161,7 @@ class Contacts(contextlib.ExitStack):
             for key, notice in self._copy.held.items()
             if (its := theirs.get(key)) != notice.statement
             and (its is None or rank_of(its) < rank_of(notice.statement))
-            and may_hand_on(self._name, Certificate.from_der(notice.certificate).name)
+            and may_hand_on(self._name, holder_of(notice.certificate)[0])
         ]
         return sorted(lacking, key=lambda notice: not isinstance(notice.statement, Offer))
 

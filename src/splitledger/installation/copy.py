@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import time
 from pathlib import Path
 
 import msgspec
@@ -27,6 +28,8 @@ from splitledger.storage.files import make_folder, write_durably
 
 log = logging.getLogger(__name__)
 
+_COARSE_S = 3.0
+
 
 class Copy:
     def __init__(self, node_file: Path) -> None:
@@ -42,6 +45,7 @@ class Copy:
         self.count = 0  # of those that have come, the replaced among them
         self._numbers: dict[Key, int] = {}
         self._files: set[str] = set()  # that have been looked at
+        self._read_at_s: float | None = None  # the folder's time, when it was last read
         self._taking = asyncio.Lock()
         self._first_job = config.own_job()
         self._folder = make_folder(self.kit.queue)
@@ -58,7 +62,7 @@ class Copy:
 
     def key_of(self, notice: Notice) -> Key:
         """It does not check the signature."""
-        return key_of(notice.statement, Certificate.from_der(notice.certificate).name)
+        return key_of(notice.statement, notices.holder_of(notice.certificate)[0])
 
     def seal(self, job: Queued, says: str) -> bytes:
         """Of this hospital's answer."""
@@ -82,14 +86,21 @@ class Copy:
 
     def read_again(self) -> None:
         """Takes up what another process has put in the folder."""
-        found = []
+        found, looked_at = [], []
+        # A folder's time is coarse, so it proves nothing while it is recent.
+        changed_s = make_folder(self._folder).stat().st_mtime
+        if changed_s == self._read_at_s:
+            return
+        is_settled = abs(time.time() - changed_s) > _COARSE_S
         for path in self._folder.glob("*.notice"):
             if path.name not in self._files:
                 with contextlib.suppress(FileNotFoundError, msgspec.DecodeError, ValueError):
                     found.append(msgspec.msgpack.decode(path.read_bytes(), type=Notice))
-                self._files.add(path.name)
+                looked_at.append(path.name)
         for alike in _offers_first(found):
             self._adopt(list(filter(self._is_news, alike)))
+        self._files.update(looked_at)
+        self._read_at_s = changed_s if is_settled else None
 
     def _is_news(self, notice: Notice) -> bool:
         statement = notice.statement

@@ -8,6 +8,7 @@ No offer can point a node at files beyond its kit and those that its node file n
 import asyncio
 import contextlib
 import os
+import shutil
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -127,6 +128,15 @@ def _write(path: Path, content: bytes) -> None:
 def done_path(config: NodeConfig) -> Path:
     """It is there once the node has all that it should of a job, and goes with its state."""
     return Path(config.state, "done")
+
+
+def empty_state(config: NodeConfig) -> None:
+    """The first job's state folder may hold the later jobs', if it is on a disk of its own."""
+    for path in Path(config.state).glob("*"):
+        if not path.is_dir():
+            path.unlink()
+        elif path.name not in ("jobs", "lost+found"):
+            shutil.rmtree(path)
 
 
 async def inherit(copy: Copy, start: Inheritance, heir: Credentials) -> bool:

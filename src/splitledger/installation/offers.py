@@ -114,6 +114,8 @@ async def _inheritance(copy: Copy, path: Path, start: Start) -> tuple[str, Inher
             f"{path}: `start.run` is job {earlier.name}, which has not ended with a final "
             "snapshot. Submit this job when it has."
         )
+    if earlier.is_removed:
+        raise BadInputError(f"{path}: `start.run` is job {earlier.name}, which has been removed.")
     with contextlib.closing(Operator(lay_out(copy, earlier))) as operator:
         try:
             asking = operator.until(lambda status: status.finished)

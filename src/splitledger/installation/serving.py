@@ -19,7 +19,7 @@ from collections.abc import Awaitable, Callable, Coroutine
 from pathlib import Path
 from typing import Any, Literal, NamedTuple
 
-from splitledger.concurrency import Waits, race, stop
+from splitledger.concurrency import Waits, now_s, race, stop
 from splitledger.config.node import NodeConfig, role_of
 from splitledger.config.timing import FAILING_APART_S, HEALTHY_AFTER_S, LOOK_S, QUEUE_LOOK_S
 from splitledger.errors import BadInputError, is_passing
@@ -29,7 +29,14 @@ from splitledger.installation.children import Exit, run_command
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.installation.desk import Desk
-from splitledger.installation.folders import done_path, folder_of, inherit, lay_out, policy_of
+from splitledger.installation.folders import (
+    done_path,
+    empty_state,
+    folder_of,
+    inherit,
+    lay_out,
+    policy_of,
+)
 from splitledger.installation.steward import keep_jobs_going
 from splitledger.protocol.notices import MOST_WORDS, ServerReport, SiteReport
 from splitledger.protocol.queue import Queued
@@ -40,6 +47,7 @@ from splitledger.transport.upkeep import keep_up
 log = logging.getLogger(__name__)
 
 _ERRORS, _SIGNALS = 2, 10  # so many ends of that kind in a row are a failure
+_TURN_S = 3600.0
 _MOST_OPENED = 2  # closed jobs at once, or any caller could fill a server's memory with them
 
 
@@ -59,6 +67,11 @@ async def serve(node_file: Path, options: list[str], metrics_file: Path | None) 
         await node.run()
 
 
+def _one_of(lacking: list[Queued]) -> list[Queued]:
+    """They take turns, so that one whose replicas are lost for good holds up no other."""
+    return [lacking[int(now_s() / _TURN_S) % len(lacking)]] if lacking else []
+
+
 class _Node:
     """A ledger member, and what the other roles share with it."""
 
@@ -68,7 +81,9 @@ class _Node:
         self._children: dict[Duty, asyncio.Task[None]] = {}
         self._configs: dict[str, NodeConfig] = {}  # of each job, as last laid out
         self._given_up: set[Duty] = set()
+        self._emptied: set[str] = set()  # the jobs that are removed
         self._told: dict[str, str] = {}  # the last thing that was logged of each matter
+        self._waits = Waits()
         self.contacts = self._make_contacts()
 
     def _make_contacts(self) -> Contacts:
@@ -84,7 +99,7 @@ class _Node:
 
         through = contacts.revoked if role_of(self._name) == "hospital" else None
         try:
-            await race(once_compared(), keep_up(contacts.network, Waits(), through), *more)
+            await race(once_compared(), keep_up(contacts.network, self._waits, through), *more)
         finally:
             await stop(*self._children.values())
 
@@ -115,7 +130,9 @@ class _Node:
 
     async def _see_to_duties(self) -> None:
         self._copy.read_again()
-        queue = self._copy.queue
+        queue, waiting = self._copy.queue, self._waits.describe()
+        if waiting or "servers" in self._told:
+            self._tell("servers", f"waiting for {waiting}" if waiting else "no longer waiting")
         for job in queue.jobs:
             why = f", as {job.failure}" if job.failure else ""
             self._tell(job.run, f"job {job.name} ({job.run}) is {queue.state_of(job)}{why}")
@@ -130,6 +147,14 @@ class _Node:
         for duty in duties:
             if duty not in self._children:
                 self._children[duty] = asyncio.create_task(self._do(duty))
+        for job in queue.jobs:  # whose child, if it had one, is gone by now
+            if (
+                job.is_removed
+                and role_of(self._name) != "hospital"
+                and job.run not in self._emptied
+            ):
+                await asyncio.to_thread(empty_state, lay_out(self._copy, job))
+                self._emptied.add(job.run)
 
     def _job(self, duty: Duty) -> Queued:
         return self._copy.queue.by_run[duty.run]
@@ -221,7 +246,7 @@ class _Site(_Node):
         jobs = [job for job in queue.jobs if job.takes_part(name) and name in job.hospitals]
         running = [job for job in jobs if job is queue.running and not job.site_is(name, "done")]
         needed = {job.plan.start.run for job in running if job.plan and job.plan.start}
-        whole = (job for job in reversed(jobs) if job.has_final_snapshot)
+        whole = (job for job in reversed(jobs) if job.is_kept_whole)
         left = [job for job in whole if Duty(job.run, job.attempt) not in self._given_up]
         lacking = sorted(filter(self._lacks, left), key=lambda job: job.run not in needed)
         return [Duty(job.run, job.attempt) for job in [*running, *lacking[:1]]]
@@ -307,14 +332,15 @@ class _Server(_Node):
 
     def _closed(self) -> list[Queued]:
         queue = self._copy.queue
-        ended = (job for job in queue.jobs if job.ended and job is not queue.open)
+        ended = (job for job in queue.jobs if job.ended and not job.is_removed)
+        ended = (job for job in ended if job is not queue.open)
         tried = (job for job in ended if Duty(job.run, job.attempt, True) not in self._given_up)
         return list(filter(self._is_in, tried))
 
     def _duties(self) -> list[Duty]:
         closed, queue = self._closed(), self._copy.queue
         lacking = [job for job in reversed(closed) if job.has_final_snapshot and self._lacks(job)]
-        wanted = [job for job in closed if job.run in self._asked_for or job in lacking[:1]]
+        wanted = [job for job in closed if job.run in self._asked_for or job in _one_of(lacking)]
         duties = [Duty(job.run, job.attempt, is_closed=True) for job in wanted]
         return [*(super()._duties() if queue.open and self._is_in(queue.open) else []), *duties]
 

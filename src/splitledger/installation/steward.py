@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from splitledger.concurrency import now_s, race
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import LOOK_S, QUEUE_LOOK_S, SCORING_S, STOPPING_S, STUCK_S
+from splitledger.errors import ClosedError
 from splitledger.identity.credentials import Credentials
 from splitledger.installation import code
 from splitledger.installation.contacts import Contacts
@@ -103,7 +104,8 @@ class _Watch:
         if job.is_cancelled and status.steps_left and not status.stopped:
             orders.append(Stop())
         for order in orders:
-            await self._operator.ask(self._name, Propose(order), Done)
+            with contextlib.suppress(ClosedError):  # its process has yet to be started anew
+                await self._operator.ask(self._name, Propose(order), Done)
 
     def _failure(self, job: Queued, status: Status | None) -> str | None:
         if job.is_cancelled and self._has_held("cancelled", STOPPING_S if status else STUCK_S):
@@ -128,9 +130,10 @@ class _Watch:
         is_overdue = self._has_held("finished", SCORING_S)
         sites = (site for site in status.saved_by_hospital if site not in status.retired)
         scoring = [site for site in sites if job.takes_part(site) and not job.site_is(site, "done")]
+        if status.settled:
+            done_path(self._config).touch()
         if not status.settled or (scoring and not is_overdue):
             return None
-        done_path(self._config).touch()
         before = [each for each in (await self._operator.survey()).values() if each]
         if not (is_overdue or all(each.settled for each in before)):
             return None
@@ -142,14 +145,14 @@ class _Watch:
         return end if _count(machines, holders) >= _count(machines, serving) else None
 
     def _ended(self, job: Queued, status: Status | None, failure: str, end: int = 0) -> Ended:
-        sites = job.hospitals
+        sites, known = job.hospitals, tuple(status.saved_by_hospital if status and end else ())
         if status:
             staying = (site for site in status.saved_by_hospital if site not in status.retired)
             sites = list(staying if end else filter(job.takes_part, staying))
         signed = Credentials(Path(self._config.credentials)).generation
         generation = signed.read_bytes() if signed.exists() else b""
         saved, words = self._saved.get(job.run, 0), failure[:MOST_WORDS]
-        return Ended(job.run, job.attempt, words, saved, tuple(sites), end, generation)
+        return Ended(job.run, job.attempt, words, saved, tuple(sites), end, generation, known)
 
 
 def _count(machines: Machines, servers: list[str]) -> int:

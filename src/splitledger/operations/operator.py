@@ -6,7 +6,6 @@ server answers it keeps asking, and the caller sets a limit.
 """
 
 import asyncio
-import contextlib
 from collections.abc import Callable
 from pathlib import Path
 
@@ -14,7 +13,7 @@ from splitledger.concurrency import race, stop
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import RETRY_S
-from splitledger.errors import FatalError
+from splitledger.errors import ClosedError, FatalError
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.entries import Mark, Order, Retire
 from splitledger.protocol.messages import (
@@ -46,10 +45,16 @@ class Operator:
 
     async def ask(self, server: str, question: Message, answer: type[M]) -> M | None:
         """None if it does not answer."""
-        with contextlib.suppress(LinkError):
+        try:
             async with self.network.dial(server) as channel:
                 await channel.send(question)
                 return await channel.receive(answer)
+        except LinkError as error:
+            if isinstance(error, DeclinedError) and error.reason == "closed":
+                raise ClosedError(
+                    "This job has ended, and its log takes no more orders. A later job's folder "
+                    "is jobs/NAME: see `splitledger jobs`."
+                ) from None
         return None
 
     async def revoke(self, lists: Revoked) -> dict[str, bool]:

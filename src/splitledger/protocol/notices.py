@@ -93,6 +93,12 @@ class Cancelled(Tagged, frozen=True):
     attempt: Number
 
 
+class Removed(Tagged, frozen=True):
+    """The servers and members are to delete all that they have of a job, whatever its attempt."""
+
+    run: RunId
+
+
 # What a site says. It crosses the boundary, so there is no place in it for a text.
 
 
@@ -135,12 +141,15 @@ class Ended(Tagged, frozen=True):
     hospitals: tuple[str, ...]
     position: Number = 0  # by which the log has its final snapshot, if it has one
     generation: bytes = b""  # of its ledger, as the operator has signed it
+    known: tuple[str, ...] = ()  # with a final snapshot: every site in its log, retired or not
 
 
-Statement = Offer | LeftOut | Cancelled | Answer | SiteReport | Began | ServerReport | Ended
+Statement = (
+    Offer | LeftOut | Cancelled | Removed | Answer | SiteReport | Began | ServerReport | Ended
+)
 
 _MAY_SAY: dict[str, tuple[type[Statement], ...]] = {
-    "operator": (Offer, LeftOut, Cancelled),
+    "operator": (Offer, LeftOut, Cancelled, Removed),
     "hospital": (Answer, SiteReport),
     "trunk": (Began, ServerReport, Ended),
 }
@@ -171,18 +180,30 @@ def author_of(notice: Notice | SiteNotice, authorities: tuple[bytes, bytes] | No
     Without them, it only checks the form. A notice outlasts its certificate's expiry or renewal.
     """
     try:
-        certificate = x509.load_der_x509_certificate(notice.certificate)
-        [name] = certificate.subject.get_attributes_for_oid(NameOID.COMMON_NAME)
-        author, key = str(name.value), certificate.public_key()
-        if authorities:
-            issuer = authorities[0 if role_of(author) == "trunk" else 1]
-            certificate.verify_directly_issued_by(x509.load_der_x509_certificate(issuer))
-        if not isinstance(key, ec.EllipticCurvePublicKey):
-            return None
+        author, key = holder_of(notice.certificate, authorities)
         key.verify(notice.proof, _NOTICING + encode(notice.statement), ec.ECDSA(hashes.SHA256()))
-    except (ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion):
+    except (ValueError, InvalidSignature):
         return None
     return author if isinstance(notice.statement, _MAY_SAY.get(role_of(author), ())) else None
+
+
+@functools.lru_cache(maxsize=2048)
+def holder_of(
+    content: bytes, authorities: tuple[bytes, bytes] | None = None
+) -> tuple[str, ec.EllipticCurvePublicKey]:
+    """The name and the key in a certificate. A few certificates sign all the notices."""
+    try:
+        certificate = x509.load_der_x509_certificate(content)
+        [name] = certificate.subject.get_attributes_for_oid(NameOID.COMMON_NAME)
+        holder, key = str(name.value), certificate.public_key()
+        if authorities:
+            issuer = authorities[0 if role_of(holder) == "trunk" else 1]
+            certificate.verify_directly_issued_by(x509.load_der_x509_certificate(issuer))
+    except (TypeError, InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion) as error:
+        raise ValueError(f"not a certificate of this alliance: {error!r}") from None
+    if not isinstance(key, ec.EllipticCurvePublicKey):
+        raise ValueError("not an elliptic-curve key")
+    return holder, key
 
 
 Key = tuple[str, str, str]  # the run, the kind of statement, and whom it is about
@@ -208,6 +229,6 @@ def rank_of(statement: Statement) -> tuple[tuple[int, ...], bytes]:
             rank = statement.attempt, -statement.place
         case Ended():
             rank = not statement.failure, statement.attempt, statement.position, statement.saved
-        case LeftOut():
+        case LeftOut() | Removed():
             rank = ()
     return rank, encode(statement)

@@ -20,6 +20,7 @@ from splitledger.protocol.notices import (
     LeftOut,
     Offer,
     Plan,
+    Removed,
     ServerReport,
     SiteReport,
     Statement,
@@ -34,7 +35,7 @@ JobState = Literal["waiting", "running", "finished", "failed"]
 
 @dataclass
 class Queued:
-    """One job. All but the answers and `has_begun` are of its latest attempt."""
+    """One job. All but the answers, `has_begun` and `is_removed` are of its latest attempt."""
 
     run: str
     job: Job
@@ -45,6 +46,7 @@ class Queued:
     has_begun: bool = False
     place: int | None = None  # in the order in which jobs have begun
     is_cancelled: bool = False
+    is_removed: bool = False
     sites: dict[str, SiteReport] = field(default_factory=dict)
     servers: dict[str, ServerReport] = field(default_factory=dict)
     ended: Ended | None = None
@@ -79,10 +81,12 @@ class Queued:
     @property
     def failure(self) -> str:
         """Why it has failed, if it has. Only a trunk server ends a job that has begun."""
-        if self.ended or self.place is not None:
-            return self.ended.failure if self.ended else ""
-        if self.is_cancelled:
+        if self.ended:
+            return self.ended.failure
+        if self.is_removed or (self.is_cancelled and self.place is None):
             return CANCELLED
+        if self.place is not None:
+            return ""
         return "" if self.hospitals or self.unanswered else NO_SITE
 
     @property
@@ -92,6 +96,11 @@ class Queued:
     @property
     def has_final_snapshot(self) -> bool:
         return bool(self.ended and self.ended.position)
+
+    @property
+    def is_kept_whole(self) -> bool:
+        """Whether the servers have its log up to a final snapshot."""
+        return self.has_final_snapshot and not self.is_removed
 
     def site_is(self, site: str, says: str) -> bool:
         return site in self.sites and self.sites[site].says == says
@@ -106,6 +115,8 @@ class Queued:
                 self.answers[about] = statement.says
             case LeftOut():
                 self.left_out.add(about)
+            case Removed():
+                self.is_removed = True
             case Began():
                 self.has_begun = True
                 self.place = statement.place if statement.attempt == self.attempt else self.place
@@ -140,7 +151,7 @@ class Queue:
     @property
     def open(self) -> Queued | None:
         """The job that has the ledger. One that has finished keeps it until the next begins."""
-        lingering = (each for each in self._begun[-1:] if not each.failure)
+        lingering = (each for each in self._begun[-1:] if not (each.failure or each.is_removed))
         return self.running or next(lingering, None)
 
     @property

@@ -1,5 +1,6 @@
 """Shows the queue of jobs, and what one job asks of a site."""
 
+import math
 from collections.abc import Iterator
 from typing import Any
 
@@ -28,6 +29,7 @@ def as_json(copy: Copy, job: Queued, saved: dict[str, int]) -> dict[str, Any]:
         "left_out": sorted(job.left_out),
         "failing": _failing(job),
         "failure": job.failure or None,
+        "removed": job.is_removed,
     }
 
 
@@ -65,8 +67,13 @@ def spending(jobs: list[Queued]) -> Iterator[str]:
     if not jobs:
         yield "No job has read this site's labels."
     for finding, epsilon in consent.spent(jobs).items():
-        names = [job.name for job in jobs if finding in consent.spent([job])]
-        yield f"{finding}: {consent.in_words(epsilon)}, spent by {_named(names)}"
+        each = {job.name: consent.spent([job]).get(finding) for job in jobs}
+        if math.isinf(epsilon):
+            bare = [name for name, its in each.items() if its == math.inf]
+            yield f"{finding}: no privacy is left, as there is no protection in {_named(bare)}"
+        else:
+            names = [name for name, its in each.items() if its]
+            yield f"{finding}: epsilon {epsilon:g} in all, spent by {_named(names)}"
 
 
 def _code(copy: Copy, job: Queued) -> Iterator[str]:
@@ -113,6 +120,8 @@ def _remarks(job: Queued) -> Iterator[str]:
         yield f"It has failed, as {job.failure.rstrip('.')}."
     elif job.unanswered:
         yield f"It waits for an answer from {_named(job.unanswered)}."
+    if job.is_removed:
+        yield "The operator has removed it from the trunk servers and the ledger."
     if declined := _declined(job):
         yield f"Declined by {_named(declined)}."
     if job.left_out:
