@@ -73,6 +73,7 @@ class Oracle:
         self._world, self._require = world, world.require
         self._chain_hashes = [first_chain_hash(RUN)]
         self._entries: list[bytes] = []  # the one log
+        self._tails: dict[int, bytes] = {}  # carried over before their own cluster committed them
         self._trimmed = 0  # the furthest position that the ledger has given up
         self._epochs: dict[int, int] = {}  # of the clusters that have had a leader, by their IDs
         self._grants: dict[StepId, tuple[Process, float]] = {}
@@ -231,12 +232,16 @@ class Oracle:
         self._world.seen["ledger bootstrapped again"] += bool(self._entries)
         self._world.seen["tail carried over by a bootstrap"] += len(known) < len(carried)
         for entry in carried[len(known) :]:
-            self.landed(len(self._entries) + 1, entry)
+            self.landed(position := len(self._entries) + 1, entry)
+            self._tails[position] = entry
 
     def committed_on(self, members: set[str]) -> None:
         self._require(len(members) >= 3, "final: a commit is on fewer than three members' disks")
 
     def landed(self, position: int, data: bytes) -> None:
+        if self._tails.pop(position, None) == data:
+            self._world.seen["tail committed late by a leader that slept"] += 1
+            return
         self._require(
             position == len(self._entries) + 1,
             f"final: entry {position} is committed when the log has {len(self._entries)}",

@@ -110,7 +110,7 @@ def test_some_seeds_are_as_large_as_the_main_job() -> None:
 
 
 ONCE_FAILED = [41869, 43089, 50872, 58181, 68719, 93918, 244745, 268605, 359684, 444193]
-ONCE_FAILED += [3000543, 3047946, 3048046]
+ONCE_FAILED += [3000543, 3047946, 3048046, 4502967]
 
 
 @pytest.mark.parametrize("seed", ONCE_FAILED)
