@@ -129,11 +129,13 @@ class _Member:
         self.waiting_on: str | None = None
         self._patience_s = MEMBER_PATIENCE_S
         self._failed_to_start = False  # its last etcd failed by itself, before it could vote
+        self._has_voted = False  # its last etcd
+        self._others_wait = False  # any of them, when it last looked
 
     async def run(self) -> None:
         while True:
             way_in = await self._wait_at_supervisor()
-            self._failed_to_start = False
+            self._failed_to_start = self._has_voted = False
             try:
                 why = await self._serve(way_in)
             except OSError as error:
@@ -142,10 +144,11 @@ class _Member:
             log.warning("giving up this etcd: %s", why)
             if self._failed_to_start:
                 await self._outlast_errors(self._try_the_disk)
-            if self._patience_s > MEMBER_PATIENCE_S:  # it never came to vote
+            if self._patience_s > MEMBER_PATIENCE_S:  # two in a row never came to vote
                 await asyncio.sleep(LOOK_S)
             # On a very slow disk or link, impatience would start it over and over for ever.
-            self._patience_s = min(self._patience_s * 1.5, LONGEST_MEMBER_PATIENCE_S)
+            if not self._has_voted:
+                self._patience_s = min(self._patience_s * 1.5, LONGEST_MEMBER_PATIENCE_S)
 
     async def _try_the_disk(self) -> None:
         """If the disk is why our etcd failed, we need not stand back once it works again."""
@@ -238,7 +241,7 @@ class _Member:
         with contextlib.suppress(OSError):  # they stay until the next etcd settles
             await self._at_disk.run(self._disk.clear_for, folder)
         log.info("voting")
-        self._patience_s = MEMBER_PATIENCE_S
+        self._has_voted, self._patience_s = True, MEMBER_PATIENCE_S
         self._say_waiting(None)
 
     async def _until_damaged(self, folder: Path) -> str:
@@ -286,9 +289,12 @@ class _Member:
         while True:
             await asyncio.sleep(LOOK_S)
             nonces = await self._endpoints.nonces(list(self._others))
-            waiting = [member for member, nonce in nonces.items() if nonce != invited.get(member)]
-            if len(waiting) > len(self._config.members) - QUORUM:
-                return f"it cannot commit, as {' and '.join(waiting)} are waiting"
+            self._others_wait = bool(nonces)
+            missing = {member for member, nonce in nonces.items() if nonce != invited.get(member)}
+            if invited and not self._has_voted:  # one that was not invited joins only after that
+                missing |= self._others.keys() - invited.keys()
+            if len(missing) > len(self._config.members) - QUORUM:
+                return f"it cannot commit without {' and '.join(sorted(missing))}"
 
     async def _outlast_any_stall(self) -> str | None:
         """Returns None once our etcd commits, or else why it is not worth waiting for."""
@@ -296,18 +302,17 @@ class _Member:
         if await self._briefly(self._own.probe):
             return None
         while True:
-            committed, own, theirs, waiting = await asyncio.gather(
+            committed, own, theirs = await asyncio.gather(
                 self._briefly(self._own.probe),
                 self._briefly(self._own.status),
                 self._others_cluster(),
-                self._endpoints.nonces(list(self._others)),
             )
             if committed:
                 return None
             if theirs and own and theirs != own.header.cluster_id:
                 return "the others have bootstrapped a new cluster"
             # It may only lag behind the others. If none commits, a new cluster is the quicker way.
-            patiences = 4 if theirs else 1 if waiting else 2
+            patiences = 4 if theirs else 1 if self._others_wait else 2
             if (stalled_s := now_s() - since_s) >= patiences * self._patience_s:
                 return f"it has not committed for {stalled_s:.0f} s"
             self._say_waiting(self.waiting_on or f"{QUORUM} ledger members to agree")
