@@ -162,7 +162,8 @@ class Hospital:
         await self._checkpoint()
 
     async def _take_part(self) -> None:
-        await self._changed.until(lambda: self._is_caught_up)
+        with self._ports.waits.on("the decisions that it has missed"):
+            await self._changed.until(lambda: self._is_caught_up)
         while not self._has_joined:
             await self._join(self.state.incarnation)
         self._ports.accept_studies(self.state.batches)
