@@ -863,3 +863,17 @@ The worst of 600 aimed seeds then took 3.78 s.
   it never hears that entry again. So a changed job or changed code would also have passed. A trunk server compared its terms only
   when the ledger gave it a new entry, and could compute rounds from its own disk before that.
 - **Fix.** A hospital's checkpoint holds its terms. Both roles compare the terms on their disk before they do anything else.
+
+## Members sat in a new cluster that could never commit
+
+- **Symptom.** Seed 3001367 did not resume within 15 s. One of the three members of a bootstrap had a slow disk, and the fourth was gone.
+- **Cause.** When one of the three gave up, the other two hoped for the fourth, which had not been invited and so could not come. They had
+  also become more patient, only because they had given up a sound etcd before. And they went by who was waiting 2 s earlier.
+- **Fix.** Until its etcd votes, a member counts one that was not invited as missing. Its patience grows only after an etcd that never
+  voted, and it asks in one place who is waiting.
+
+## A hospital caught up in silence
+
+- **Symptom.** The watchdog failed seed 454. A restarted hospital with a slow disk said nothing for 10 s.
+- **Cause.** It read its missed refusals in several waits, of which none was long enough to be said.
+- **Fix.** Catching up is one wait, which it names after 3 s.

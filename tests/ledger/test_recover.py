@@ -136,7 +136,10 @@ def test_a_compaction_of_entries_that_no_server_has_read_is_recovered_from(kits:
 def test_no_older_disk_joins_the_new_generation(kits: Kits) -> None:
     """trunk-0 and the members' old disks have entries that the new ledger leaves out."""
     until_all_serve(kits)
-    kill(kits, HOSPITAL, "trunk-1", "trunk-2")
+    kill(kits, HOSPITAL)
+    told = durable(kits, "trunk-0")  # a hospital that has heard what is left out rightly stops
+    wait_until(lambda: durable(kits, "trunk-1") >= told > 0)
+    kill(kits, "trunk-1", "trunk-2")
     left_out = asyncio.run(append(kits, 1500))
     wait_until(lambda: durable(kits, "trunk-0") >= left_out)
     kill(kits, "trunk-0", *kits.job.members)
