@@ -547,6 +547,9 @@ These are **as strict**, or stricter:
 | test | change | why |
 |---|---|---|
 | the oracle's `final` | An old leader may commit an entry that a bootstrap has carried over: once, at the same position and with the same bytes. | It was wrong. In seed 4502967 a leader slept with six entries on three disks, and counted them when it woke. Nothing was lost or changed. |
-| the simulator's 15 s to resume | If a write or computation that a fault has slowed ends more than 7.5 s after the faults, the limit runs until 7.5 s after that end. | It was wrong, as such work keeps its length: up to 25 s after the faults in 7,000 seeds. Every other run has the limit that it had. |
+| `test_recoveries.py`, a bootstrap of three that loses one | Saving must resume in 4 s, where it was 15 s. | Stricter. |
 | `test_client.py`, flipped bits in the write-ahead log | A copy that is shorter must also say so. | Stricter. |
 | `test_recover.py`, no older disk joins | Two servers are killed only once one of them has written all that the third may have told the hospital. | It was wrong. `recover --without` may lose such a step, and the hospital then stops, as it once did here. The assertions are the same. |
+
+One weakness of the simulator is left. A write or a computation that a fault has slowed keeps its length, and has ended up to 25 s after the
+last fault. If the run needs that node, no system could resume within the 15 s. No seed has failed for that reason alone, so the limit is unchanged.

@@ -877,3 +877,14 @@ The worst of 600 aimed seeds then took 3.78 s.
 - **Symptom.** The watchdog failed seed 454. A restarted hospital with a slow disk said nothing for 10 s.
 - **Cause.** It read its missed refusals in several waits, of which none was long enough to be said.
 - **Fix.** Catching up is one wait, which it names after 3 s.
+
+## The seeds that missed their limits at 0090297
+
+All of these seeds pass now. That says little, as each now draws other faults, so each cause has a test of its own in `tests/simulation/`.
+
+| seeds | what failed | what became of it |
+|---|---|---|
+| 209829, 249299, 257769, 277069, 368979, 615399, 274219 | A stalled hospital cost the others up to 3.48 s. | [Mended](#a-stalled-hospital-cost-the-others-more-than-2-s), and tested in `test_scheduling.py`. |
+| 466871, 514970 | A hospital waited for its old self's memory. | [Mended](#a-hospital-waited-for-its-old-selfs-lease), and tested in `test_scheduling.py`. |
+| 268332, 499084, 612825, 315380 | A bootstrap waited for a server that was gone. | A bootstrap [asks no server](finality.md) any more. `test_recoveries.py` has a blackout without a member and a server. |
+| 499125, 617875 | A server copied the log too slowly. | [Mended](#copying-the-log-went-at-20-entries-a-second), and tested in `test_recoveries.py`. |

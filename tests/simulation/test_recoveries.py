@@ -7,7 +7,7 @@ from unittest import mock
 import pytest
 
 from splitledger.config.job import MEMBERS
-from splitledger.config.timing import AVOID_S, timing
+from splitledger.config.timing import AVOID_S, MEMBER_PATIENCE_S, timing
 from splitledger.hospital.servers import Servers
 from splitledger.ledger.member import process
 from splitledger.protocol.budget import Budget
@@ -62,7 +62,7 @@ def test_a_bootstrap_of_three_that_loses_one_begins_again(struck: int) -> None:
         alliance.world.run(lambda: all("new cluster" in member.says() for member in three))
         three[struck].go_down(power=False)
         three[struck].come_up()
-        assert saves_within(alliance, RESUME_S)
+        assert saves_within(alliance, MEMBER_PATIENCE_S)  # as they do not hope for the fourth
 
 
 def test_a_server_copies_the_log_as_fast_as_it_can_write_it(
