@@ -27,7 +27,7 @@ def plan(name: str) -> Plan:
 
 
 A, B = plan("a"), plan("b")
-FIRST_ENDS: Said = "trunk-0", Ended(FIRST, 0, "", 4, SITES, 9)
+FIRST_ENDS: Said = "trunk-0", Ended(FIRST, 0, "", 4, SITES, 9, has_final_snapshot=True)
 OFFERS: list[Said] = [("operator", Offer(A.run, 1, A)), ("operator", Offer(B.run, 2, B))]
 
 
@@ -93,10 +93,11 @@ def test_nodes_that_have_heard_the_same_in_any_order_run_the_same_job() -> None:
         ("trunk-1", Began(A.run, 1, 1)),
         ("trunk-2", Began(A.run, 1, 2)),
         *answers(A, "approved"),
-        *answers(A, "withdrawn"),
+        *answers(A, "declined"),
         ("trunk-1", Ended(FIRST, 0, CANCELLED, 3, SITES)),
     ]
     for order in itertools.permutations(rivals):
         queue = queue_of(*OFFERS, *order, FIRST_ENDS)
         assert states(queue) == ["first finished", "a running", "b waiting"]
-        assert not queue.running.takes_part("mercy")
+        assert queue.running.is_approved_by("mercy") and not queue.running.takes_part("mercy")
+        assert not queue.running.stays_away("st-marys")  # whose approval this copy lacks

@@ -87,7 +87,7 @@ def decline(kit: Kit, name: Name) -> None:
 
     copy = commands.open_copy(kit, "hospital", "decline a job")
     job, site = asyncio.run(commands.decline(copy, name)), copy.config.name
-    how = "withdrawn from" if job.answer_of(site) == "withdrawn" else "declined"
+    how = "withdrawn from" if job.is_approved_by(site) else "declined"
     print(f"{site} has {how} job {name}.")
 
 

@@ -23,6 +23,7 @@ from splitledger.config.names import (
     check_names,
     in_order,
     listed_if_numbered,
+    plain,
 )
 from splitledger.config.network import NetworkChoice
 from splitledger.config.numerics import Numerics
@@ -57,7 +58,8 @@ class Data(Section, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         if self.findings and (self.npz or self.held_out):
             raise ValueError("`npz` and `held_out` do not go with `findings`. Remove them.")
-        if len({*self.findings, "file", "held_out"}) < len(self.findings) + 2:
+        # Each spelling would be given noise of its own, and together they would give a label away.
+        if len({*map(plain, self.findings), "file", "held out"}) < len(self.findings) + 2:
             raise ValueError("`findings` has a name twice, or `file` or `held_out`. Rename it.")
 
 

@@ -90,3 +90,8 @@ def as_choices(names: Iterable[str]) -> str:
         else:
             runs.append([name])
     return ", ".join(run[0] if len(run) == 1 else f"{run[0]} to {run[-1]}" for run in runs)
+
+
+def plain(finding: str) -> str:
+    """Names that are the same in this form stand for one finding, or one column of a table."""
+    return re.sub(r"[\s_-]+", " ", finding.strip()).lower()

@@ -99,6 +99,7 @@ QUEUE_GOSSIP_S = 1.0  # a trunk server compares its copy with another's this oft
 QUEUE_LOOK_S = 0.25
 OPENING_S = 120.0  # for a server to start a closed job again
 CLOSED_IDLE_S = 120.0  # after which it ends that job's process again
+CLOSED_FOR_PEERS_S = 5.0  # or after this, if only other servers have asked for it
 SCORING_S = 120.0  # a finished job waits this long for its hospitals' scores before the next begins
 STOPPING_S = 30.0  # a cancelled job has this long to take its final snapshot
 STUCK_S = 3.0  # a job that cannot go on fails after this long

@@ -11,6 +11,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from splitledger.config.names import plain
 from splitledger.errors import BadInputError
 from splitledger.learning.studies import Floats
 
@@ -65,10 +66,6 @@ class Names:
             f"no study's label names {', '.join(unnamed)}. Check the spelling in the job's "
             f"`data.findings`. The labels have: {', '.join(sorted(self._met)[:_MOST_LISTED])}."
         )
-
-
-def plain(name: str) -> str:
-    return re.sub(r"[\s_-]+", " ", name.strip()).lower()
 
 
 def _resembles(name: str, finding: str) -> bool:

@@ -12,8 +12,9 @@ from pathlib import Path
 
 import numpy as np
 
+from splitledger.config.names import plain
 from splitledger.config.scans import Scans
-from splitledger.data.names import BLANK, Names, plain
+from splitledger.data.names import BLANK, Names
 from splitledger.errors import BadInputError
 from splitledger.learning.studies import Floats
 from splitledger.learning.tasks.task import Task

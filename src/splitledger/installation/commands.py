@@ -73,8 +73,8 @@ async def look(copy: Copy, name: str | None = None) -> dict[str, int]:
                     await contacts.fetch_code(job.plan, folder_of(copy, job).code)
         if name and role_of(own) == "operator":
             await _keep_start(copy, job_named(copy, name))
-        ended = {job.run: job.ended.saved for job in copy.queue.jobs if job.ended}
-        return {**contacts.saved, **ended}
+        ended = {job.run: job.last_end.saved for job in copy.queue.jobs if job.last_end}
+        return ended | {run: max(n, ended.get(run, 0)) for run, n in contacts.saved.items()}
 
 
 async def _keep_start(copy: Copy, job: Queued) -> None:
@@ -125,12 +125,12 @@ def submit(copy: Copy, path: Path, name: str) -> Queued:
 async def approve(copy: Copy, name: str, digest: str | None) -> Queued:
     async with up_to_date(copy) as contacts:
         job, own = _offered(copy, name), copy.config.name
-        if job.answer_of(own) in ("declined", "withdrawn") or own in job.left_out:
+        if job.stays_away(own):
             how = "been left out of" if own in job.left_out else "declined"
             raise BadInputError(
                 f"This site has {how} job {name}, which is final. Ask for a new one."
             )
-        if job.plan and not job.answer_of(own):
+        if job.plan and not job.is_approved_by(own):
             if job.is_over:
                 raise BadInputError(f"Job {name} has failed, as {job.failure}.")
             if digest not in (None, job.plan.code):
@@ -167,10 +167,10 @@ async def leave_out(copy: Copy, name: str, sites: list[str]) -> list[str]:
             raise BadInputError(f"Job {name} has ended, so nobody can be left out of it.")
         if strangers := [site for site in sites if site not in job.job.hospitals]:
             raise BadInputError(f"Job {name} has no site {strangers[0]}. Check the name.")
-        sites = sites or job.unanswered
+        sites = sites or [*job.unanswered, *sorted(job.left_out)]
         if sites and not {*job.hospitals, *job.unanswered} - {*sites}:
             raise BadInputError(f"Job {name} would have no site left. Wait for one, or cancel it.")
-        for site in sites:
+        for site in sites:  # also those that an earlier command may have told too few servers of
             await _say(copy, contacts, LeftOut(job.run, site))
         return sites
 
@@ -178,7 +178,7 @@ async def leave_out(copy: Copy, name: str, sites: list[str]) -> list[str]:
 async def cancel(copy: Copy, name: str) -> Queued:
     """Returns when the job has ended."""
     async with up_to_date(copy) as contacts:
-        if not (job := job_named(copy, name)).is_over:
+        if (job := job_named(copy, name)).is_cancelled or not job.is_over:
             await _say(copy, contacts, Cancelled(job.run, job.attempt))
         until_s = now_s() + 2 * STOPPING_S + ORDER_PATIENCE_S
         while not (job := copy.queue.by_run[job.run]).is_over:
@@ -197,12 +197,10 @@ async def retry(copy: Copy, name: str) -> Queued:
             raise BadInputError(
                 f"Job {name} has ended with a final snapshot. Submit a job that starts from it."
             )
-        if not any(
-            job.answer_of(site) is None or job.takes_part(site) for site in job.job.hospitals
-        ):
+        if job.has_no_site:
             raise BadInputError(f"No site takes part in job {name}. Submit it under a new name.")
-        if job.is_over:
-            await _say(copy, contacts, Offer(job.run, copy.queue.next_attempt, job.plan))
+        attempt = copy.queue.next_attempt if job.is_over else job.attempt
+        await _say(copy, contacts, Offer(job.run, attempt, job.plan))
         return copy.queue.by_run[job.run]
 
 
@@ -244,7 +242,8 @@ def _require_kept(copy: Copy, holders: list[str]) -> None:
     if machines.count(set(holders) & servers.keys()) < min(
         FEWEST_MACHINES, machines.count(servers)
     ):
+        takers = f"only {', '.join(holders)} has" if holders else "no trunk server has"
         raise FatalError(
-            f"That is noted here, but only {', '.join(holders) or 'no trunk server'} has taken it, "
-            "so it may yet take effect or be lost. Give the command again when more servers answer."
+            f"That is noted here, but {takers} taken it, so it may yet take effect or be lost. "
+            "Give the command again when more servers answer."
         )

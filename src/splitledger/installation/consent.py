@@ -11,6 +11,7 @@ from collections.abc import Iterable
 from typing import Literal
 
 from splitledger.config.job import Job
+from splitledger.config.names import plain
 from splitledger.config.policy import Policy
 from splitledger.errors import BadInputError
 from splitledger.installation import code
@@ -23,19 +24,19 @@ ALL_LABELS = "all labels"  # of a job that names no findings
 
 
 def answer(copy: Copy, job: Queued, says: Literal["approved", "declined"]) -> Answer:
-    """To decline a job that the site has approved is to withdraw from it."""
-    if says == "declined" and job.answer_of(copy.config.name) in ("approved", "withdrawn"):
-        return Answer(job.run, "withdrawn", copy.seal(job, "withdrawn"))
     return Answer(job.run, says, copy.seal(job, says))
 
 
 def require_acceptable(copy: Copy, job: Queued, policy: Policy) -> None:
-    """Of all that the site's policy asks, but for whose code it is."""
+    """Of all that the site's policy asks, but for whose code it is.
+
+    A job that has failed before it began counts too, as the operator can try it again.
+    """
     policy.require_privacy(job.job)
     if (most := policy.max_total_label_epsilon) is None:
         return
     others = (each for each in approved_jobs(copy) if each.run != job.run)
-    totals = spent([job, *(each for each in others if each.has_begun or not each.is_over)])
+    totals = spent([job, *(each for each in others if each.has_begun or not each.is_removed)])
     for finding in _findings(job.job):
         if totals[finding] > most * (1 + 1e-9):
             raise BadInputError(
@@ -70,7 +71,7 @@ def approved_jobs(copy: Copy) -> list[Queued]:
         return name in job.ended.known or copy.config.history_path.exists()
 
     offered = filter(was_in, copy.queue.jobs)
-    return [job for job in offered if job.answer_of(name) in ("approved", "withdrawn")]
+    return [job for job in offered if job.is_approved_by(name)]
 
 
 def spent(jobs: Iterable[Queued]) -> dict[str, float]:
@@ -87,4 +88,4 @@ def _in_words(epsilon: float) -> str:
 
 
 def _findings(job: Job) -> tuple[str, ...]:
-    return job.data.findings or (ALL_LABELS,)
+    return tuple(map(plain, job.data.findings)) or (ALL_LABELS,)

@@ -116,7 +116,7 @@ def _node_file(copy: Copy, job: Queued, plan: Plan, folder: RunFolder) -> NodeCo
     if plan.job.data.findings:
         scans = (own.scans or Scans(folder=str(_UP.scans(name)))).cached_in(_UP.cache(name))
         config = replace(config, scans=scans.with_paths(from_here))
-    approved = (plan.code,) if job.answer_of(name) in ("approved", "withdrawn") else ()
+    approved = (plan.code,) if job.is_approved_by(name) else ()
     return replace(config, policy=replace(own.policy or Policy(), model_code=approved))
 
 
@@ -125,9 +125,9 @@ def _write(path: Path, content: bytes) -> None:
         write_durably(path, content, is_shared=True)
 
 
-def done_path(config: NodeConfig) -> Path:
+def done_path(config: NodeConfig, job: Queued) -> Path:
     """It is there once the node has all that it should of a job, and goes with its state."""
-    return Path(config.state, "done")
+    return Path(config.state, f"done-{job.attempt}")
 
 
 def empty_state(config: NodeConfig) -> None:
@@ -163,7 +163,7 @@ async def inherit(copy: Copy, start: Inheritance, heir: Credentials) -> bool:
     config = lay_out(copy, earlier)
     part = await asyncio.to_thread(read, part_path(Path(config.state), start.snapshot))
     if part is None and is_hospital:
-        done_path(config).unlink(missing_ok=True)  # so `serve` has it make the part again
+        done_path(config, earlier).unlink(missing_ok=True)  # so `serve` has it make the part again
     elif part is None:
         part = await fetch_trunk(config, start)
     if part:

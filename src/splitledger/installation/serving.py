@@ -160,10 +160,10 @@ class _Node:
         return self._copy.queue.by_run[duty.run]
 
     def _lacks(self, job: Queued) -> bool:
-        """Whether the node has yet to get all that it should of a job with a final snapshot."""
+        """Whether the node has yet to get all that it should of a job that has ended."""
         if job.run not in self._configs:
             self._configs[job.run] = lay_out(self._copy, job)
-        return not done_path(self._configs[job.run]).exists()
+        return not done_path(self._configs[job.run], job).exists()
 
     async def _do(self, duty: Duty) -> None:
         errors = signals = 0
@@ -246,7 +246,7 @@ class _Site(_Node):
         jobs = [job for job in queue.jobs if job.takes_part(name) and name in job.hospitals]
         running = [job for job in jobs if job is queue.running and not job.site_is(name, "done")]
         needed = {job.plan.start.run for job in running if job.plan and job.plan.start}
-        whole = (job for job in reversed(jobs) if job.is_kept_whole)
+        whole = (job for job in reversed(jobs) if job.has_final_snapshot and not job.is_removed)
         left = [job for job in whole if Duty(job.run, job.attempt) not in self._given_up]
         lacking = sorted(filter(self._lacks, left), key=lambda job: job.run not in needed)
         return [Duty(job.run, job.attempt) for job in [*running, *lacking[:1]]]
@@ -271,7 +271,7 @@ class _Site(_Node):
             self._given_up.add(duty)
             return
         config = self._configs[duty.run]
-        done_path(config).touch()
+        done_path(config, self._job(duty)).touch()
         # The alliance's table of evaluations is in the job's log, which the next job closes.
         while config.policy and config.policy.share_evaluation and not self._job(duty).is_over:
             folder = Path(config.job).parent
@@ -339,7 +339,7 @@ class _Server(_Node):
 
     def _duties(self) -> list[Duty]:
         closed, queue = self._closed(), self._copy.queue
-        lacking = [job for job in reversed(closed) if job.has_final_snapshot and self._lacks(job)]
+        lacking = list(filter(self._lacks, reversed(closed)))
         wanted = [job for job in closed if job.run in self._asked_for or job in _one_of(lacking)]
         duties = [Duty(job.run, job.attempt, is_closed=True) for job in wanted]
         return [*(super()._duties() if queue.open and self._is_in(queue.open) else []), *duties]
@@ -359,5 +359,5 @@ class _Server(_Node):
         if is_retired or not duty.is_closed:  # or it is drained
             self._given_up |= {duty, duty._replace(is_closed=True)}
         else:
-            done_path(self._configs[duty.run]).touch()
+            done_path(self._configs[duty.run], self._job(duty)).touch()
             self._asked_for = [run for run in self._asked_for if run != duty.run]

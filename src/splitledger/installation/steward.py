@@ -80,27 +80,32 @@ class _Watch:
         last: Status | None = None
         while True:
             status, job = await self._operator.inspect(self._name), self._job()
-            if status:
+            if status and status.position >= (last.position if last else 0):
                 last, self._saved[job.run] = status, status.saved
+            is_in_job = last or self._name in job.job.servers  # or it knows nothing of it
             if status and status.ready:
                 await self._give_orders(job, status)
             if status and status.finished:
                 if end := await self._end_of_log(job, status):
-                    is_cut_short = job.is_cancelled and status.stopped
+                    is_cut_short = status.stopped and _was_cancelled(job)
                     return self._ended(job, status, CANCELLED if is_cut_short else "", end)
-            elif failure := self._failure(job, status):
-                return self._ended(job, last, failure)
+            elif is_in_job and (failure := self._failure(job, status)):
+                return self._ended(job, await self._furthest(last), failure)
             if job.is_cancelled and self._has_held("cancelled", 2 * STOPPING_S):
-                return self._ended(job, last, CANCELLED)
+                return self._ended(job, await self._furthest(last), CANCELLED)
             await asyncio.sleep(LOOK_S)
+
+    async def _furthest(self, own: Status | None) -> Status | None:
+        statuses = filter(None, [own, *(await self._operator.survey()).values()])
+        return max(statuses, key=lambda status: status.durable, default=None)
 
     def _has_held(self, what: object, for_s: float) -> bool:
         return now_s() - self._since_s.setdefault(what, now_s()) >= for_s
 
     async def _give_orders(self, job: Queued, status: Status) -> None:
         staying = (site for site in status.saved_by_hospital if site not in status.retired)
-        away = [site for site in staying if not job.takes_part(site) and not status.finished]
-        orders: list[Retire | Stop] = [*map(Retire, away)] if job.hospitals else []
+        away = [site for site in staying if job.stays_away(site) and not status.finished]
+        orders: list[Retire | Stop] = [] if job.has_no_site else [*map(Retire, away)]
         if job.is_cancelled and status.steps_left and not status.stopped:
             orders.append(Stop())
         for order in orders:
@@ -108,9 +113,9 @@ class _Watch:
                 await self._operator.ask(self._name, Propose(order), Done)
 
     def _failure(self, job: Queued, status: Status | None) -> str | None:
-        if job.is_cancelled and self._has_held("cancelled", STOPPING_S if status else STUCK_S):
+        if job.is_cancelled and self._has_held("cancelled", STOPPING_S):
             return CANCELLED
-        if not job.hospitals:
+        if job.has_no_site:
             return NO_SITE
         errors = job.server_errors
         if 2 * len(errors) > len(job.job.servers):
@@ -129,9 +134,11 @@ class _Watch:
         """Where the log may be closed, once the sites have scored and two machines have it all."""
         is_overdue = self._has_held("finished", SCORING_S)
         sites = (site for site in status.saved_by_hospital if site not in status.retired)
-        scoring = [site for site in sites if job.takes_part(site) and not job.site_is(site, "done")]
+        scoring = [
+            site for site in sites if not (job.stays_away(site) or job.site_is(site, "done"))
+        ]
         if status.settled:
-            done_path(self._config).touch()
+            done_path(self._config, job).touch()
         if not status.settled or (scoring and not is_overdue):
             return None
         before = [each for each in (await self._operator.survey()).values() if each]
@@ -145,14 +152,29 @@ class _Watch:
         return end if _count(machines, holders) >= _count(machines, serving) else None
 
     def _ended(self, job: Queued, status: Status | None, failure: str, end: int = 0) -> Ended:
-        sites, known = job.hospitals, tuple(status.saved_by_hospital if status and end else ())
+        """`end` is where a log with a final snapshot may be closed."""
+        before = job.last_end or Ended(job.run, 0, "", 0, ())
+        sites = [site for site in job.job.hospitals if not job.stays_away(site)]
         if status:
             staying = (site for site in status.saved_by_hospital if site not in status.retired)
-            sites = list(staying if end else filter(job.takes_part, staying))
+            sites = [site for site in staying if end or not job.stays_away(site)]
         signed = Credentials(Path(self._config.credentials)).generation
-        generation = signed.read_bytes() if signed.exists() else b""
-        saved, words = self._saved.get(job.run, 0), failure[:MOST_WORDS]
-        return Ended(job.run, job.attempt, words, saved, tuple(sites), end, generation, known)
+        return Ended(
+            job.run,
+            job.attempt,
+            failure[:MOST_WORDS],
+            saved=max(before.saved, status.saved if status else 0),
+            hospitals=tuple(sites),
+            position=end or max(before.position, status.durable if status else 0),
+            has_final_snapshot=bool(end),
+            generation=signed.read_bytes() if signed.exists() else b"",
+            known=tuple(status.saved_by_hospital if status and end else ()),
+        )
+
+
+def _was_cancelled(job: Queued) -> bool:
+    """A log that was stopped stays so, also if the job is tried again for its final snapshot."""
+    return job.is_cancelled or bool(job.last_end and job.last_end.failure == CANCELLED)
 
 
 def _count(machines: Machines, servers: list[str]) -> int:
@@ -162,7 +184,7 @@ def _count(machines: Machines, servers: list[str]) -> int:
 def _awaited(job: Queued, status: Status | None) -> list[str]:
     """The sites that have steps left or, if none has, those that the final snapshot waits for."""
     if not (status and status.ready):
-        return job.hospitals
+        return [site for site in job.job.hospitals if not job.stays_away(site)]
     staying = [site for site in status.saved_by_hospital if site not in status.retired]
     left = [s for s in staying if status.saved_by_hospital[s] < status.steps_by_hospital[s]]
     awaited = {party for snapshot in status.snapshots for party in snapshot.awaited}

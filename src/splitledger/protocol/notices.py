@@ -106,7 +106,7 @@ class Answer(Tagged, frozen=True):
     """The operator can make a certificate in any name, so a site believes only its own `seal`."""
 
     run: RunId
-    says: Literal["approved", "declined", "withdrawn"]
+    says: Literal["approved", "declined"]  # neither replaces the other: to say both is to withdraw
     seal: Digest  # of what it says and the plan's whole digest, keyed by the site's secret
 
 
@@ -139,7 +139,8 @@ class Ended(Tagged, frozen=True):
     failure: Words  # empty if the job has finished
     saved: Number
     hospitals: tuple[str, ...]
-    position: Number = 0  # by which the log has its final snapshot, if it has one
+    position: Number = 0  # that the log is known to have reached
+    has_final_snapshot: bool = False  # by that position
     generation: bytes = b""  # of its ledger, as the operator has signed it
     known: tuple[str, ...] = ()  # with a final snapshot: every site in its log, retired or not
 
@@ -212,7 +213,8 @@ Key = tuple[str, str, str]  # the run, the kind of statement, and whom it is abo
 def key_of(statement: Statement, author: str) -> Key:
     about = author if isinstance(statement, Answer | SiteReport | ServerReport) else ""
     about = statement.site if isinstance(statement, LeftOut) else about
-    return statement.run, type(statement).__name__, about
+    kind = statement.says if isinstance(statement, Answer) else type(statement).__name__
+    return statement.run, kind, about
 
 
 def rank_of(statement: Statement) -> tuple[tuple[int, ...], bytes]:
@@ -221,14 +223,13 @@ def rank_of(statement: Statement) -> tuple[tuple[int, ...], bytes]:
     match statement:
         case Offer() | Cancelled():
             rank = (statement.attempt,)
-        case Answer():
-            rank = (("approved", "declined", "withdrawn").index(statement.says),)
         case SiteReport() | ServerReport():
             rank = statement.attempt, statement.turn
         case Began():
             rank = statement.attempt, -statement.place
         case Ended():
-            rank = not statement.failure, statement.attempt, statement.position, statement.saved
-        case LeftOut() | Removed():
+            is_whole = statement.has_final_snapshot
+            rank = not statement.failure, is_whole, statement.attempt, statement.position
+        case Answer() | LeftOut() | Removed():
             rank = ()
     return rank, encode(statement)

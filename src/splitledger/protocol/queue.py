@@ -35,13 +35,14 @@ JobState = Literal["waiting", "running", "finished", "failed"]
 
 @dataclass
 class Queued:
-    """One job. All but the answers, `has_begun` and `is_removed` are of its latest attempt."""
+    """One job. What the servers and sites have reported is of its latest attempt."""
 
     run: str
     job: Job
     plan: Plan | None = None
     attempt: int = 0
-    answers: dict[str, str] = field(default_factory=dict)
+    approved: set[str] = field(default_factory=set)
+    declined: set[str] = field(default_factory=set)
     left_out: set[str] = field(default_factory=set)
     has_begun: bool = False
     place: int | None = None  # in the order in which jobs have begun
@@ -50,6 +51,7 @@ class Queued:
     sites: dict[str, SiteReport] = field(default_factory=dict)
     servers: dict[str, ServerReport] = field(default_factory=dict)
     ended: Ended | None = None
+    last_end: Ended | None = None  # also of an earlier attempt
 
     @property
     def name(self) -> str:
@@ -60,12 +62,20 @@ class Queued:
         """As `Credentials.job` has it."""
         return self.run if self.plan else ""
 
-    def answer_of(self, site: str) -> str | None:
-        """To be given a kit for the first job was to be asked about it."""
-        return self.answers.get(site, None if self.plan else "approved")
+    def is_approved_by(self, site: str) -> bool:
+        """To take a kit for the first job was to approve that job."""
+        return site in self.approved or self.plan is None
+
+    def stays_away(self, site: str) -> bool:
+        """Only this counts against a site. Its approval may merely be missing from this copy."""
+        return site in self.declined or site in self.left_out
 
     def takes_part(self, site: str) -> bool:
-        return self.answer_of(site) == "approved" and site not in self.left_out
+        return self.is_approved_by(site) and not self.stays_away(site)
+
+    @property
+    def has_no_site(self) -> bool:
+        return all(map(self.stays_away, self.job.hospitals))
 
     @property
     def hospitals(self) -> list[str]:
@@ -75,8 +85,8 @@ class Queued:
 
     @property
     def unanswered(self) -> list[str]:
-        asked = (site for site in self.job.hospitals if site not in self.left_out)
-        return [site for site in asked if not self.answer_of(site)]
+        asked = (site for site in self.job.hospitals if not self.stays_away(site))
+        return [site for site in asked if not self.is_approved_by(site)]
 
     @property
     def failure(self) -> str:
@@ -87,7 +97,7 @@ class Queued:
             return CANCELLED
         if self.place is not None:
             return ""
-        return "" if self.hospitals or self.unanswered else NO_SITE
+        return NO_SITE if self.has_no_site else ""
 
     @property
     def is_over(self) -> bool:
@@ -95,12 +105,7 @@ class Queued:
 
     @property
     def has_final_snapshot(self) -> bool:
-        return bool(self.ended and self.ended.position)
-
-    @property
-    def is_kept_whole(self) -> bool:
-        """Whether the servers have its log up to a final snapshot."""
-        return self.has_final_snapshot and not self.is_removed
+        return bool(self.ended and self.ended.has_final_snapshot)
 
     def site_is(self, site: str, says: str) -> bool:
         return site in self.sites and self.sites[site].says == says
@@ -112,7 +117,7 @@ class Queued:
     def _note(self, about: str, statement: Statement) -> None:
         match statement:
             case Answer():
-                self.answers[about] = statement.says
+                (self.approved if statement.says == "approved" else self.declined).add(about)
             case LeftOut():
                 self.left_out.add(about)
             case Removed():
@@ -120,8 +125,10 @@ class Queued:
             case Began():
                 self.has_begun = True
                 self.place = statement.place if statement.attempt == self.attempt else self.place
-            case Ended() if statement.attempt == self.attempt or not statement.failure:
-                self.ended = statement
+            case Ended():
+                self.last_end = statement
+                is_in_force = statement.attempt == self.attempt or statement.has_final_snapshot
+                self.ended = statement if is_in_force else None
             case Cancelled() if statement.attempt == self.attempt:
                 self.is_cancelled = True
             case SiteReport() if statement.attempt == self.attempt:

@@ -1,6 +1,7 @@
 """A trunk server: its parts put together, and each conversation handed to the right one."""
 
 import asyncio
+import itertools
 import logging
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -8,7 +9,14 @@ from dataclasses import dataclass
 from splitledger.concurrency import Waits, now_s, race
 from splitledger.config.job import Job
 from splitledger.config.node import role_of
-from splitledger.config.timing import ANSWER_S, CLOSED_IDLE_S, LONGEST_LEASE_S, LOOK_S, RETRY_SOON_S
+from splitledger.config.timing import (
+    ANSWER_S,
+    CLOSED_FOR_PEERS_S,
+    CLOSED_IDLE_S,
+    LONGEST_LEASE_S,
+    LOOK_S,
+    RETRY_SOON_S,
+)
 from splitledger.protocol import messages
 from splitledger.protocol.budget import Budget, bytes_for_passes
 from splitledger.protocol.entries import Begin, Retire, Score
@@ -168,29 +176,39 @@ class TrunkServer:
             )
 
     async def run_closed(self, end: int) -> None:
-        """Serves a job whose log ends at `end`, until it has all its replicas and is not needed."""
-        asked_s = now_s()
+        """Serves a job whose log has reached `end`, until it holds all and nobody needs it."""
+        needed_until_s = now_s() + CLOSED_FOR_PEERS_S
 
         async def answer(channel: Channel, opening: Message) -> None:
-            nonlocal asked_s
-            asked_s = now_s()
+            nonlocal needed_until_s
+            for_s = CLOSED_FOR_PEERS_S if role_of(channel.peer) == "trunk" else CLOSED_IDLE_S
+            needed_until_s = max(needed_until_s, now_s() + for_s)
             if isinstance(opening, messages.Ask | Propose | messages.Attach | messages.Store):
                 raise DeclinedError("closed")
             await self._answer(channel, opening)
 
-        async def until_idle() -> None:
-            state = self._state
-            while now_s() < asked_s + CLOSED_IDLE_S or (state.finished and not self._holds_all()):
-                # No coordinator says who is there, and whoever is dialled is started.
+        def holds_all() -> bool:
+            filed = itertools.takewhile(lambda each: each.trunk_blob, self._state.snapshots)
+            is_written = self.archive.durable == self._state.position
+            return is_written and self._repair.settled and self._snapshots.held == len([*filed])
+
+        async def until_done() -> None:
+            await self._reader.run_closed(end)
+            while now_s() < needed_until_s or not holds_all():
+                await asyncio.sleep(LOOK_S)
+
+        async def count_on_all() -> None:
+            """No coordinator says who is there, and whoever is dialled is started."""
+            while True:
                 healths = dict.fromkeys(self._peers.ring(0), messages.Health(0, ready=True))
                 self._peers.note(self._name, messages.Heartbeat(True, healths, 0, b"", {}))
                 await asyncio.sleep(LOOK_S)
 
         async with self._tasks:
             await race(
-                until_idle(),
+                count_on_all(),
+                until_done(),
                 self._network.serve(answer),
-                self._reader.run_closed(end),
                 self.archive.keep_writing(),
                 self._admission.run(),
                 self._snapshots.keep_holding(),

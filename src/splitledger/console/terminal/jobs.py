@@ -131,7 +131,7 @@ def _remarks(job: Queued) -> Iterator[str]:
 
 
 def _declined(job: Queued) -> list[str]:
-    return [site for site in job.job.hospitals if job.answer_of(site) in ("declined", "withdrawn")]
+    return [site for site in job.job.hospitals if site in job.declined]
 
 
 def _failing(job: Queued) -> list[str]:

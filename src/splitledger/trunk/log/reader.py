@@ -19,7 +19,7 @@ import itertools
 import math
 from dataclasses import dataclass
 
-from splitledger.concurrency import Waits, now_s, race
+from splitledger.concurrency import Waits, every, now_s, race
 from splitledger.config.timing import (
     ANSWER_S,
     LOOK_S,
@@ -77,7 +77,7 @@ class LogReader:
             self._state.terms.require(self._terms)
         self._heard_s = -math.inf  # from the ledger
         self._caught_up = False
-        self.has_closed_log = False  # all of it
+        self.has_closed_log = False  # as much of it as can be had
         self._spoilt = ""  # how the ledger has seemed so, since the last entry
         self._halted: asyncio.Future[str] = asyncio.get_running_loop().create_future()  # and why
         if self._generation.is_ending or self._generation != self._archive.generation:
@@ -95,10 +95,30 @@ class LogReader:
             await asyncio.Event().wait()
 
     async def run_closed(self, end: int) -> None:
+        """The log has reached `end`. Returns once this server has all that any other has."""
+
+        async def has_no_more(peer: str) -> bool:
+            with contextlib.suppress(LinkError):
+                while await self._copy_page(peer):
+                    pass
+                return True
+            return False
+
         self._halt("the job is closed")
         await self._copy_from_peers(end)
+        # The log went on until the next job began. Unless it had finished, it may have more steps.
+        self.has_closed_log, unheard = self._state.finished, self._peers.others()
+        with self._waits.on(lambda: f"{', '.join(unheard)}, which may have more of this job's log"):
+            while True:
+                are_heard = await every(map(has_no_more, unheard))
+                unheard = [
+                    peer for peer, is_heard in zip(unheard, are_heard, strict=True) if not is_heard
+                ]
+                if self._state.finished or not unheard:
+                    break
+                self.has_closed_log = self._state.position > 0
+                await asyncio.sleep(ANSWER_S)
         self.has_closed_log = True
-        await asyncio.Event().wait()
 
     def _note_failure(self, error: LedgerUnavailableError) -> None:
         if isinstance(error, LedgerSpoiltError):

@@ -16,6 +16,7 @@ from typing import NamedTuple
 
 from splitledger.concurrency import Waits, race
 from splitledger.config.timing import REPAIR_S, SCRUB_S
+from splitledger.protocol.entries import Save
 from splitledger.protocol.ports import Blobs, Parts
 from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.steps import Blob, digest
@@ -63,6 +64,9 @@ class Repair:
             self._scrubbed
             and (self._looked_through, self._shared_by) == (self._state.version, self._outlook())
             and not self._lacking()
+            and all(
+                self._blobs.holds(s.blob) for s in filter(self._is_duty, self._state.unsummed())
+            )
         )
 
     def _outlook(self) -> _Outlook:
@@ -126,11 +130,13 @@ class Repair:
             earlier = self._state.unsummed()
             await asyncio.sleep(4 * REPAIR_S)
             for save in [save for save in self._state.unsummed() if save in earlier]:
-                servers = dict.fromkeys([*save.shard, *self._peers.ring(save.step.batch)])
-                holders = [server for server in servers if self._peers.is_live(server)]
-                holders = [server for server in holders if not self._peers.is_draining(server)]
-                if self._is_chosen(holders) and save in self._state.unsummed():
+                if self._is_duty(save) and save in self._state.unsummed():
                     await self._refill(save.blob, save.shard)
+
+    def _is_duty(self, save: Save) -> bool:
+        servers = dict.fromkeys([*save.shard, *self._peers.ring(save.step.batch)])
+        holders = [server for server in servers if self._peers.is_live(server)]
+        return self._is_chosen([each for each in holders if not self._peers.is_draining(each)])
 
     async def _refill(self, blob: Blob, shard: tuple[str, ...] = ()) -> None:
         if self._blobs.holds(blob):
