@@ -93,7 +93,7 @@ def test_a_job_that_fails_or_is_cancelled_makes_way_for_the_next(tmp_path: Path)
             kits.kill(server)
             shutil.rmtree(state)
             kits.serve(server)
-            wait_until(lambda state=state: any(state.glob("done-*")))
+            wait_until(lambda state=state: (state / "whole").exists())
         shutil.rmtree(changed.parent)
         assert "is waiting" in splitledger("retry", kits.root, "changed").stdout
         assert "has withdrawn" in splitledger("decline", kits.kit("mercy"), "endless").stdout

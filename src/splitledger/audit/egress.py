@@ -69,7 +69,8 @@ def summarise(node: NodeConfig, saves: Iterable[Save] = (), seal: str | None = N
             if line.departure.kind == "Activations":
                 unseen.discard((line.departure.step, line.departure.peer))
         # What `serve` has sent, and commands like `verify`, `replay` and `predict`.
-        for path in filter(Path.exists, (node.queue_egress_path, node.checks_egress_path)):
+        others = node.queue_egress_path, node.answers_egress_path, node.checks_egress_path
+        for path in filter(Path.exists, others):
             for line in read_record(path, secret):
                 summary.add_up(line)
     except DamagedError as error:

@@ -99,7 +99,7 @@ def spent(kit: Kit, as_json: AsJson = False) -> None:
 
     copy = commands.open_copy(kit, "hospital", "ask what its jobs have spent")
     asyncio.run(commands.look(copy))
-    begun = [job for job in consent.approved_jobs(copy) if job.has_begun]
+    begun = [job for job in consent.approved_jobs(copy) if consent.may_have_run(copy, job)]
     if as_json:
         totals = consent.spent(begun).items()
         print(json.dumps({name: None if math.isinf(sum_) else sum_ for name, sum_ in totals}))

@@ -42,7 +42,7 @@ def serve(kit: Kit, form: Format = "text", metrics_file: MetricsFile = None) -> 
         numerics.pin()
         from splitledger.installation.serving import serve
 
-        asyncio.run(serve(node_file_in(kit), ["--log-format", form], metrics_file))
+        asyncio.run(serve(node_file_in(kit), form, metrics_file))
 
 
 @app.command(rich_help_panel=_PANEL)

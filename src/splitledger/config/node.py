@@ -88,6 +88,11 @@ class NodeConfig(Section, frozen=True, kw_only=True):
         """So does `serve`."""
         return self.egress_path.with_suffix(".queue.log")
 
+    @property
+    def answers_egress_path(self) -> Path:
+        """And so do `approve` and its like, which must not wait for a long `replay`."""
+        return self.egress_path.with_suffix(".answers.log")
+
 
 def load_node(path: Path) -> NodeConfig:
     """Reads a node file. A path in it is relative to the file."""

@@ -102,9 +102,13 @@ CLOSED_IDLE_S = 120.0  # after which it ends that job's process again
 CLOSED_FOR_PEERS_S = 5.0  # or after this, if only other servers have asked for it
 SCORING_S = 120.0  # a finished job waits this long for its hospitals' scores before the next begins
 STOPPING_S = 30.0  # a cancelled job has this long to take its final snapshot
+REFILL_AFTER_S = 10.0  # a node lets the running job start before it sees to those that have ended
+ENDED_SCRUB_S = 86_400.0  # and reads all that it keeps of them this often
+REFILL_TURN_S = 3600.0  # one that it cannot refill makes way for another after this long
 STUCK_S = 3.0  # a job that cannot go on fails after this long
 FAILING_APART_S = 30.0  # a job that fails at a node is started there again this often
 HEALTHY_AFTER_S = 30.0  # and no longer counts as failing once it has run this long
+FAILED_APART_S = 600.0  # one that has ended is tried again only this often
 
 # An operator.
 ORDER_PATIENCE_S = 60.0

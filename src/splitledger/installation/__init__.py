@@ -8,8 +8,10 @@ and none of a job's code. `protocol/notices.py` and `protocol/queue.py` say what
     contacts.py  how copies are compared, and how a job's code is fetched
     code.py      a job's code: what may be in it, and whether it is still what was offered
     folders.py   a job's folder in a kit, and the snapshot that the job starts from
+    keeping.py   whether the node still holds all of a job that has ended
     children.py  the process of one job at this node
-    serving.py   `serve`: which of those there should be, for each role
+    duties.py    keeping a process for each of the node's duties, which is all of a member's `serve`
+    serving.py   what a hospital and a trunk server do besides, and which duties they have
     desk.py      what a trunk server answers about the queue
     steward.py   how a trunk server begins a job, and finds that it has ended
     consent.py   a site's answer to a job, and the label privacy that its jobs have spent

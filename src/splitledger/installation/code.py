@@ -26,16 +26,17 @@ _PIECE_BYTES = 1 << 20
 
 def listed(folder: Path) -> dict[str, CodeFile]:
     """Every file but what Python has compiled from them."""
-    found = {}
-    for path in sorted(folder.rglob("*")):
-        if path.is_file() and path.parent.name != "__pycache__":
-            whole = blake3()
-            with path.open("rb") as file:
-                while piece := file.read(_PIECE_BYTES):
-                    whole.update(piece)
-                size_bytes = file.tell()
-            found[path.relative_to(folder).as_posix()] = CodeFile(size_bytes, whole.digest())
-    return found
+    files = filter(Path.is_file, sorted(folder.rglob("*")))
+    own = (path for path in files if path.parent.name != "__pycache__")
+    return {path.relative_to(folder).as_posix(): described(path) for path in own}
+
+
+def described(path: Path) -> CodeFile:
+    whole = blake3()
+    with path.open("rb") as file:
+        while piece := file.read(_PIECE_BYTES):
+            whole.update(piece)
+        return CodeFile(file.tell(), whole.digest())
 
 
 def is_here(plan: Plan | None, folder: Path) -> bool:

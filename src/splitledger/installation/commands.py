@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import tempfile
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
+
+import filelock
 
 from splitledger.concurrency import now_s
 from splitledger.config.folder import node_file_in
@@ -38,9 +40,18 @@ def open_copy(place: Path, role: str | None = None, doing: str = "") -> Copy:
     return copy
 
 
+@contextlib.contextmanager
+def _in_touch(copy: Copy) -> Iterator[Contacts]:
+    """A site's commands take turns, as they share one record of what they send."""
+    is_site = role_of(copy.config.name) == "hospital"
+    turn = filelock.FileLock(copy.kit.queue / "answering") if is_site else contextlib.nullcontext()
+    with turn, Contacts(copy, copy.config.answers_egress_path) as contacts:
+        yield contacts
+
+
 @contextlib.asynccontextmanager
 async def up_to_date(copy: Copy) -> AsyncIterator[Contacts]:
-    with Contacts(copy, copy.config.checks_egress_path) as contacts:
+    with _in_touch(copy) as contacts:
         if not await contacts.compare_with_all():
             needed = contacts.network.trust.obstacle
             raise FatalError(
@@ -146,7 +157,7 @@ async def approve(copy: Copy, name: str, digest: str | None) -> Queued:
 
 async def decline(copy: Copy, name: str) -> Queued:
     """A site can stop its part in a job that it knows of, even if no server answers."""
-    with Contacts(copy, copy.config.checks_egress_path) as contacts:
+    with _in_touch(copy) as contacts:
         await contacts.compare_with_all()
         if (job := _offered(copy, name)).has_final_snapshot:
             raise BadInputError(f"Job {name} has ended, so there is nothing to decline.")

@@ -16,7 +16,7 @@ from splitledger.config.policy import Policy
 from splitledger.errors import BadInputError
 from splitledger.installation import code
 from splitledger.installation.copy import Copy
-from splitledger.installation.folders import folder_of
+from splitledger.installation.folders import folder_of, lay_out
 from splitledger.protocol.notices import Answer
 from splitledger.protocol.queue import Queued
 
@@ -36,7 +36,7 @@ def require_acceptable(copy: Copy, job: Queued, policy: Policy) -> None:
     if (most := policy.max_total_label_epsilon) is None:
         return
     others = (each for each in approved_jobs(copy) if each.run != job.run)
-    totals = spent([job, *(each for each in others if each.has_begun or not each.is_removed)])
+    totals = spent([job, *(e for e in others if not e.is_removed or may_have_run(copy, e))])
     for finding in _findings(job.job):
         if totals[finding] > most * (1 + 1e-9):
             raise BadInputError(
@@ -72,6 +72,11 @@ def approved_jobs(copy: Copy) -> list[Queued]:
 
     offered = filter(was_in, copy.queue.jobs)
     return [job for job in offered if job.is_approved_by(name)]
+
+
+def may_have_run(copy: Copy, job: Queued) -> bool:
+    """The servers could hide that it began, and a lost disk could take its history."""
+    return job.has_begun or lay_out(copy, job).history_path.exists()
 
 
 def spent(jobs: Iterable[Queued]) -> dict[str, float]:

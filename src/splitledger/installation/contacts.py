@@ -44,7 +44,6 @@ from splitledger.protocol.notices import (
     SiteReport,
     Statement,
     holder_of,
-    rank_of,
 )
 from splitledger.protocol.ports import Channel, LinkError
 from splitledger.protocol.release import QUEUE
@@ -60,7 +59,7 @@ class _Heard:
 
     process: bytes = b""
     count: int = 0
-    statements: dict[Key, Statement] = field(default_factory=dict)
+    shared: dict[Key, Statement] = field(default_factory=dict)  # that it has, and we have too
 
 
 class Contacts(contextlib.ExitStack):
@@ -140,27 +139,29 @@ class Contacts(contextlib.ExitStack):
         longest_s = QUEUE_HOLD_S + timing().silence_s if may_wait else _LONGEST_S
         asked = AskQueue(heard.process, heard.count, may_wait)
         async with self._opened(server, asked, longest_s) as channel:
-            news, payload = await channel.receive(QueueNews), await channel.receive_payload()
+            news = await channel.receive(QueueNews)
+            payload = await channel.receive_payload(news.size_bytes)
         try:
-            told = msgspec.msgpack.decode(payload, type=list[Notice])
-            statements = {copy.key_of(notice): notice.statement for notice in told}
+            decoded = msgspec.msgpack.decode(payload, type=list[Notice])
+            told = {copy.key_of(notice): notice for notice in decoded}
         except (msgspec.DecodeError, ValueError) as error:
             raise LinkError(f"{server} has sent a queue that cannot be read: {error}") from None
-        await copy.take([each for each in told if each != copy.held.get(copy.key_of(each))])
-        if news.process == heard.process:
-            statements = heard.statements | statements
-        self._heard[server] = _Heard(news.process, news.heard, statements)
+        await copy.take([notice for key, notice in told.items() if notice != copy.held.get(key)])
+        shared = heard.shared if news.process == heard.process else {}
+        for key in told.keys() & copy.held.keys():
+            if told[key].statement == (ours := copy.held[key].statement):
+                shared[key] = ours
+        self._heard[server] = _Heard(news.process, news.heard, shared)
         for run in news.saved.keys() & copy.queue.by_run.keys():
             self.saved[run] = max(news.saved[run], self.saved.get(run, 0))
-        for notice in self._lacking_in(statements):
+        for notice in self._lacking_in(shared):
             await self._hand(server, notice)
 
-    def _lacking_in(self, theirs: dict[Key, Statement]) -> list[Notice]:
+    def _lacking_in(self, shared: dict[Key, Statement]) -> list[Notice]:
         lacking = [
             notice
             for key, notice in self._copy.held.items()
-            if (its := theirs.get(key)) != notice.statement
-            and (its is None or rank_of(its) < rank_of(notice.statement))
+            if shared.get(key) != notice.statement
             and may_hand_on(self._name, holder_of(notice.certificate)[0])
         ]
         return sorted(lacking, key=lambda notice: not isinstance(notice.statement, Offer))

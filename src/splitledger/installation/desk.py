@@ -56,8 +56,8 @@ class Desk:
         copy = self._copy
         heard = asked.heard if asked.process == self._process else 0
         await copy.changed.until(lambda: copy.count > heard, QUEUE_HOLD_S if asked.may_wait else 0)
-        news = QueueNews(self._process, copy.count, self.saved)
-        await channel.send(news, encode(copy.since(heard)))
+        told = encode(copy.since(heard))
+        await channel.send(QueueNews(self._process, copy.count, self.saved, len(told)), told)
 
     async def _take(self, channel: Channel, told: Notice | SiteNotice) -> None:
         notice = Notice(told.statement, told.certificate, told.proof)

@@ -8,7 +8,6 @@ No offer can point a node at files beyond its kit and those that its node file n
 import asyncio
 import contextlib
 import os
-import shutil
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -125,20 +124,6 @@ def _write(path: Path, content: bytes) -> None:
         write_durably(path, content, is_shared=True)
 
 
-def done_path(config: NodeConfig, job: Queued) -> Path:
-    """It is there once the node has all that it should of a job, and goes with its state."""
-    return Path(config.state, f"done-{job.attempt}")
-
-
-def empty_state(config: NodeConfig) -> None:
-    """The first job's state folder may hold the later jobs', if it is on a disk of its own."""
-    for path in Path(config.state).glob("*"):
-        if not path.is_dir():
-            path.unlink()
-        elif path.name not in ("jobs", "lost+found"):
-            shutil.rmtree(path)
-
-
 async def inherit(copy: Copy, start: Inheritance, heir: Credentials) -> bool:
     """Gives a job the node's part of the snapshot. Returns False if that cannot be had just now."""
     name, earlier = copy.config.name, copy.queue.by_run.get(start.run)
@@ -162,9 +147,7 @@ async def inherit(copy: Copy, start: Inheritance, heir: Credentials) -> bool:
         return False
     config = lay_out(copy, earlier)
     part = await asyncio.to_thread(read, part_path(Path(config.state), start.snapshot))
-    if part is None and is_hospital:
-        done_path(config, earlier).unlink(missing_ok=True)  # so `serve` has it make the part again
-    elif part is None:
+    if part is None and not is_hospital:
         part = await fetch_trunk(config, start)
     if part:
         await asyncio.to_thread(write_private, heir.start, part)

@@ -24,7 +24,7 @@ from splitledger.identity.credentials import Credentials
 from splitledger.installation import code
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
-from splitledger.installation.folders import done_path, folder_of, lay_out
+from splitledger.installation.folders import folder_of, lay_out
 from splitledger.operations.operator import Operator
 from splitledger.protocol.entries import Retire, Stop
 from splitledger.protocol.machines import FEWEST_MACHINES, Machines
@@ -137,8 +137,6 @@ class _Watch:
         scoring = [
             site for site in sites if not (job.stays_away(site) or job.site_is(site, "done"))
         ]
-        if status.settled:
-            done_path(self._config, job).touch()
         if not status.settled or (scoring and not is_overdue):
             return None
         before = [each for each in (await self._operator.survey()).values() if each]

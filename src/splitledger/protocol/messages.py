@@ -342,6 +342,7 @@ class QueueNews(Tagged, frozen=True):
     process: Nonce
     heard: Number
     saved: dict[RunId, Number]  # steps, as this server has last seen each job
+    size_bytes: Annotated[int, msgspec.Meta(ge=0, le=1 << 28)]
 
 
 class FetchCode(Tagged, frozen=True):

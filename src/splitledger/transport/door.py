@@ -23,18 +23,17 @@ _LONGEST_RECORD_BYTES = _HEAD_BYTES + (1 << 14)
 
 
 class Door(TlsNetwork):
-    """`inbox_of` names where a job's process takes callers. `open_job` says if one is coming."""
-
     def __init__(
-        self,
-        credentials: Credentials,
-        servers: dict[str, str],
-        listen: str | None,
-        inbox_of: Callable[[str], str],
-        open_job: Callable[[str], bool],
+        self, credentials: Credentials, servers: dict[str, str], listen: str | None
     ) -> None:
         super().__init__(credentials, servers, listen, job=QUEUE)
+
+    async def serve_jobs(
+        self, handler: Handler, inbox_of: Callable[[str], str], open_job: Callable[[str], bool]
+    ) -> None:
+        """`inbox_of` is where a job's process takes callers. `open_job` says if one is coming."""
         self._inbox_of, self._open_job = inbox_of, open_job
+        await self.serve(handler)
 
     async def _take(self, plain: socket.socket, address: str, handler: Handler) -> None:
         with plain, contextlib.suppress(OSError):

@@ -55,7 +55,7 @@ def in_full(copy: Copy, job: Queued, saved: dict[str, int]) -> Iterator[str]:
     yield from _data(job, name)
     yield from _privacy(job)
     if role_of(name) == "hospital" and name in job.unanswered and not job.is_over:
-        others = [each for each in consent.approved_jobs(copy) if each.has_begun]
+        others = [each for each in consent.approved_jobs(copy) if consent.may_have_run(copy, each)]
         yield from ("", "With this job, and with this site's earlier jobs:")
         yield from spending([*others, job])
         yield ""

@@ -1,0 +1,264 @@
+"""Keeps a node's copy of the queue fresh, and a child process for each *duty* that follows from it.
+
+A child that a signal ends is started again. One that keeps stopping with an error is reported as
+failing, and is still tried again now and then, since a person may have mended it.
+"""
+
+import asyncio
+import contextlib
+import logging
+import math
+from collections.abc import Awaitable, Callable, Coroutine
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from splitledger.concurrency import Waits, now_s, race, stop
+from splitledger.config.node import role_of
+from splitledger.config.timing import (
+    ENDED_SCRUB_S,
+    FAILED_APART_S,
+    FAILING_APART_S,
+    HEALTHY_AFTER_S,
+    LOOK_S,
+    QUEUE_LOOK_S,
+    REFILL_AFTER_S,
+    REFILL_TURN_S,
+)
+from splitledger.errors import BadInputError, is_passing
+from splitledger.identity.credentials import Credentials
+from splitledger.installation import code, keeping
+from splitledger.installation.children import Exit, run_command
+from splitledger.installation.contacts import Contacts
+from splitledger.installation.copy import Copy
+from splitledger.installation.folders import folder_of, inherit, lay_out
+from splitledger.protocol.queue import Queued
+from splitledger.transport.upkeep import keep_up
+
+log = logging.getLogger(__name__)
+
+Work = Coroutine[Any, Any, None]
+
+_ERRORS, _SIGNALS = 2, 10  # so many ends of that kind in a row are a failure
+_RETIRED = "This server has been retired", "This hospital has been retired"
+
+
+class Duty(NamedTuple):
+    run: str
+    attempt: int
+    is_closed: bool = False
+
+
+class Node:
+    """A ledger member, whose one duty is the job that has the ledger."""
+
+    def __init__(self, copy: Copy, contacts: Contacts, log_format: str) -> None:
+        self._copy, self._contacts, self._log_format = copy, contacts, log_format
+        self._name, self._role = copy.config.name, role_of(copy.config.name)
+        self._children: dict[Duty, asyncio.Task[None]] = {}
+        self._given_up: set[Duty] = set()
+        self._failed_s: dict[str, float] = {}  # when, of the jobs that have ended
+        self._emptied: set[str] = set()  # the jobs that are removed
+        self._told: dict[str, str] = {}  # the last thing that was logged of each matter
+        self._waits = Waits()
+
+    async def run(self, *beside: Work) -> None:
+        contacts = self._contacts
+
+        async def once_compared() -> None:
+            with contextlib.suppress(OSError):
+                await contacts.compare_with_all()  # or it might start a job that is long over
+            await race(contacts.keep_comparing(), *map(self._keep_doing, self._chores()))
+
+        through = contacts.revoked if self._role == "hospital" else None
+        try:
+            await race(once_compared(), keep_up(contacts.network, self._waits, through), *beside)
+        finally:
+            await stop(*self._children.values())
+
+    # What the other roles do differently.
+
+    def _chores(self) -> list[Callable[[], Awaitable[None]]]:
+        return [self._see_to_duties, self._tell_of_jobs]
+
+    def _duties(self) -> list[Duty]:
+        job = self._copy.queue.open
+        return [Duty(job.run, job.attempt)] if job else []
+
+    async def _prepare(self, job: Queued) -> bool:
+        """Returns False while something has yet to come from another node."""
+        lay_out(self._copy, job)
+        return True
+
+    def _arguments(self, duty: Duty) -> list[object]:
+        return []
+
+    async def _report(self, duty: Duty, error: str) -> None:
+        """Nobody waits for a member's word."""
+
+    async def _finish(self, duty: Duty, is_retired: bool) -> None:
+        self._given_up.add(duty)
+
+    # What all do alike.
+
+    async def _keep_doing(self, chore: Callable[[], Awaitable[None]]) -> None:
+        """Whatever becomes of the disk or the node file meanwhile."""
+        while True:
+            try:
+                await chore()
+            except Exception as error:
+                if not (isinstance(error, OSError | BadInputError) or is_passing(error)):
+                    raise
+                self._tell(chore.__name__, f"waits for an error to pass: {error}")
+            await asyncio.sleep(QUEUE_LOOK_S)
+
+    def _tell(self, matter: str, words: str) -> None:
+        if self._told.get(matter) != words:
+            self._told[matter] = words
+            log.info("%s", words)
+
+    async def _tell_of_jobs(self) -> None:
+        queue, waiting = self._copy.queue, self._waits.describe()
+        if waiting or "servers" in self._told:
+            self._tell("servers", f"waiting for {waiting}" if waiting else "no longer waiting")
+        for job in queue.jobs:
+            why = f", as {job.failure}" if job.failure else ""
+            self._tell(job.run, f"job {job.name} ({job.run}) is {queue.state_of(job)}{why}")
+
+    async def _see_to_duties(self) -> None:
+        self._copy.read_again()
+        jobs, duties = self._copy.queue.jobs, self._duties()
+        duties = [duty for duty in duties if duty not in self._given_up]
+        for duty, child in list(self._children.items()):
+            if child.done():
+                del self._children[duty]
+                child.result()
+                return  # as its end may have changed the duties
+            if duty not in duties:
+                await stop(self._children.pop(duty))
+        for duty in duties:
+            if duty not in self._children:
+                self._children[duty] = asyncio.create_task(self._do(duty))
+        for job in jobs:  # whose child, if it had one, is gone by now
+            if job.is_removed and self._role != "hospital" and job.run not in self._emptied:
+                await asyncio.to_thread(keeping.empty, self._state_of(job))
+                self._emptied.add(job.run)
+
+    def _job(self, duty: Duty) -> Queued:
+        return self._copy.queue.by_run[duty.run]
+
+    def _is_failing(self, run: str) -> bool:
+        """Of a job that has ended. Nobody is likely to mend it, so it is seldom tried."""
+        return now_s() < self._failed_s.get(run, -math.inf) + FAILED_APART_S
+
+    def _state_of(self, job: Queued) -> Path:
+        return Path(lay_out(self._copy, job).state)
+
+    async def _do(self, duty: Duty) -> None:
+        errors = signals = 0
+
+        async def until_healthy() -> Exit:
+            nonlocal errors, signals
+            await asyncio.sleep(HEALTHY_AFTER_S)
+            errors = signals = 0
+            with contextlib.suppress(OSError):
+                await self._report(duty, "")
+            return await asyncio.Future()
+
+        while True:
+            status, error = await race(self._run_once(duty), until_healthy())
+            if status == 0 or (status == 1 and error.startswith(_RETIRED)):
+                await self._finish(duty, is_retired=status != 0)
+                return
+            errors, signals = errors + (status > 0), signals + (status < 0)
+            if is_failing := errors >= _ERRORS or signals >= _SIGNALS:
+                log.warning("job %s fails here: %s", self._job(duty).name, error)
+                await self._report(duty, error)
+                if self._job(duty).is_over:
+                    self._failed_s[duty.run] = now_s()
+            await asyncio.sleep(FAILING_APART_S if is_failing else LOOK_S)
+
+    async def _run_once(self, duty: Duty) -> Exit:
+        try:
+            while not await self._prepare(self._job(duty)):
+                await asyncio.sleep(2 * LOOK_S)
+        except BadInputError as error:
+            if is_passing(error):
+                raise
+            return Exit(2, str(error))
+        job, copy = self._job(duty), self._copy
+        node_file = folder_of(copy, job).node_file(self._name) if job.plan else copy.node_file
+        options = "--log-format", self._log_format, *self._arguments(duty)
+        return await run_command(self._role, node_file, *options)
+
+
+class Party(Node):
+    """A hospital or a trunk server: it runs the jobs' code, and keeps their weights."""
+
+    def __init__(self, copy: Copy, contacts: Contacts, log_format: str) -> None:
+        super().__init__(copy, contacts, log_format)
+        self._lacking: set[str] = set()  # of the jobs that have ended, by run
+        self._scrubbed_s: dict[Duty, float] = {}
+        self._begun = "", -math.inf  # the last job to run here, and since when
+
+    def _kept(self) -> list[Queued]:
+        """The jobs that have ended, and of which this node should hold its part."""
+        raise NotImplementedError
+
+    def _wants_code_of(self, job: Queued) -> bool:
+        """Before it is needed: a site reviews it, and a server hands it on."""
+        raise NotImplementedError
+
+    def _chores(self) -> list[Callable[[], Awaitable[None]]]:
+        return [*super()._chores(), self._fetch_code, self._scrub]
+
+    async def _fetch_code(self) -> None:
+        for job in filter(self._wants_code_of, self._copy.queue.jobs):
+            try:
+                if job.plan:
+                    code.require_well_formed(job.plan)
+                    await self._contacts.fetch_code(job.plan, folder_of(self._copy, job).code)
+            except BadInputError as error:
+                self._tell(f"code of {job.run}", str(error))
+        await asyncio.sleep(LOOK_S)
+
+    async def _prepare(self, job: Queued) -> bool:
+        config, plan = lay_out(self._copy, job), job.plan
+        if not job.is_over and job.run != self._begun[0]:
+            self._begun = job.run, now_s()
+        if plan is None:
+            return True
+        folder, heir = folder_of(self._copy, job).code, Credentials(Path(config.credentials))
+        if not await self._contacts.fetch_code(plan, folder):
+            self._tell("needs", f"waits for a trunk server with the code of job {job.name}")
+            return False
+        await asyncio.to_thread(code.require_as_offered, plan, folder)
+        if plan.start and not await inherit(self._copy, plan.start, heir):
+            self._tell("needs", f"waits for its part of the snapshot that {job.name} starts from")
+            self._lacking.add(plan.start.run)
+            return False
+        return True
+
+    async def _scrub(self) -> None:
+        """Finds the jobs of which this node has lost something."""
+        await asyncio.sleep(LOOK_S)  # for a job that has just begun to be started
+        for job in self._kept():
+            duty = Duty(job.run, job.attempt)
+            is_busy = any(each.run == job.run for each in self._children)
+            due_s = self._scrubbed_s.get(duty, -math.inf) + ENDED_SCRUB_S
+            if not is_busy and now_s() > max(due_s, self._begun[1] + REFILL_AFTER_S):
+                if not await asyncio.to_thread(keeping.is_whole, self._state_of(job), job.attempt):
+                    self._lacking.add(job.run)
+                self._scrubbed_s[duty] = now_s()
+
+    def _to_refill(self) -> list[Queued]:
+        """One at a time. They take turns, so that one which is beyond help holds up no other."""
+        lacking = [job for job in reversed(self._kept()) if job.run in self._lacking]
+        lacking = [job for job in lacking if not self._is_failing(job.run)]
+        running = self._copy.queue.running
+        start = running.plan.start if running and running.plan else None
+        lacking = [job for job in lacking if start and job.run == start.run] or lacking
+        return [lacking[int(now_s() / REFILL_TURN_S) % len(lacking)]] if lacking else []
+
+    async def _note_whole(self, job: Queued) -> None:
+        await asyncio.to_thread(keeping.note_whole, self._state_of(job), job.attempt)
+        self._lacking.discard(job.run)

@@ -1,0 +1,49 @@
+"""Whether a node still holds all that it should of a job that has ended.
+
+Only the job's own process can tell, and it takes seconds to start. So when that process has found
+nothing lacking, a digest of the whole state folder is noted. For as long as the folder has that
+digest, nothing in it has been lost, damaged or rolled back.
+"""
+
+import contextlib
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+from blake3 import blake3
+
+from splitledger.installation.code import described
+from splitledger.protocol.entries import encode
+from splitledger.storage.files import write_durably
+
+_WHOLE = "whole"
+# The first job's state folder may be a disk of its own, and then holds the later jobs' too.
+_NOT_ITS_OWN = ("jobs", "lost+found")
+_PASSING = (_WHOLE, "lock", "waiting")
+
+
+def note_whole(state: Path, attempt: int) -> None:
+    write_durably(state / _WHOLE, _digest(state, attempt))
+
+
+def is_whole(state: Path, attempt: int) -> bool:
+    with contextlib.suppress(OSError):
+        return (state / _WHOLE).read_bytes() == _digest(state, attempt)
+    return False
+
+
+def empty(state: Path) -> None:
+    for path in _things_in(state):
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+
+
+def _things_in(state: Path) -> Iterator[Path]:
+    return (path for path in sorted(state.glob("*")) if path.name not in _NOT_ITS_OWN)
+
+
+def _digest(state: Path, attempt: int) -> bytes:
+    whole = blake3(encode(attempt))
+    for thing in (path for path in _things_in(state) if path.name not in _PASSING):
+        for path in filter(Path.is_file, [thing, *sorted(thing.rglob("*"))]):
+            whole.update(encode((path.relative_to(state).as_posix(), described(path))))
+    return whole.hexdigest().encode()
