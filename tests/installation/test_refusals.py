@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import RunFolder, load_kit
+from splitledger.config.job import Data
 from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy
 from splitledger.errors import BadInputError
@@ -108,6 +109,22 @@ def test_an_offer_holds_only_the_code_that_its_digest_names(kits: Served) -> Non
         code.require_as_offered(replace(job.plan, code="stand-in"), folder_of(copy, job).code)
 
 
+def test_two_spellings_of_a_finding_cannot_each_be_given_noise() -> None:
+    with pytest.raises(ValueError, match="has a name twice"):
+        Data(findings=("Pleural_Effusion", "pleural effusion"))
+
+
+def test_a_command_that_reached_too_few_servers_fails_again(tmp_path: Path) -> None:
+    with Served(tmp_path, STUDIES, "trunk_servers = 2") as kits:
+        kits.serve(*kits.job.servers)
+        wait_until(lambda: all(map(kits.waiting, kits.job.servers)))
+        kits.submit("second", STUDIES, approved_by=("mercy",))
+        kits.kill("trunk-1")
+        for command in "leave-out", "leave-out", "cancel", "cancel", "retry", "retry":
+            said = splitledger(command, kits.root, "second", status=1).stderr
+            assert "only trunk-0 has taken it" in said
+
+
 def test_a_policy_answers_within_the_sites_privacy(tmp_path: Path) -> None:
     def private(epsilon: float) -> str:
         return f"[privacy]\nlabel_epsilon = {epsilon}"
@@ -120,6 +137,8 @@ def test_a_policy_answers_within_the_sites_privacy(tmp_path: Path) -> None:
         wait_until(lambda: all(map(kits.waiting, kits.job.servers)))
         kits.submit("unknown", STUDIES, OWN_NETWORK, private(1))
         kits.submit("within", STUDIES, private(2))
+        wait_until(lambda: kits.shown("within")["hospitals"])
+        splitledger("cancel", kits.root, "within")  # which still counts, as it can be tried again
         kits.submit("beyond", STUDIES, private(2))
         wait_until(lambda: kits.shown("beyond")["declined"] == ["mercy"])
         assert kits.shown("within")["hospitals"] == ["mercy"]
