@@ -14,7 +14,7 @@ import typer
 from msgspec.structs import replace
 from typer import Argument, Option
 
-from benchmarks import product, reference, table
+from benchmarks import processor, product, reference, table
 from benchmarks.heat import BUILD, ROOT, Heat, Result
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import USUAL_BATCH_SIZE, Job, load_job
@@ -67,7 +67,8 @@ def main(
     if unknown := {name.partition(":")[0] for name in names} - set(CONTESTANTS):
         raise typer.BadParameter(f"{min(unknown)} is not one of {', '.join(CONTESTANTS)}.")
     job, cores = scaled_job(hospitals, servers, in_flight, steps), len(os.sched_getaffinity(0))
-    print(f"{hospitals} hospitals, {servers} servers, {job.total_steps:,} steps, {cores} cores")
+    print(f"{hospitals} hospitals, {servers} servers, {job.total_steps:,} steps")
+    print(processor.described())
     results: dict[str, list[Result]] = {name: [] for name in names}
     BUILD.mkdir(exist_ok=True)
     for _ in range(repeats):

@@ -19,6 +19,7 @@ import tempfile
 import time
 from pathlib import Path
 
+from benchmarks import processor
 from splitledger.allocator import preloading_tcmalloc
 
 NETWORKS = Path(__file__).parents[1] / "examples" / "networks"
@@ -83,9 +84,7 @@ def _times_of(event: str, run: Path) -> list[float]:
 
 
 def with_ddp(asked: argparse.Namespace, home: Path) -> dict[str, object]:
-    """With PyTorch's own choice of kernels, and with the allocator that our nodes have."""
-    if preloading := preloading_tcmalloc():
-        os.execve(sys.executable, sys.orig_argv, os.environ | preloading)
+    """With PyTorch's own choice of kernels."""
     os.environ["OMP_NUM_THREADS"] = str(asked.threads_a_pass)
     sys.path.append(str(NETWORKS))
     importlib.import_module(asked.network)
@@ -137,6 +136,9 @@ def main() -> None:
     parser.add_argument("--ddp", action="store_true")
     parser.add_argument("--replay", action="store_true")
     asked, began_s = parser.parse_args(), time.monotonic()
+    if asked.ddp and (preloading := preloading_tcmalloc()):  # the allocator that our nodes have
+        os.execve(sys.executable, sys.orig_argv, os.environ | preloading)
+    print(processor.described(), flush=True)
     (build := NETWORKS.parents[1] / "build").mkdir(exist_ok=True)  # as /tmp may be in memory
     with tempfile.TemporaryDirectory(dir=build) as home:
         figures = (with_ddp if asked.ddp else on_a_cluster)(asked, Path(home))

@@ -10,6 +10,7 @@ import shutil
 import tempfile
 from pathlib import Path
 
+from benchmarks import processor
 from splitledger.learning import numerics
 
 STEP_MBIT = (16 << 20) * 8e-6  # each way
@@ -63,6 +64,7 @@ if __name__ == "__main__":
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
     numerics.pin()
+    print(processor.described(), flush=True)
     with tempfile.TemporaryDirectory() as scratch:
         link = options.mbit_s, options.rtt_ms
         asyncio.run(measure(Path(scratch), options.steps, *link, options.repeats))
