@@ -39,6 +39,9 @@ _HEAD = struct.Struct("!BII")
 _INBOX_BYTES = 1 << 12
 _MOST_KEEPALIVES = 1024  # at once, so that a flood of them does not hold the event loop
 _SMALL_BYTES = 1 << 15  # a payload this small is sent in one write with its message
+# So much of a larger one is, too. A tensor begins at a page, and OpenSSL's buffer just after one.
+# AMD's Zen 3 copies very slowly between such places, so the other records start in mid-page.
+_SHIFT_BYTES = 1 << 10
 _BACKLOG_BYTES = 1 << 20
 _BROKEN = (OSError, msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 _decode = msgspec.msgpack.Decoder(Message).decode
@@ -155,8 +158,8 @@ class TlsChannel:
             else:
                 # The kernel would take it all at once, and uploads would pile up on a thin link.
                 self._socket.limit_backlog(_BACKLOG_BYTES)
-                await self._write(head)
-                await self._write(payload)
+                await self._write(head + payload[:_SHIFT_BYTES])
+                await self._write(memoryview(payload)[_SHIFT_BYTES:])
         except OSError as error:
             raise LinkError(str(error)) from None
         self._end_frame(len(payload))
