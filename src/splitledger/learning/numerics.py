@@ -41,6 +41,20 @@ def pin(kernels: Kernels = "portable") -> None:
     keep_freed_memory()
 
 
+def slowness_of(kernels: Kernels) -> str | None:
+    """A warning, if this processor can only imitate those kernels."""
+    import torch
+
+    has = torch.cpu.get_capabilities()
+    if kernels != "bfloat16" or has.get("avx512_bf16") or has.get("amx_bf16"):
+        return None
+    return (
+        'The job sets `numerics.trunk = "bfloat16"`, but this processor has no instructions for '
+        'bfloat16. The trunk may be ten times slower than with "native". Choose "native", or use '
+        "servers that have avx512_bf16 or amx_bf16."
+    )
+
+
 def share_passes(threads: int) -> None:
     """From now on each operation is divided among so many threads. It must not fork afterwards."""
     import torch

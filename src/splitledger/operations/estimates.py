@@ -22,6 +22,7 @@ from splitledger.errors import BadInputError
 from splitledger.hospital.store import CHECKPOINT_FACTS
 from splitledger.learning.network.building import network_of
 from splitledger.learning.network.parts import Part
+from splitledger.learning.numerics import slowness_of
 from splitledger.learning.stopwatch import time_trunk
 from splitledger.learning.terms import own_terms
 from splitledger.protocol.budget import bytes_for_passes
@@ -150,6 +151,8 @@ def on_one_machine(job: Job, root: Path, cores: int) -> Iterator[str]:
         f"and {spelt(estimate.hospital_memory_bytes)}. "
         f"With the default `[numerics]`, training will take {estimate.least_time(cores)} or more."
     )
+    if slowness := slowness_of(job.numerics.trunk):
+        yield slowness
     if disk_bytes > (free_bytes := shutil.disk_usage(root).free):
         yield (
             f"The run needs about {spelt(disk_bytes)} of disk, but only {spelt(free_bytes)} are "

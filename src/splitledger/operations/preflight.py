@@ -28,6 +28,7 @@ from splitledger.config.policy import Policy
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.credentials import RENEW, Credentials
 from splitledger.learning.network.user_code import code_digest
+from splitledger.learning.numerics import slowness_of
 from splitledger.learning.studies import Studies
 from splitledger.ledger.member.etcd import find_etcd
 from splitledger.operations.probe import Probed, probe
@@ -105,6 +106,7 @@ class _Machine:
             "data": _Check(self._data, hospital, ("policy",)),
             "network": _Check(self._network, computing, ("policy",)),
             "export": _Check(self._export, hospital, ("network",)),
+            "processor": _Check(self._processor, ("trunk",)),
             "numerics": _Check(self._numerics, computing, ("connections", "network")),
             "link": _Check(self._link, hospital, ("connections", "network")),
             "room": _Check(self._room, computing, ("disk", "network")),
@@ -277,6 +279,12 @@ class _Machine:
         if warning := export_warning(self._job):
             raise DoubtError(warning)
         return "its model can be written as a plain PyTorch program"
+
+    def _processor(self) -> str:
+        """Before the numerics are tried, which is itself slow on the wrong processor."""
+        if slowness := slowness_of(kernels := self._job.numerics.trunk):
+            raise DoubtError(slowness)
+        return f"it suits {kernels} kernels"
 
     def _numerics(self) -> str:
         from splitledger.learning.terms import own_terms

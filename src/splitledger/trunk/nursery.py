@@ -7,6 +7,7 @@ obeys one order after another, until its line is closed.
 
 import contextlib
 import gc
+import logging
 import mmap
 import os
 import signal
@@ -37,6 +38,8 @@ from splitledger.protocol.models import (
 
 if TYPE_CHECKING:
     from splitledger.learning.trunk import Trunk
+
+log = logging.getLogger(__name__)
 
 
 class Setup(msgspec.Struct):
@@ -136,6 +139,8 @@ def _build(job: Job, start: bytes | None) -> tuple["Trunk", Built]:
 
     gc.freeze()
     gc.enable()
+    if slowness := numerics.slowness_of(job.numerics.trunk):
+        log.warning("%s", slowness)
     check_in_child(job)
     trunk = Trunk(job, start, in_bfloat16=job.numerics.trunk == "bfloat16")
     terms = own_terms(job) if job.numerics == PORTABLE else None
