@@ -4,13 +4,15 @@ import copy
 import re
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import msgspec
 import pytest
 
+from tests.independent import queueing
 from tests.independent.audit import judge
-from tests.independent.evidence import Evidence, digest, gather
+from tests.independent.evidence import Evidence, Note, digest, gather
 from tests.independent.reading import Reading
 from tests.independent.retraining import Retraining
 from tests.independent.schedules import SCHEDULES, play
@@ -306,7 +308,7 @@ def test_it_passes_a_true_record_and_fails_each_forgery(tmp_path: Path) -> None:
 
 
 def test_the_brief_sweep_plays_a_schedule_for_every_promise() -> None:
-    drawn = {"random-N", "wide-N", "sparse-N"}
+    drawn = {"random-N", "wide-N", "sparse-N", "queue-N"}
     for row in (
         Path(__file__).with_name("independent").joinpath("PROMISES.md").read_text().split("\n")
     ):
@@ -323,3 +325,49 @@ def test_every_promise_holds(name: str, tmp_path: Path) -> None:
     command = [sys.executable, "-m", "tests.independent", "drill", str(tmp_path), name]
     done = subprocess.run(command, capture_output=True, text=True, cwd=Path(__file__).parents[1])
     assert done.returncode == 0, done.stdout + done.stderr
+
+
+def last_view(record: queueing.Record, who: str, old: str, new: str) -> None:
+    change(record.obeyed("jobs", who=who)[-1:], "out", lambda out: out.replace(old, new))
+
+
+def start_at(record: queueing.Record, job: str, site: str, at_s: float) -> None:
+    record.began_s.setdefault((job, site), []).append(at_s)
+
+
+def delay(record: queueing.Record, job: str, by_s: float) -> None:
+    change(record.jobs[job][0].histories["mercy"], "time", lambda at_s: at_s + by_s)
+
+
+QUEUE_FORGERIES = [
+    ("on_two_machines", lambda r: change(r.obeyed("decline"), "held", lambda _: {})),
+    (
+        "refusals",
+        lambda r: change(r.commands("approve", "second", "charite"), "status", lambda _: 0),
+    ),
+    ("refusals", lambda r: r.lines.append({"what": "exit", "node": "mercy", "status": 1})),
+    ("consent", lambda r: start_at(r, "second", "charite", time.time())),
+    ("consent", lambda r: start_at(r, "second", "st-marys", 0)),
+    ("consent", lambda r: change(r.of("import"), "kind", lambda _: "spoilt")),
+    ("withdrawals", lambda r: start_at(r, "endless", "st-marys", time.time())),
+    ("outcomes", lambda r: last_view(r, "mercy", '"finished"', '"running"')),
+    ("outcomes", lambda r: r.jobs["second"][1].saved.pop()),
+    ("shown_truly", lambda r: last_view(r, "watcher", '"finished"', '"waiting"')),
+    ("shown_truly", lambda r: delay(r, "first", 3600)),
+    ("one_at_a_time", lambda r: delay(r, "second", 3600)),
+    ("kept_apart", lambda r: r.jobs["heir"][1].saved.append(r.jobs["first"][1].saved[0])),
+    ("privacy", lambda r: r.epsilons.update(second=2.0)),
+    ("removal", lambda r: r.left.append(Path("nodes/trunk-0/records.sqlite"))),
+    ("one_enrolment", lambda r: r.ports.pop()),
+    ("queue_boundary", lambda r: r.sites[0].of("sent")[0]["message"].append("study-7")),
+    ("queue_boundary", lambda r: r.jobs["first"][0].egress.pop("mercy.queue.log")),
+]
+
+
+@pytest.mark.drill
+def test_many_jobs_keep_every_promise_and_each_forgery_fails(tmp_path: Path) -> None:
+    test_every_promise_holds("queue-1", tmp_path)
+    record = queueing.read_record(tmp_path / "queue-1/run")
+    for check, doctor in QUEUE_FORGERIES:
+        doctor(forged := copy.deepcopy(record))
+        assert [each for each in getattr(queueing, check)(forged) if not isinstance(each, Note)]

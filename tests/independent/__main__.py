@@ -3,6 +3,7 @@
 python -m tests.independent sweep DIR SEED         plays them all, and random ones, several at once
 python -m tests.independent brief DIR SEED         the same with one schedule for each promise
 python -m tests.independent drill DIR [NAME ...]   plays schedules (all, by default) and checks them
+python -m tests.independent drill DIR queue-SEED   plays many jobs on one enrolment, and checks them
 python -m tests.independent record JOB.toml DIR    runs any job with taps
 python -m tests.independent check DIR              checks the folder of a run with taps
 python -m tests.independent gaps DIR FAULTS        what the faults in that list cost; see gaps.py
@@ -21,8 +22,9 @@ from tests.independent.sweep import sweep
 
 def check(root: Path, must_finish: bool = True) -> bool:
     from tests.independent.audit import audit
+    from tests.independent.queueing import audit_jobs
 
-    verdict = audit(root, must_finish)
+    verdict = audit_jobs(root) if (root / "told.jsonl").exists() else audit(root, must_finish)
     print(verdict.describe(), flush=True)
     return not verdict.broken
 

@@ -59,6 +59,13 @@ class Verdict:
     broken: dict[str, list[str]] = field(default_factory=dict)  # by check
     notes: Counter[str] = field(default_factory=Counter)
 
+    def add(self, check: str, findings: Iterator[str]) -> None:
+        for finding in findings:
+            if isinstance(finding, Note):
+                self.notes[finding] += 1
+            else:
+                self.broken.setdefault(check, []).append(finding)
+
     def describe(self) -> str:
         lines = [f"{'BROKEN' if self.broken else 'clean'}: {self.scope}"]
         for check, problems in self.broken.items():
@@ -80,11 +87,7 @@ def judge(evidence: Evidence, reading: Reading, retraining: Retraining) -> Verdi
     saved, refused = len(reading.saved), len(reading.decided) - len(reading.saved)
     verdict = Verdict(f"{saved} saved, {refused} refused, {len(evidence.lives)} processes tapped")
     for check in (*OF_RECORDS, tapped, *OF_TAPS):
-        for finding in check(evidence, reading, retraining):
-            if isinstance(finding, Note):
-                verdict.notes[finding] += 1
-            else:
-                verdict.broken.setdefault(check.__name__, []).append(finding)
+        verdict.add(check.__name__, check(evidence, reading, retraining))
     return verdict
 
 

@@ -4,7 +4,7 @@ import math
 from collections import Counter
 from pathlib import PurePath
 
-from tests.independent.evidence import Evidence, Note
+from tests.independent.evidence import Evidence, Note, role_of
 from tests.independent.reading import Reading
 from tests.independent.retraining import Retraining
 
@@ -104,7 +104,7 @@ def shut_out(evidence: Evidence, *_):
     """Nobody begins or answers a conversation with a revoked key, also after losing its disk."""
     for order in evidence.revoked:
         for life in (life for life in evidence.lives if life.clock == order["boot"]):
-            role, since_s = life.node.partition("-")[0], order["at_s"]
+            role, since_s = role_of(life.node), order["at_s"]
             if role == "hospital" or life.node in order["unheard"]:
                 opened_s = (line["at_s"] for line in life.of("opened") if line["at_s"] > since_s)
                 since_s = min(opened_s, default=since_s) + _TO_HEAR_S[role]

@@ -70,11 +70,11 @@ def _kind_of(der: bytes, hospital: str) -> str:
     return "C" if hospital in (each.value for each in subject) else "another's certificate"
 
 
-def _shape(value, hospital: str) -> str:
+def shape_of(value, hospital: str) -> str:
     if isinstance(value, dict):
         value = [each for pair in value.items() for each in pair]
     if isinstance(value, list):
-        return f"[{' '.join(_shape(each, hospital) for each in value)}]"
+        return f"[{' '.join(shape_of(each, hospital) for each in value)}]"
     if type(value) is int and 0 <= value < 2**31:
         return "N"
     word = str(value)
@@ -135,7 +135,7 @@ def boundary(evidence: Evidence, reading: Reading, _):
                 *_, studies = evidence.place(life.node, talk.opening[1][1])
             for frame in (frame for frame in talk.frames if frame["what"] == "sent"):
                 size = _size_of(evidence, frame["message"], studies)
-                shape = _shape(frame["message"], life.node)
+                shape = shape_of(frame["message"], life.node)
                 is_shared = shape == _SCORE and life.node in evidence.sharing
                 if not (_SAYINGS.fullmatch(shape) or is_shared) or frame["size"] != size:
                     yield f"{life.node} sent {frame['message']} with {frame['size']} bytes"
@@ -467,8 +467,9 @@ def memory(evidence: Evidence, *_):
                 yield f"{life.node} grew by {grown_mib} MiB"
         for line in life.of("wrote"):
             _, inside, name = line["path"].rpartition(f"/{life.node}")
-            is_list = evidence.revoked and name in ("/core.draft", "/edge.draft")  # of the revoked
-            is_list = is_list or (_recovered_s(evidence) and name == "/generation.draft")
+            draft = re.sub(r"\.[0-9a-f]{8}\.draft\Z", ".draft", name)  # `serve` may write one too
+            is_list = evidence.revoked and draft in ("/core.draft", "/edge.draft")  # of the revoked
+            is_list = is_list or (_recovered_s(evidence) and draft == "/generation.draft")
             if line["path"] == "/proc/self/comm":  # a fork names itself
                 continue
             if not inside or not (is_list or TRUNK_FILE.fullmatch(name.removeprefix("/"))):

@@ -22,7 +22,7 @@ class Departure(NamedTuple):
 def sealed(evidence: Evidence, *_):
     """However often its hospital was killed, a record is one chain of whole lines."""
     for file, record in evidence.egress.items():
-        secret = evidence.secrets.get(file.partition(".")[0], evidence.secrets["hospital-0"])
+        secret = evidence.secrets[file.replace("twin.", "hospital-0.").partition(".")[0]]
         before = b""
         for number, line in enumerate(record.splitlines(), start=1):
             text, _, seal = line.rpartition(b" ")

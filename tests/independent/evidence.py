@@ -30,7 +30,7 @@ _OPENINGS = {
         "Inspect",
         "CheckIn",
     ),
-    *("AskSnapshots", "Examine", "LookAround"),
+    *("AskSnapshots", "Examine", "LookAround", "AskQueue", "FetchCode", "SiteNotice"),
     *("Attach", "PreVote", "Store", "Fetch", "Version", "FetchVersion", "FetchLog", "AddUp"),
 }
 
@@ -42,6 +42,11 @@ def digest(data) -> str:
 def keyed(secret: bytes, data: bytes) -> str:
     key = blake3(secret, derive_key_context="splitledger private digest").digest()
     return blake3(data, key=key).hexdigest(16)
+
+
+def role_of(node: str) -> str:
+    """A hospital may have any name but these."""
+    return role if (role := node.partition("-")[0]) in ("trunk", "ledger") else "hospital"
 
 
 def plain(entry: bytes) -> list:
@@ -122,7 +127,7 @@ class Evidence:
     lives: list[Life]
 
     def lives_of(self, role: str) -> list[Life]:
-        return [life for life in self.lives if life.node.startswith(role)]
+        return [life for life in self.lives if role in (life.node, role_of(life.node))]
 
     @property
     def is_sparse(self) -> bool:
@@ -140,11 +145,13 @@ class Evidence:
 
 
 def gather(root: Path) -> Evidence:
+    """`root` is a run's folder, or a later job's within that."""
     job = load_job(root / "job.toml")
+    kits = root.parents[1] if root.parent.name == "jobs" else root
     operator = tomllib.loads((root / "config/operator.toml").read_text())
     admitted = operator.get("admitted", [])
     job = job.grown(admitted, max(0, len([*root.glob("config/trunk-*.toml")]) - job.trunk_servers))
-    configs = {n: tomllib.loads((root / f"config/{n}.toml").read_text()) for n in job.hospitals}
+    configs = {n: tomllib.loads((kits / f"config/{n}.toml").read_text()) for n in job.hospitals}
     command = [sys.executable, "-m", "splitledger", "log", str(root), "--json"]
     printed = subprocess.run(command, capture_output=True, text=True).stdout
     memory = root / "launcher/memory.json"
@@ -152,24 +159,24 @@ def gather(root: Path) -> Evidence:
     has_moved = len(launcher.get("stretches", [])) > 1
     return Evidence(
         job=job,
-        run=configs["hospital-0"]["run"],
+        run=operator["run"],
         studies={name: _studies(job, name) for name in job.hospitals},
         hosts={name: address.rpartition(":")[0] for name, address in operator["servers"].items()},
-        secrets={n: bytes.fromhex((root / f"credentials/{n}/secret").read_text()) for n in configs},
+        secrets={n: bytes.fromhex((kits / f"credentials/{n}/secret").read_text()) for n in configs},
         sharing={n for n, c in configs.items() if c.get("policy", {}).get("share_scores")},
         starts={p.parent.name: p.read_bytes() for p in root.glob("credentials/*/start.*")},
         addresses={} if has_moved else {n: _numeric(c["servers"]) for n, c in configs.items()},
         logs={name: _log(root / "nodes" / name / "records.sqlite") for name in job.servers},
         printed=[json.loads(line) for line in printed.splitlines()],
         histories={name: _history(root, name) for name in job.hospitals},
-        abandoned=_open_steps(_lines(root / "twin-history/hospital-0.jsonl")),
+        abandoned=_open_steps(lines_in(root / "twin-history/hospital-0.jsonl")),
         files={name: _files(root / "nodes" / name) for name in job.hospitals + job.servers},
         said={path.stem: path.read_text(errors="replace") for path in root.glob("logs/*.log")},
         fired=launcher.get("fired", []),
-        obeyed=_lines(root / "obeyed.jsonl"),
-        revoked=_lines(root / "revoked.jsonl"),
+        obeyed=lines_in(root / "obeyed.jsonl"),
+        revoked=lines_in(root / "revoked.jsonl"),
         egress={path.name: path.read_bytes() for path in root.glob("egress/*.log")},
-        lives=_lives(root),
+        lives=lives_in(root / "taps"),
     )
 
 
@@ -181,9 +188,9 @@ def _studies(job: Job, hospital: str) -> int:
         return sum(row["held_out"] == "0" for row in csv.DictReader(table))
 
 
-def _lives(root: Path) -> list[Life]:
+def lives_in(taps: Path) -> list[Life]:
     """A node begins by running itself again, and until then it does nothing."""
-    lives = (Life(p.name.split(".")[0], _lines(p)) for p in sorted(root.glob("taps/*.jsonl")))
+    lives = (Life(p.name.split(".")[0], lines_in(p)) for p in sorted(taps.glob("*.jsonl")))
     return [life for life in lives if len(life.of("started", "found")) < len(life.lines)]
 
 
@@ -193,7 +200,7 @@ def _numeric(servers: dict[str, str]) -> set[str]:
     return {f"{socket.gethostbyname(host)}:{port}" for host, _, port in addresses}
 
 
-def _lines(path: Path) -> list[dict]:
+def lines_in(path: Path) -> list[dict]:
     """A last line that was cut short is left out."""
     whole = path.read_text().split("\n")[:-1] if path.exists() else []
     return [json.loads(line) for line in whole]
@@ -201,7 +208,7 @@ def _lines(path: Path) -> list[dict]:
 
 def _history(root: Path, hospital: str) -> list[dict]:
     """With its twin's, which has incarnations of its own."""
-    own, twin = (_lines(root / f"{each}history/{hospital}.jsonl") for each in ("", "twin-"))
+    own, twin = (lines_in(root / f"{each}history/{hospital}.jsonl") for each in ("", "twin-"))
     return sorted(own + twin, key=lambda line: int(line["step_id"].split("/")[2])) if twin else own
 
 

@@ -8,6 +8,7 @@ from pathlib import Path
 from splitledger.cluster.launcher import Cluster, launch
 from splitledger.concurrency import now_s, race
 from splitledger.errors import FatalError
+from tests.independent.evidence import role_of
 from tests.independent.orders import give
 
 STALL_S = 90.0  # with nothing saved for this long, a run is taken to wait for good
@@ -15,7 +16,7 @@ STALL_S = 90.0  # with nothing saved for this long, a run is taken to wait for g
 
 def tapped(root: Path, name: str, node_file: Path) -> list[str]:
     tap = [sys.executable, "-P", str(Path(__file__).with_name("tap.py")), str(root / "taps")]
-    return [*tap, name.partition("-")[0], str(node_file)]
+    return [*tap, role_of(name), str(node_file)]
 
 
 async def record(job_file: Path, root: Path, meddle=None, orders: str = "") -> str:

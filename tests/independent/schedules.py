@@ -9,7 +9,7 @@ from splitledger.cluster.random_faults import with_random_faults
 from splitledger.config.files import write_toml
 from splitledger.config.job import load_job
 from tests.clusters import splitledger
-from tests.independent import losses, moving, sites
+from tests.independent import losses, many_jobs, moving, sites
 from tests.independent.recording import kill_the_launcher, record, start_a_twin
 
 RANDOM_FAULTS = 30
@@ -291,7 +291,7 @@ _RANDOM = Schedule("studies = [2400, 1500, 1000, 330]\nepochs = 2\ntrunk_servers
 
 
 def schedule_of(name: str) -> Schedule:
-    """Besides those above, `random-N`, `wide-N` and `sparse-N` have faults from the seed N."""
+    """Besides those above, `random-N`, `wide-N`, `sparse-N` and `queue-N` draw from the seed N."""
     kind, _, seed = name.partition("-")
     if kind == "wide":
         at = sorted(random.Random(seed).sample(range(5, 60), 3))
@@ -301,7 +301,7 @@ def schedule_of(name: str) -> Schedule:
     if kind == "sparse":
         job = f"studies = [2400, 1500, 330]\nepochs = 2\nbatch_size = 24\n{_FAST}"
         return Schedule(job, measures_leases=True)
-    return _RANDOM if kind == "random" else SCHEDULES[name]
+    return _RANDOM if kind in ("random", "queue") else SCHEDULES[name]
 
 
 def play(name: str, home: Path) -> str:
@@ -312,6 +312,8 @@ def play(name: str, home: Path) -> str:
     if name.startswith(("random-", "wide-", "sparse-")):
         seed = int(name.partition("-")[2])
         write_toml(job_file, with_random_faults(load_job(job_file), seed, RANDOM_FAULTS))
+    elif name.startswith("queue-"):
+        return many_jobs.play(home.absolute(), root, int(name.partition("-")[2]))
     elif name in ON_KITS:
         return ON_KITS[name](home.absolute(), root)
     elif name == "miscounted":

@@ -30,8 +30,9 @@ BRIEF = (
 def sweep(home: Path, seed: int, is_brief: bool = False) -> bool:
     """Keeps the folders of those that fail."""
     drawn = [f"wide-{seed}", f"random-{seed}", f"sparse-{seed + 1}"]
-    every = [*_LONGEST, *drawn, f"random-{seed + 2}", *SCHEDULES]
-    names = [*drawn, *BRIEF] if is_brief else list(dict.fromkeys(every))
+    queues = [f"queue-{seed}", f"queue-{seed + 1}"]  # with three servers, and with four
+    every = [*queues, *_LONGEST, *drawn, f"random-{seed + 2}", *SCHEDULES]
+    names = [queues[0], *drawn, *BRIEF] if is_brief else list(dict.fromkeys(every))
 
     def passes(name: str) -> bool:
         began_s = time.monotonic()

@@ -6,6 +6,9 @@ Each process writes one file in the folder TAPS, one JSON object a line, on its 
 The tap sits below the transport: it sees each byte that goes into or comes out of TLS, and finds
 the frames for itself. It changes nothing that the node does.
 
+It also runs `serve`, and a site's commands, with a kit in place of the node file. Each process that
+`serve` starts is tapped in turn, in the folder `taps` of its job, beside TAPS or in `jobs/NAME`.
+
 Whoever cuts a node's power adds the line {"what": "lost power", "at_s": 0} to its file.
 """
 
@@ -16,6 +19,7 @@ import re
 import socket
 import ssl
 import struct
+import subprocess
 import sys
 import time
 import tomllib
@@ -26,7 +30,8 @@ from blake3 import blake3
 
 _LENGTHS = struct.Struct("!II")
 _WRITING = os.O_WRONLY | os.O_RDWR
-_GENERATION = re.compile(rb"\Ageneration \d+:")  # before each entry, once a ledger is recovered
+# Before each entry of a later job, or of a ledger that has been recovered.
+_GENERATION = re.compile(rb"\A([0-9a-f]{12})?generation \d+:")
 
 
 class Notebook:
@@ -143,7 +148,7 @@ def tap_tls(notebook: Notebook) -> None:
         return noted
 
     tls.TlsSocket = Tapped
-    if sys.argv[1] == "hospital":
+    if sys.argv[1] != "trunk":
         for kind, name in itertools.product((ssl.SSLSocket, socket.socket), ("send", "sendall")):
             setattr(kind, name, untapped(getattr(kind, name)))
         ssl.SSLSocket.write = untapped(ssl.SSLSocket.write)
@@ -279,14 +284,32 @@ def tap_ledger(notebook: Notebook) -> None:
     Gateway.append = tapped(Gateway.append, "posted", 8)
 
 
+def tap_children(root: Path) -> None:
+    begin = subprocess.Popen.__init__
+
+    def tapped(self, line, *arguments, **options) -> None:
+        if line[2:4] == ["-m", "splitledger"] and line[4] in ("hospital", "trunk"):
+            job = Path(line[5]).parents[1]
+            own = root / "jobs" / job.name if job.parent.name == "jobs" else root
+            line = [*line[:2], __file__, str(own / "taps"), *line[4:]]
+        begin(self, line, *arguments, **options)
+
+    subprocess.Popen.__init__ = tapped
+
+
 if __name__ == "__main__":
     from splitledger import cli
 
     taps = Path(sys.argv.pop(1))
-    if sys.argv[1] != "ledger":
+    node = Path(sys.argv[2]).stem
+    is_in_a_job = sys.argv[1] in ("hospital", "trunk")
+    if sys.argv[1] == "serve":
+        tap_children(taps.parent)
+    if is_in_a_job or not node.startswith(("ledger", "trunk")):
         sys.dont_write_bytecode = True
-        own = Notebook(taps / f"{Path(sys.argv[2]).stem}.{time.time_ns()}.jsonl")
+        own = Notebook(taps / f"{node}.{time.time_ns()}.jsonl")
         own.note("started", boot=Path("/proc/sys/kernel/random/boot_id").read_text().strip())
-        for tap in (tap_tls, tap_disk, tap_slots, tap_ledger, tap_interpreter):
+        of_a_job = (tap_slots, tap_ledger) if is_in_a_job else ()
+        for tap in (tap_tls, tap_disk, *of_a_job, tap_interpreter):
             tap(own)
     cli.main()
