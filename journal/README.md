@@ -88,6 +88,8 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | using it | we chose | over |
 |---|---|---|
 | [Kits](kits.md) | a folder for each node, and keys made on site | a script that made every key |
+| [Packaging](packaging.md) | an extra for each role; a range of PyTorch, and a short lock file | one version for all; a full lock; tensorboardX; python-socks |
+| [Deploying](deploying.md) | a drill under podman and systemd-nspawn; a container that waits to be mended | a limit on restarts; hiding the exit status |
 | [Scans](scans.md) | decode first, in processes, and fingerprint the result | threads; a digest of each file |
 | [Tasks](tasks.md) | one object, given with the network's code | a table in the job |
 | [Cutting a whole model](cutting.md) | record a real run into a `torch.fx` graph | symbolic tracing; `torch.export` |

@@ -95,6 +95,17 @@ def running(deployment: Deployment, name: str) -> psutil.Process:
     return found[-1]
 
 
+def assert_confined(process: psutil.Process) -> None:
+    """systemd passes over a restriction that the machine cannot give, so the kernel is asked."""
+    inside = Path(f"/proc/{process.pid}")
+    status = dict(line.split(":\t") for line in (inside / "status").read_text().splitlines())
+    assert (
+        process.uids().effective and status["NoNewPrivs"] == "1" and not int(status["CapBnd"], 16)
+    )
+    assert os.statvfs(inside / "root/opt").f_flag & os.ST_RDONLY
+    assert "libtcmalloc" in (inside / "maps").read_text()
+
+
 @each_kind
 def test_nodes_that_are_killed_under_load_come_back_and_lose_nothing(
     kind: type[Compose | Systemd], engine: Engine, tmp_path: Path
@@ -155,6 +166,7 @@ def test_a_node_with_a_mistake_in_its_kit_says_so_once_and_is_not_restarted(
         deployment.start("ledger-0")
         wait_until(lambda: "waiting for ledger-1" in deployment.said_by("ledger-0"), within_s=60)
         assert not deployment.has_given_up("ledger-0")
+        assert_confined(running(deployment, "ledger-0"))
 
 
 def test_up_before_provision_fails_and_leaves_nothing_in_the_way(
