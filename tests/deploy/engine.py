@@ -81,6 +81,7 @@ def engine_with_images(home: Path) -> Iterator[Engine]:
         engine.podman("rm", "--all", "--force", "--time=0", status=None)
         engine.podman("network", "prune", "--force", status=None)
         engine.podman("rmi", "--all", "--force", status=None)  # they take some gigabytes
+        run("umount", home / "store/overlay", status=None)  # which podman leaves mounted
 
 
 def _import_base(engine: Engine, tag: str) -> None:
