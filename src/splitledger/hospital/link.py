@@ -132,8 +132,12 @@ class Link:
 
     @property
     def queue_s(self) -> float:
-        """How long a keepalive may wait, as no pace holds back a new connection's first burst."""
-        return min(_QUEUED_BYTES / min(self._up.bytes_s, self._down.bytes_s), LONGEST_QUEUE_S)
+        """How long a keepalive may wait, as no pace holds back a new connection's first burst.
+
+        On a thin link it may also be lost again and again, until another step's payload has ended.
+        """
+        queued_s = _QUEUED_BYTES / min(self._up.bytes_s, self._down.bytes_s)
+        return min(max(queued_s, self._turn_s), LONGEST_QUEUE_S)
 
     def note_ask(self, took_s: float) -> None:
         self._ask_s = min(self._ask_s or took_s, took_s)
