@@ -249,6 +249,19 @@ async def test_a_state_is_made_from_the_nearest_before_it_and_from_no_sum_before
 
 
 @alone
+async def test_hospitals_that_score_in_turn_have_their_versions_made_once(server: Lone) -> None:
+    server.reads(*OPENING)
+    states, versions = [INITIAL], versions_of(server)
+    for _ in range(CHECKPOINT_ROUNDS - 1):
+        states.append(another_closes(server, states[-1]))
+    with mock.patch.object(versions, "_remake", wraps=versions._remake) as remake:
+        for hospital, version in [("early", 3), ("late", 14)] * 10 + [("early", 15)]:
+            served = await versions.to_score_on(hospital, version)
+            assert served == Served(version, version, MODEL.served(states[version]))
+    assert remake.call_count == 15
+
+
+@alone
 async def test_a_server_that_computes_another_version_than_the_log_has_stops(server: Lone) -> None:
     server.reads(*OPENING)
     another_closes(server, INITIAL, served_digest=DIGEST)

@@ -27,6 +27,7 @@ from splitledger.trunk.replicas.placement import Replicas, patience_s
 log = logging.getLogger(__name__)
 
 FAN_OUT = 4
+SCORERS_KEPT = 8
 _STATES_KEPT = 4
 _OFFERS_KEPT = 2
 
@@ -60,6 +61,7 @@ class Versions:
         self._to_spread: dict[str, tuple[Version, bytes]] = {}  # the latest, for each child
         self._offered = Signal()
         self._states: dict[int, bytes] = {}  # of a few versions, the latest used last
+        self._scored_on: dict[str, Served] = {}  # by a few hospitals, likewise
 
     # The newest version.
 
@@ -158,6 +160,17 @@ class Versions:
             state = await race(self.state_at(version), self._until_pruned(version))
         weights = await self._workers.run(self._model.served, state)
         return Served(version, self._log.closed(version).round.steps if version else 0, weights)
+
+    async def to_score_on(self, hospital: str, version: int) -> Served:
+        """A hospital asks for one version batch after batch, while the others ask for theirs.
+
+        Making theirs would push its state out of memory, and each batch would cost many rounds.
+        """
+        served = self._scored_on.pop(hospital, None)
+        if served is None or served.version != version:
+            served = await self.served_at(version)
+        self._scored_on = dict([*self._scored_on.items(), (hospital, served)][-SCORERS_KEPT:])
+        return served
 
     async def _until_pruned(self, version: int) -> bytes:
         await self._log.until(lambda: version < self._state.pruned)

@@ -191,7 +191,10 @@ class Passes:
             raise DeclinedError("forbidden")
         await self._require_caught_up(lambda: self._log.state.version >= request.version)
         async with self._shares.remaking[channel.peer]:
-            served = await self._versions.served_at(request.version)
+            if request.backward:
+                served = await self._versions.served_at(request.version)
+            else:
+                served = await self._versions.to_score_on(channel.peer, request.version)
         held_bytes = self._model.held_bytes(request.studies)
         async with self._admission.admit(channel, held_bytes) as granted:
             run = self._pass_again if request.backward else self._infer
