@@ -3,6 +3,7 @@
     python -m benchmarks.accuracy pneumoniamnist.npz resnet --seed 1 [--pooled 0.001]
 
 The hospitals train examples/pneumonia.toml with that network, and every setting at its default.
+`--common-start` changes that one setting, so that every bottom starts from the same weights.
 `--pooled` takes AdamW's peak learning rate, which must be chosen by the AUROC on `val`.
 """
 
@@ -19,7 +20,7 @@ from msgspec.structs import replace
 from benchmarks.networks import NETWORKS
 from benchmarks.pneumonia import EXAMPLE, splitledger
 from splitledger.config.files import write_toml
-from splitledger.config.job import Data, Job, load_job
+from splitledger.config.job import Data, Job, Privacy, load_job
 from splitledger.config.network import NetworkChoice
 
 CHOICES = {
@@ -35,7 +36,8 @@ def at_hospitals(job: Job) -> dict[str, object]:
         splitledger("run", job_file, "--dir", Path(home, "run"))
         report = json.loads(Path(home, "run", "report.json").read_text())
     auroc = report["auroc"]
-    return {"test": auroc["mean"], "worst": auroc["worst"], "stale": report["staleness_steps"]}
+    by_site = [round(each, 3) for each in auroc["hospitals"].values()]
+    return {"test": auroc["mean"], "sites": by_site, "stale": report["staleness_steps"]}
 
 
 def pooled(job: Job, learning_rate: float) -> dict[str, object]:
@@ -84,10 +86,12 @@ def main() -> None:
     parser.add_argument("network", choices=CHOICES)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--pooled", type=float)
+    parser.add_argument("--common-start", action="store_true")
     asked = parser.parse_args()
     network = replace(CHOICES[asked.network], path=str(NETWORKS))
     data = Data(npz=str(asked.npz.resolve()))
     job = replace(load_job(EXAMPLE), seed=asked.seed, data=data, network=network)
+    job = replace(job, privacy=Privacy(common_start=asked.common_start))
     print(
         *sys.argv[2:], json.dumps(pooled(job, asked.pooled) if asked.pooled else at_hospitals(job))
     )

@@ -7,6 +7,7 @@ choice are in journal/update-rule.md. Changing a number here changes what a log 
 import math
 
 from splitledger.config.job import Job
+from splitledger.config.network import STAND_IN
 from splitledger.config.training import Optimiser
 from splitledger.learning.network.definition import Schedule
 from splitledger.learning.optimisers import Rule
@@ -77,8 +78,13 @@ def hospital_rules(
 
 
 def centring(job: Job) -> float:
-    """Not all of the mean, or nothing would keep the logits from drifting. See `_damping` too."""
-    return 0.7 / job.epochs if job.training.optimiser == "muon" else 0.0
+    """Not all of the mean, or nothing would keep the logits from drifting.
+
+    The stand-in's is fixed with its weights. Other networks need more: journal/real-networks.md.
+    """
+    if job.training.optimiser != "muon":
+        return 0.0
+    return 0.7 / job.epochs if job.network.build == STAND_IN else 0.9
 
 
 def rounds_ahead(job: Job, facts: RoundFacts) -> float:
