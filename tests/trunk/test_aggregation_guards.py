@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 from collections.abc import Callable, Iterator
 from unittest import mock
 
@@ -259,6 +260,19 @@ async def test_hospitals_that_score_in_turn_have_their_versions_made_once(server
             served = await versions.to_score_on(hospital, version)
             assert served == Served(version, version, MODEL.served(states[version]))
     assert remake.call_count == 15
+
+
+@alone
+async def test_a_version_that_was_lately_served_is_scored_on_as_it_is(server: Lone) -> None:
+    server.reads(*OPENING)
+    states, versions = [INITIAL], dataclasses.replace(versions_of(server), _has_epochs=True)
+    await started(versions.run(lambda: None))
+    for version in range(1, 5):
+        states.append(another_closes(server, states[-1]))
+        versions.offer(Version(version), MODEL.served(states[-1]))
+        await asyncio.sleep(0.1)
+    with mock.patch.object(versions, "_remake", side_effect=AssertionError):
+        assert await versions.to_score_on("any", 2) == Served(2, 2, MODEL.served(states[2]))
 
 
 @alone

@@ -27,7 +27,7 @@ from splitledger.learning.stopwatch import time_trunk
 from splitledger.learning.terms import own_terms
 from splitledger.protocol.budget import bytes_for_passes
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS, history_bytes, rounds_within
-from splitledger.trunk.aggregation.versions import SCORERS_KEPT
+from splitledger.trunk.aggregation.versions import LATELY_KEPT, SCORERS_KEPT
 from splitledger.trunk.forks import FORK_BYTES
 from splitledger.trunk.replicas.placement import REPLICAS
 
@@ -80,8 +80,9 @@ class Estimate:
         busiest = math.ceil(_UNEVEN * self._open_steps / job.trunk_servers)
         passes = min(limit_bytes // pass_bytes, busiest, self._open_steps)
         rounds_bytes = _ROUND_STATES * self._state_bytes + _ROUND_SUMS * self._weights_bytes
-        scorers = math.ceil(len(job.hospitals) / job.trunk_servers) if job.epochs > 1 else 0
-        rounds_bytes += min(SCORERS_KEPT, scorers) * self._weights_bytes
+        if job.epochs > 1:
+            scorers = min(SCORERS_KEPT, math.ceil(len(job.hospitals) / job.trunk_servers))
+            rounds_bytes += (LATELY_KEPT + scorers) * self._weights_bytes
         _, nursery_bytes = self._start
         return _SERVER_BYTES + nursery_bytes + passes * pass_bytes + rounds_bytes
 

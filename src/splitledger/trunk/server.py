@@ -110,7 +110,7 @@ class TrunkServer:
 
         # Rounds.
         self._versions = versions = Versions(
-            model, archive, peers, replicas, network, rounds, waits
+            model, archive, peers, replicas, network, rounds, waits, job.epochs > 1
         )
         weights_bytes = versions.weights_bytes
         self._sums = sums = Sums(

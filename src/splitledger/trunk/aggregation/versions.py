@@ -7,6 +7,7 @@ log, so all servers serve the same bits.
 """
 
 import asyncio
+import collections
 import contextlib
 import logging
 from collections.abc import Callable
@@ -28,6 +29,7 @@ log = logging.getLogger(__name__)
 
 FAN_OUT = 4
 SCORERS_KEPT = 8
+LATELY_KEPT = 5  # versions before the newest. A step has seldom read an older one when it is saved.
 _STATES_KEPT = 4
 _OFFERS_KEPT = 2
 
@@ -49,6 +51,7 @@ class Versions:
     _network: Network
     _workers: Workers
     _waits: Waits
+    _has_epochs: bool = False  # after each, a hospital scores the version that its last step read
 
     def __post_init__(self) -> None:
         self._state = self._log.state
@@ -61,6 +64,7 @@ class Versions:
         self._to_spread: dict[str, tuple[Version, bytes]] = {}  # the latest, for each child
         self._offered = Signal()
         self._states: dict[int, bytes] = {}  # of a few versions, the latest used last
+        self._lately = collections.deque[Served](maxlen=LATELY_KEPT * self._has_epochs)
         self._scored_on: dict[str, Served] = {}  # by a few hospitals, likewise
 
     # The newest version.
@@ -110,7 +114,9 @@ class Versions:
                 self._waits.on("the newest version of the trunk"),
                 contextlib.suppress(DeclinedError),  # this server was behind, and it is pruned
             ):
-                self.newest = await race(self._until_offered(), self._obtain())
+                newer = await race(self._until_offered(), self._obtain())
+                self._lately.append(self.newest)
+                self.newest = newer
                 renewed()
 
     async def _until_offered(self) -> Served:
@@ -166,9 +172,10 @@ class Versions:
 
         Making theirs would push its state out of memory, and each batch would cost many rounds.
         """
-        served = self._scored_on.pop(hospital, None)
-        if served is None or served.version != version:
-            served = await self.served_at(version)
+        at_hand = (*self._lately, *self._scored_on.values())
+        served = next((each for each in at_hand if each.version == version), None)
+        served = served or await self.served_at(version)
+        self._scored_on.pop(hospital, None)
         self._scored_on = dict([*self._scored_on.items(), (hospital, served)][-SCORERS_KEPT:])
         return served
 
