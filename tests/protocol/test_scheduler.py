@@ -159,15 +159,6 @@ def test_nobody_waits_for_long() -> None:
     assert "tiny" in starting(situation(batches, waited_s=LONGEST_SPACING_S))
 
 
-def test_scarce_credits_go_by_the_work_left_even_if_steps_are_slow() -> None:
-    def first(batches: dict[str, Batches], small_waited_s: float) -> list[str]:
-        started_s = {"large": NOW_S - 3, "twin": NOW_S, "small": NOW_S - small_waited_s}
-        return starting(situation(batches, started_s=started_s, cycle_s=3, most_running=1))
-
-    assert first(UNEVEN, small_waited_s=20) == ["large"]
-    assert first(UNEVEN | {"small": Batches(1)}, small_waited_s=40) == ["small"]
-
-
 def test_nobody_waits_for_a_few_that_trail() -> None:
     batches = EQUALS | {f"trailing-{number}": Batches(10_000, 1000) for number in range(3)}
     assert set(starting(situation(batches, waited_s=CYCLE_S))) == set(batches)

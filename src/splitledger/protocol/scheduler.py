@@ -45,7 +45,6 @@ from splitledger.protocol.steps import StepId
 OVERDUE_TIMES = 3  # as long as steps usually take
 FULL = 1.5  # a server runs up to this many steps for each of its credits, before any is sent away
 HEADROOM = 0.9  # of the usual cycle, so that an estimate that is a little high costs no speed
-MOST_CYCLES = 9  # in a spacing, so that even a tiny site has its turn when credits are scarce
 EASY = 0.1  # of a lease: going forward or backward in no more than this is no threat to it
 UNBURDENED_SERVERS = 16  # among so many, the coordinator has no time left for passes
 FEWEST_RUNNING = 8  # that a job allows, however little staleness it bears
@@ -127,15 +126,12 @@ def _due(now: Situation, slow: set[str], now_s: float) -> list[Waiting]:
     running = collections.Counter(step.hospital for step in now.running if now.credits[step.server])
     active = {*first, *(step.hospital for step in now.running)}
     largest_left = _left_at_the_largest([now.batches[name] for name in active - slow or active])
-    # No credit lies idle for long. But with slow steps so short a spacing would make all alike.
-    longest_s = max(LONGEST_SPACING_S, MOST_CYCLES * now.cycle_s)
     spacings: dict[Waiting, float] = {}
     for hospital, step in first.items():
         left = max(1, now.batches[hospital].left)
-        spacing_s = min(longest_s, HEADROOM * now.cycle_s * largest_left / left)
+        spacing_s = min(LONGEST_SPACING_S, HEADROOM * now.cycle_s * largest_left / left)
         waited_s = now_s - now.started_s.get(hospital, -math.inf)
-        is_due = waited_s >= min(LONGEST_SPACING_S, spacing_s) or left >= largest_left
-        if is_due and running[hospital] < now.in_flight:
+        if (waited_s >= spacing_s or left >= largest_left) and running[hospital] < now.in_flight:
             spacings[step] = waited_s / spacing_s
     return sorted(spacings, key=spacings.__getitem__, reverse=True)
 
