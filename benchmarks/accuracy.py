@@ -3,7 +3,7 @@
     python -m benchmarks.accuracy pneumoniamnist.npz resnet --seed 1 [--pooled 0.001]
 
 The hospitals train examples/pneumonia.toml with that network, and every setting at its default.
-`--common-start` changes that one setting, so that every bottom starts from the same weights.
+`--common-start` and `--memory-mib` change `privacy.common_start` and `trunk_memory_mib`.
 `--pooled` takes AdamW's peak learning rate, which must be chosen by the AUROC on `val`.
 """
 
@@ -31,7 +31,7 @@ CHOICES = {
 
 def at_hospitals(job: Job) -> dict[str, object]:
     with tempfile.TemporaryDirectory() as home:
-        disks = replace(job.disks, history_mib=4096, prune_unmirrored=True)  # changes no weight
+        disks = replace(job.disks, history_mib=3072, prune_unmirrored=True)  # changes no weight
         write_toml(job_file := Path(home, "job.toml"), replace(job, disks=disks))
         splitledger("run", job_file, "--dir", Path(home, "run"))
         report = json.loads(Path(home, "run", "report.json").read_text())
@@ -87,11 +87,13 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--pooled", type=float)
     parser.add_argument("--common-start", action="store_true")
+    parser.add_argument("--memory-mib", type=int, default=512)
     asked = parser.parse_args()
     network = replace(CHOICES[asked.network], path=str(NETWORKS))
     data = Data(npz=str(asked.npz.resolve()))
     job = replace(load_job(EXAMPLE), seed=asked.seed, data=data, network=network)
-    job = replace(job, privacy=Privacy(common_start=asked.common_start))
+    privacy = Privacy(common_start=asked.common_start)
+    job = replace(job, privacy=privacy, trunk_memory_mib=asked.memory_mib)
     print(
         *sys.argv[2:], json.dumps(pooled(job, asked.pooled) if asked.pooled else at_hospitals(job))
     )
