@@ -15,10 +15,11 @@ import pytest
 from splitledger.concurrency import Waits, stop
 from splitledger.config.node import load_node
 from splitledger.errors import BadInputError
-from splitledger.hospital.diary import DiaryFiles
+from splitledger.hospital.diary import DiaryFiles, metrics_path
 from splitledger.hospital.history import History
 from splitledger.hospital.progress import HistoryFile
 from splitledger.protocol.entries import Joined, Refused, Retired, Saved
+from splitledger.protocol.models import Measure, Scores
 from splitledger.protocol.steps import Step, StepId
 from tests.protocol.scripts import A, prepare, step
 
@@ -264,3 +265,20 @@ def test_a_refusal_or_a_retirement_closes_a_step_once(tmp_path: Path) -> None:
 
     asyncio.run(live())
     assert told(tmp_path)[2:] == ["0 refused", "1 refused"]
+
+
+def test_a_score_waits_for_a_full_disk(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    write, rooms_bytes = os.write, [5, 0, 9]  # for a loss, and for two tries at the score
+
+    def filling(descriptor: int, data: bytes) -> int:
+        if not data.startswith(b"{") or not rooms_bytes:
+            return write(descriptor, data)
+        if room_bytes := rooms_bytes.pop(0):
+            return write(descriptor, data[:room_bytes])
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    with contextlib.closing(DiaryFiles(tmp_path, tmp_path / "history.jsonl", Waits())) as diary:
+        monkeypatch.setattr(os, "write", filling)
+        diary.note_loss(0, 0.5)
+        asyncio.run(diary.note_scores(1, 2, True, Scores(0.5, "AUROC", {"a": Measure(0.9, {})})))
+    assert json.loads(metrics_path(tmp_path).read_text())["final"]

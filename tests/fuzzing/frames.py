@@ -88,12 +88,12 @@ class Desk:
     async def note(self, *_, **__) -> None:
         pass
 
-    resume = tell = note
+    resume = tell = note_scores = note
 
     def _forget(self, *_) -> None:
         pass
 
-    note_loss = note_scores = _forget
+    note_loss = _forget
 
 
 class Storm:

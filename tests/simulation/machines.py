@@ -327,6 +327,6 @@ class FakeDiary:
     def note_loss(self, index: int, loss: float) -> None:
         pass
 
-    def note_scores(self, epochs: int, version: int, final: bool, scores: Scores) -> None:
+    async def note_scores(self, epochs: int, version: int, final: bool, scores: Scores) -> None:
         if self._process.alive:
             self._oracle.scored(self._process.name, epochs, version, final, scores)

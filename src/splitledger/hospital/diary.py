@@ -1,11 +1,12 @@
 """The files in which a hospital tells its own people how it is doing: history, metrics and curves.
 
 The history must have every line, so `tell` waits until the disk has taken them: see `progress.py`.
-A loss or a score that the disk refuses is dropped, with a warning.
+So does a score, as the report would leave the hospital out. A loss is dropped, with a warning.
 """
 
 import collections
 import contextlib
+import errno
 import logging
 import os
 from collections.abc import Callable, Sequence
@@ -53,14 +54,21 @@ class DiaryFiles:
         self.told.update(line.event for line in lines)
 
     def note_loss(self, index: int, loss: float) -> None:
-        _append(self._metrics, {"step": index, "loss": loss})
+        try:
+            _append(self._metrics, {"step": index, "loss": loss})
+        except OSError as error:
+            log.warning("could not write a line: %s", error)
         self._curves.add(index, {"training/loss": loss})
         self.loss = loss
 
-    def note_scores(self, epochs: int, version: int, final: bool, scores: Scores) -> None:
+    async def note_scores(self, epochs: int, version: int, final: bool, scores: Scores) -> None:
         line = {"epochs": epochs, "version": version, "final": final, "scores": scores}
-        _append(self._metrics, line)
-        os.fsync(self._metrics)
+
+        async def write() -> None:
+            _append(self._metrics, line)
+            os.fsync(self._metrics)
+
+        await insist(write, self._waits)
         metric = scores.metric.lower()
         scalars = {"held_out/loss": scores.loss, f"held_out/{metric}": scores.mean}
         scalars |= {f"{metric}/{finding}": each.value for finding, each in scores.measures.items()}
@@ -97,7 +105,8 @@ def _line(fields: object) -> bytes:
 
 
 def _append(descriptor: int, fields: dict[str, object]) -> None:
-    try:
-        os.write(descriptor, _line(fields))
-    except OSError as error:
-        log.warning("could not write a line: %s", error)
+    """A disk that fills may take only a part of the line, which the next would run into."""
+    line = _line(fields)
+    if (written_bytes := os.write(descriptor, line)) < len(line):
+        os.ftruncate(descriptor, os.fstat(descriptor).st_size - written_bytes)
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))

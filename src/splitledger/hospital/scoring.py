@@ -85,7 +85,7 @@ class Scorer:
             batches = range(self._model.held_out_batches)
             results = [await self._results(version, state, batch) for batch in batches]
             scores = await self._workers.run(self._model.score, state, results)
-            self._diary.note_scores(epochs, version, final, scores)
+            await self._diary.note_scores(epochs, version, final, scores)
             if self._policy.share_scores and scores.mean is not None:
                 score = Score.of(self._hospital, epochs, scores.mean)
                 await self._home.share(self._signer.signed(score))
