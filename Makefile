@@ -31,7 +31,7 @@ test: lint browser  ## everything but the full-size and timed checks
 	$(BIN)/pytest -n $(WORKERS) --dist worksteal
 
 drills: install container-tools  ## the full-size and timed checks, one at a time so that their times mean something
-	$(BIN)/pytest -m drill
+	$(BIN)/pytest -m drill $(DRILLS)
 
 mutants: install  ## breaks the code that bears on safety in small ways; MUTANTS holds options
 	$(BIN)/pip install --quiet --editable '.[mutants]'

@@ -5,7 +5,7 @@ Compose restarted a node with a mistake in its kit for ever. And `up` before `pr
 
 **The decision.** `tests/deploy/` builds the image on a base from `debootstrap`, runs Compose against podman, and boots the same files
 under `systemd-nspawn` for the unit. The image now uses Debian's own Python, so that the drill's base and the default base are alike.
-Building both images takes about 4 minutes, and the drill of each engine took 100 to 110 s.
+Building both images takes 4 to 5 minutes, and the drill of each engine took 100 to 140 s on a busy machine.
 
 ## A node that must not be restarted
 

@@ -21,7 +21,7 @@ The 270 tests are `tests/learning` and `tests/tasks/test_tasks.py`.
 |---|---|---|---|
 | 3.12.1 | 2.9.1 | trains; it was not replayed | 7 fail |
 | 3.13.0 | 2.11.0 | passes | 1 fails, which compares bits that were recorded with 2.13.0 |
-| 3.13.0 | 2.12.1 | passes | not run to the end |
+| 3.13.0 | 2.12.1 | passes | all pass |
 | 3.12.1 | 2.13.0, PyPI's build for CUDA | passes | not run |
 | 3.11.7 | 2.14.1 | passes | all pass |
 
