@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import json
 from collections.abc import Iterator
 from pathlib import Path
@@ -19,7 +20,7 @@ from splitledger.errors import BadInputError
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials, read_key
-from splitledger.installation import code, commands
+from splitledger.installation import code, commands, wishes
 from splitledger.installation.folders import folder_of, lay_out
 from splitledger.protocol.messages import Done, Inspect, Message, Status
 from splitledger.protocol.notices import Answer, CodeFile, Notice, Offer, Statement, signed
@@ -107,6 +108,26 @@ def test_an_offer_holds_only_the_code_that_its_digest_names(kits: Served) -> Non
             code.require_well_formed(replace(job.plan, files={**job.plan.files, name: empty}))
     with pytest.raises(BadInputError, match="claims to be code stand-in"):
         code.require_as_offered(replace(job.plan, code="stand-in"), folder_of(copy, job).code)
+
+
+def test_no_caller_can_keep_others_from_a_closed_job(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(wishes, "now_s", itertools.count(step=60).__next__)
+    asked, runs = wishes.Wishes(), {*"abcd"}
+    asked.note("operator", "d")
+    for run in "abcabc":
+        asked.note("mercy", run)
+        assert asked.granted(runs) == {"d", run}
+    asked.note("charite", "a")
+    assert asked.granted(runs) == {"d", "c"}
+    asked.forget("d")
+    assert asked.granted(runs) == {"c", "a"}
+
+
+def test_a_command_on_a_bare_job_file_runs_no_unapproved_code(kits: Served) -> None:
+    splitledger("jobs", kits.kit("mercy"), "offered")
+    folder = kits.folder("offered", "mercy")
+    splitledger("leakage", folder / "job.toml", status=2)
+    assert (folder / "network" / "tiny.py").exists() and not (folder / "imported").exists()
 
 
 def test_two_spellings_of_a_finding_cannot_each_be_given_noise() -> None:

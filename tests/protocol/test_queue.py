@@ -52,17 +52,20 @@ def states(queue: Queue) -> list[str]:
 def test_the_first_job_runs_unasked_and_keeps_the_ledger_until_another_begins() -> None:
     ready = [*OFFERS, *answers(A, "approved", "approved")]
     assert states(queue_of(*ready)) == ["first running", "a waiting", "b waiting"]
-    assert queue_of(*ready).next is None
+    assert queue_of(*ready).ready == []
     ended = queue_of(*ready, FIRST_ENDS)
-    assert (ended.running, ended.open.name, ended.next.name) == (None, "first", "a")
+    assert (ended.running, ended.open.name, ended.ready[0].name) == (None, "first", "a")
     assert queue_of(*ready, FIRST_ENDS, ("trunk-1", Began(A.run, 1, 1))).open.name == "a"
 
 
 def test_a_job_that_waits_for_an_answer_holds_up_no_other_until_that_site_is_left_out() -> None:
     said = [FIRST_ENDS, *OFFERS, *answers(A, "approved"), *answers(B, "declined", "approved")]
-    assert (queue_of(*said).next.name, queue_of(*said).next.hospitals) == ("b", ["st-marys"])
+    assert (queue_of(*said).ready[0].name, queue_of(*said).ready[0].hospitals) == (
+        "b",
+        ["st-marys"],
+    )
     late = [("operator", LeftOut(A.run, "st-marys")), *answers(A, "approved", "approved")]
-    assert (queue_of(*said, *late).next.name, queue_of(*said, *late).next.hospitals) == (
+    assert (queue_of(*said, *late).ready[0].name, queue_of(*said, *late).ready[0].hospitals) == (
         "a",
         ["mercy"],
     )
@@ -84,7 +87,9 @@ def test_a_retry_keeps_the_answers_and_forgets_the_failure() -> None:
     ]
     assert states(queue_of(*failed))[1] == "a failed" and queue_of(*failed).open is None
     again = queue_of(*failed, ("operator", Offer(A.run, 3, A)))
-    assert states(again)[2] == "a waiting" and again.next.name == "a" and again.next.has_begun
+    assert (
+        states(again)[2] == "a waiting" and again.ready[0].name == "a" and again.ready[0].has_begun
+    )
 
 
 def test_nodes_that_have_heard_the_same_in_any_order_run_the_same_job() -> None:

@@ -64,8 +64,10 @@ class HomeServer:
 
         with self._waits.on(what := "the ledger to take an entry"):
             while not is_settled():
-                with contextlib.suppress(ClosedError):  # it may still rebuild and score its model
+                try:
                     await self.insist(what, unless_settled)
+                except ClosedError:  # it may still rebuild its model, and the job may be reopened
+                    self._servers.leave_home()
                 await self._changed.until(is_settled, ANSWER_S)
 
     async def share(self, score: Score) -> None:

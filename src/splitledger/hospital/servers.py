@@ -53,6 +53,10 @@ class Servers:
         if server == self.home or (self.home in self._beside_failures() and self._apart()):
             self.home = self._any()
 
+    def leave_home(self) -> None:
+        """Though it has not failed."""
+        self.home = self._any()
+
     def vacate(self, server: str, were_slow: tuple[bool, bool]) -> None:
         """Servers are left one by one, since it may be the link itself that has become slow."""
         recent = self._were_slow[server]

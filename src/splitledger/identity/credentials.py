@@ -49,7 +49,9 @@ class Credentials:
     def for_job(self, job: str, folder: Path) -> "Credentials":
         """Makes the folder of a later job's credentials."""
         way_back = os.path.relpath(self.enrolment, make_folder(folder))
-        write_private(folder / "job.json", msgspec.json.encode(_OfJob(job, way_back)))
+        path, content = folder / "job.json", msgspec.json.encode(_OfJob(job, way_back))
+        if not path.exists() or path.read_bytes() != content:
+            write_private(path, content)
         return Credentials(folder)
 
     @functools.cached_property

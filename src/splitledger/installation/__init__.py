@@ -13,6 +13,7 @@ and none of a job's code. `protocol/notices.py` and `protocol/queue.py` say what
     duties.py    keeping a process for each of the node's duties, which is all of a member's `serve`
     serving.py   what a hospital and a trunk server do besides, and which duties they have
     desk.py      what a trunk server answers about the queue
+    wishes.py    which closed jobs it opens for its callers
     steward.py   how a trunk server begins a job, and finds that it has ended
     consent.py   a site's answer to a job, and the label privacy that its jobs have spent
     offers.py    from a job file to what the sites are offered

@@ -15,6 +15,7 @@ import msgspec
 
 from splitledger.concurrency import Signal
 from splitledger.config.folder import RunFolder
+from splitledger.config.job import load_job
 from splitledger.config.node import load_node
 from splitledger.errors import BadInputError
 from splitledger.identity.certificates import Certificate
@@ -47,7 +48,7 @@ class Copy:
         self._files: set[str] = set()  # that have been looked at
         self._read_at_s: float | None = None  # the folder's time, when it was last read
         self._taking = asyncio.Lock()
-        self._first_job = config.own_job()
+        self._first_job = load_job(Path(config.job)).grown(config.admitted)
         self._folder = make_folder(self.kit.queue)
         core, edge = map(Certificate.read, (own.core_authority, own.edge_authority))
         self._authorities = core.der, edge.der

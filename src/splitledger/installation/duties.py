@@ -208,6 +208,15 @@ class Party(Node):
         """Before it is needed: a site reviews it, and a server hands it on."""
         raise NotImplementedError
 
+    def _cannot_get(self, run: str) -> bool:
+        """Its part of a snapshot of that job."""
+        earlier = self._copy.queue.by_run.get(run)
+        if not (earlier and earlier.ended):  # its own copy of the queue is behind
+            return False
+        if self._role == "hospital":
+            return earlier not in self._kept() or self._is_failing(run)
+        return earlier.is_removed  # as a server can also fetch the trunk from the others
+
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
         return [*super()._chores(), self._fetch_code, self._scrub]
 
@@ -233,6 +242,12 @@ class Party(Node):
             return False
         await asyncio.to_thread(code.require_as_offered, plan, folder)
         if plan.start and not await inherit(self._copy, plan.start, heir):
+            if self._cannot_get(plan.start.run):
+                raise BadInputError(
+                    f"This node has lost its part of the snapshot that job {job.name} starts from, "
+                    "and cannot make it again. Restore the earlier job's state folder or mirror, "
+                    "or have the operator leave this node out."
+                )
             self._tell("needs", f"waits for its part of the snapshot that {job.name} starts from")
             self._lacking.add(plan.start.run)
             return False

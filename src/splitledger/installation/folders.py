@@ -19,6 +19,7 @@ from splitledger.config.node import NodeConfig, load_node, role_of
 from splitledger.config.policy import Policy
 from splitledger.config.scans import Scans
 from splitledger.identity.credentials import Credentials, write_private
+from splitledger.identity.revocations import SignedGeneration
 from splitledger.installation.copy import Copy
 from splitledger.protocol.messages import Content, Fetch
 from splitledger.protocol.notices import Inheritance, Plan
@@ -48,12 +49,16 @@ def folder_of(copy: Copy, job: Queued) -> RunFolder:
 def lay_out(copy: Copy, job: Queued) -> NodeConfig:
     """Writes the job's files, and returns this node's file for it."""
     folder, name = folder_of(copy, job), copy.config.name
+    own = copy.credentials
+    own = own.for_job(job.run, folder.credentials(name)) if job.plan else own
+    # A closed job's servers no longer tell each other of a `recover`.
+    signed = SignedGeneration(own.core_authority, own.generation, job.label)
+    if job.last_end and signed.take(job.last_end.generation):
+        write_private(own.generation, signed.content)
     if job.plan is None:
         return copy.config
-    credentials = copy.credentials.for_job(job.run, folder.credentials(name))
-    if job.ended and job.ended.generation and not credentials.generation.exists():
-        write_private(credentials.generation, job.ended.generation)
-    _write(folder.job_file, as_toml(_placed_job(job.plan)))
+    may_run = role_of(name) != "hospital" or job.is_approved_by(name)
+    _write(folder.job_file, as_toml(_placed_job(job.plan, may_run)))
     _write(folder.node_file(name), as_toml(_node_file(copy, job, job.plan, folder)))
     return load_node(folder.node_file(name))
 
@@ -67,11 +72,12 @@ def _own_node_file(copy: Copy) -> NodeConfig:
     return read_toml(copy.node_file, NodeConfig)
 
 
-def _placed_job(plan: Plan) -> Job:
+def _placed_job(plan: Plan, may_run: bool) -> Job:
+    """A command that is given a bare job file knows no policy, so it must not find the code."""
     job, npz = plan.job, plan.job.data.npz
     return replace(
         job,
-        network=replace(job.network, path=_UP.code.name if plan.files else None),
+        network=replace(job.network, path=_UP.code.name if plan.files and may_run else None),
         data=replace(job.data, npz=npz and f"../../{Path(npz).name}"),
         scans=None,
         written_in=None,

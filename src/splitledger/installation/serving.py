@@ -24,14 +24,13 @@ from splitledger.installation.desk import Desk
 from splitledger.installation.duties import Duty, Node, Party
 from splitledger.installation.folders import folder_of, policy_of
 from splitledger.installation.steward import keep_jobs_going
+from splitledger.installation.wishes import Wishes
 from splitledger.protocol.notices import MOST_WORDS, ServerReport, SiteReport
 from splitledger.protocol.queue import Queued
 from splitledger.storage.files import exclusive
 from splitledger.transport.door import Door
 
 log = logging.getLogger(__name__)
-
-_MOST_OPENED = 2  # closed jobs at once, or any caller could fill a server's memory with them
 
 
 async def serve(node_file: Path, log_format: str, metrics_file: Path | None) -> None:
@@ -124,17 +123,17 @@ class _Server(Party):
     def __init__(self, copy: Copy, contacts: Contacts, log_format: str, desk: Desk) -> None:
         super().__init__(copy, contacts, log_format)
         self._desk, self._inboxes = desk, f"@splitledger-{secrets.token_hex(8)}-"
-        self._asked_for: list[str] = []  # closed jobs, the latest last
+        self._wishes = Wishes()
 
     def inbox_of(self, label: str) -> str:
         return f"{self._inboxes}{label}"
 
-    def open(self, label: str) -> bool:
+    def open(self, caller: str, label: str) -> bool:
         """Somebody has asked for a job that has no process here. Returns whether one is coming."""
         run = label or self._copy.config.run
         if all(job.run != run for job in self._kept()) or self._is_failing(run):
             return False
-        self._asked_for = [*(each for each in self._asked_for if each != run), run][-_MOST_OPENED:]
+        self._wishes.note(caller, run)
         return True
 
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
@@ -158,8 +157,9 @@ class _Server(Party):
 
     def _duties(self) -> list[Duty]:
         open_duties = [duty for duty in super()._duties() if self._is_in(self._job(duty))]
-        wanted = [*self._asked_for, *(job.run for job in self._to_refill())]
-        closed = (j for j in self._kept() if j.run in wanted and not self._is_failing(j.run))
+        sound = {job.run: job for job in self._kept() if not self._is_failing(job.run)}
+        wanted = self._wishes.granted({*sound}) | {job.run for job in self._to_refill()}
+        closed = (job for run, job in sound.items() if run in wanted)
         return [*open_duties, *(Duty(job.run, job.attempt, is_closed=True) for job in closed)]
 
     def _arguments(self, duty: Duty) -> list[object]:
@@ -178,4 +178,4 @@ class _Server(Party):
             self._given_up.add(duty._replace(is_closed=False))
         else:
             await self._note_whole(self._job(duty))
-            self._asked_for = [run for run in self._asked_for if run != duty.run]
+            self._wishes.forget(duty.run)

@@ -38,7 +38,8 @@ log = logging.getLogger(__name__)
 async def keep_jobs_going(copy: Copy, contacts: Contacts, saved: dict[str, int]) -> None:
     while True:
         queue = copy.queue
-        if (job := queue.next) and code.is_here(job.plan, folder_of(copy, job).code):
+        ready = (job for job in queue.ready if code.is_here(job.plan, folder_of(copy, job).code))
+        if job := next(ready, None):
             await contacts.say(Began(job.run, job.attempt, queue.next_place))
         elif job := queue.running:
             await _see_out(copy, contacts, job, saved)

@@ -44,8 +44,8 @@ class Queued:
     approved: set[str] = field(default_factory=set)
     declined: set[str] = field(default_factory=set)
     left_out: set[str] = field(default_factory=set)
-    has_begun: bool = False
     place: int | None = None  # in the order in which jobs have begun
+    last_place: int | None = None  # also of an earlier attempt
     is_cancelled: bool = False
     is_removed: bool = False
     sites: dict[str, SiteReport] = field(default_factory=dict)
@@ -56,6 +56,10 @@ class Queued:
     @property
     def name(self) -> str:
         return self.plan.name if self.plan else FIRST
+
+    @property
+    def has_begun(self) -> bool:
+        return self.last_place is not None
 
     @property
     def label(self) -> str:
@@ -123,7 +127,7 @@ class Queued:
             case Removed():
                 self.is_removed = True
             case Began():
-                self.has_begun = True
+                self.last_place = statement.place
                 self.place = statement.place if statement.attempt == self.attempt else self.place
             case Ended():
                 self.last_end = statement
@@ -139,34 +143,34 @@ class Queued:
 
 class Queue:
     def __init__(self, first_run: str, first_job: Job, said: Mapping[Key, Statement]) -> None:
-        jobs = {first_run: Queued(first_run, first_job, has_begun=True, place=0)}
+        jobs = {first_run: Queued(first_run, first_job, place=0)}
         for offer in (each for each in said.values() if isinstance(each, Offer)):
             job = offer.plan.job if offer.plan else first_job
             jobs[offer.run] = Queued(offer.run, job, offer.plan, offer.attempt)
-        jobs[first_run].has_begun = True
+        jobs[first_run].last_place = 0
         for (run, _, about), statement in said.items():
             jobs[run]._note(about, statement)
         self.jobs = sorted(jobs.values(), key=lambda each: (each.attempt, each.run))
         self.by_run = jobs
-        begun = [each for each in self.jobs if each.place is not None]
-        self._begun = sorted(begun, key=lambda each: each.place or 0)
+        begun = [each for each in self.jobs if each.has_begun]
+        self._begun = sorted(begun, key=lambda each: each.last_place or 0)
 
     @property
     def running(self) -> Queued | None:
-        return next((each for each in self._begun if not each.is_over), None)
+        begun = (each for each in self._begun if each.place is not None)
+        return next((each for each in begun if not each.is_over), None)
 
     @property
     def open(self) -> Queued | None:
         """The job that has the ledger. One that has finished keeps it until the next begins."""
-        lingering = (each for each in self._begun[-1:] if not (each.failure or each.is_removed))
-        return self.running or next(lingering, None)
+        lingering = (each for each in self._begun[-1:] if each.ended and not each.failure)
+        return self.running or next((each for each in lingering if not each.is_removed), None)
 
     @property
-    def next(self) -> Queued | None:
-        """The job to begin now. One that waits for an answer holds up no other."""
+    def ready(self) -> list[Queued]:
+        """The jobs that could begin now. One that waits for an answer holds up no other."""
         waiting = (each for each in self.jobs if each.place is None and not each.is_over)
-        ready = (each for each in waiting if not each.unanswered)
-        return None if self.running else next(ready, None)
+        return [] if self.running else [each for each in waiting if not each.unanswered]
 
     @property
     def next_attempt(self) -> int:
@@ -174,7 +178,7 @@ class Queue:
 
     @property
     def next_place(self) -> int:
-        return 1 + max((each.place or 0 for each in self._begun), default=0)
+        return 1 + max((each.last_place or 0 for each in self._begun), default=0)
 
     def state_of(self, job: Queued) -> JobState:
         if job.is_over:
@@ -183,4 +187,6 @@ class Queue:
 
     def named(self, name: str) -> list[Queued]:
         """Two operators may have chosen one name at the same time. A run ID tells those apart."""
-        return [each for each in self.jobs if name in (each.name, each.run)]
+        if name in self.by_run:
+            return [self.by_run[name]]
+        return [each for each in self.jobs if each.name == name]

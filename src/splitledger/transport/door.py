@@ -29,7 +29,7 @@ class Door(TlsNetwork):
         super().__init__(credentials, servers, listen, job=QUEUE)
 
     async def serve_jobs(
-        self, handler: Handler, inbox_of: Callable[[str], str], open_job: Callable[[str], bool]
+        self, handler: Handler, inbox_of: Callable[[str], str], open_job: Callable[[str, str], bool]
     ) -> None:
         """`inbox_of` is where a job's process takes callers. `open_job` says if one is coming."""
         self._inbox_of, self._open_job = inbox_of, open_job
@@ -43,8 +43,8 @@ class Door(TlsNetwork):
                     return
             await self._serve_caller(plain, address, handler, job)
 
-    def _other_job(self, job: str) -> OtherJob:
-        return OtherJob(is_opening=self._open_job(job))
+    def _other_job(self, caller: str, job: str) -> OtherJob:
+        return OtherJob(is_opening=self._open_job(caller, job))
 
 
 async def _first_record(plain: socket.socket) -> bytes:

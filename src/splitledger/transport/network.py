@@ -187,7 +187,7 @@ class TlsNetwork:
         with plain:
             await self._serve_caller(plain, address, handler)
 
-    def _other_job(self, job: str) -> OtherJob:
+    def _other_job(self, caller: str, job: str) -> OtherJob:
         return OtherJob(is_opening=False)
 
     async def _serve_caller(
@@ -225,7 +225,7 @@ class TlsNetwork:
                 if (job := job_in(theirs) if job is None else job) is None:
                     await channel.send(OtherRelease(RELEASE))
                     raise LinkError(_other_release(channel.peer, theirs))
-                await channel.send(self._other_job(job))
+                await channel.send(self._other_job(channel.peer, job))
         except LinkError as error:
             self._limits.tell(address, str(error))
             await asyncio.sleep(_LINGER_S)
