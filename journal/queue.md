@@ -61,3 +61,19 @@ and replicas. The same process refills a lost disk, or old jobs would lose a rep
 A job that cannot go on must make way, but an expired certificate or a bad upgrade looks the same as broken code, and may strike a
 job that has trained for days. We considered withdrawing a failing site automatically, and failing only jobs that have saved nothing.
 Both were special cases of one simpler rule: failure destroys nothing, and `retry` offers the same run again.
+
+## What the first review and the audit found
+
+An independent review of 66a1602 reproduced 14 findings on real processes, and two of them lost saved steps. An audit under faults found
+four more. Most had one of three causes, and we changed the design at each.
+
+| cause | what happened | now |
+|---|---|---|
+| A closed job's completeness rested on one position and an empty marker file. | A server with an empty disk, whose peer was down for two minutes, marked a job as done with nothing in it. Failed jobs were never refilled. Damage to a closed job went unnoticed. | Every job that has ended is refilled. A closed server copies the log until no other server has more. The marker holds a digest of the whole state folder, and is written only when nothing is lacking. |
+| Spent privacy rested on what others say of a job. | `cancel` and `retry` spent ε = 5 under a limit of 3. Lying servers hid that a job had begun. A refusal from an old disk replaced an approval. | The limit counts every approval that the site has sealed. An approval and a refusal are two notices, and neither replaces the other. |
+| A server acted for good on something that it merely lacked. | One flipped bit in an approval retired a site. A server outside the job ended a cancelled job early, with 0 saved steps. | A server acts only on a notice that it has, and only on a job that it is in. |
+
+One finding was older than the queue. A job could name one finding in 31 spellings, which all read the same column but each got noise of
+its own. A majority vote then gave 99.4% of the true labels, where ε = 1 allows 73.1%. Spellings of one finding are now one name.
+
+Our wrong guess was that a closed job needs less care than a running one. Its saved steps are promised just the same.
