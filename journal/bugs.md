@@ -876,7 +876,8 @@ The worst of 600 aimed seeds then took 3.78 s.
 
 - **Symptom.** The watchdog failed seed 454. A restarted hospital with a slow disk said nothing for 10 s.
 - **Cause.** It read its missed refusals in several waits, of which none was long enough to be said.
-- **Fix.** Catching up is one wait, which it names after 3 s.
+- **Fix.** Catching up is one wait from its first news on, which it names after 3 s. We first began that wait at the start. It then
+  hid the planted bug of a hospital that does not say which server it lacks.
 
 ## The seeds that missed their limits at 0090297
 

@@ -162,6 +162,8 @@ class Hospital:
         await self._checkpoint()
 
     async def _take_part(self) -> None:
+        heard = self.state.heard  # until it hears more, it waits for a server, and says that
+        await self._changed.until(lambda: self._is_caught_up or self.state.heard > heard)
         with self._ports.waits.on("the decisions that it has missed"):
             await self._changed.until(lambda: self._is_caught_up)
         while not self._has_joined:
