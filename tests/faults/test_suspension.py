@@ -8,6 +8,7 @@ import pytest
 
 from splitledger.cli import nodes
 from splitledger.concurrency import now_s
+from splitledger.config.node import NodeConfig
 
 
 def test_a_servers_clock_counts_a_suspension(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -16,12 +17,13 @@ def test_a_servers_clock_counts_a_suspension(monkeypatch: pytest.MonkeyPatch) ->
     def an_hour_later(clock: int) -> float:
         return clock_gettime(clock) + 3600 * (clock == time.CLOCK_BOOTTIME)
 
-    async def serve(_: object) -> None:
+    async def serve(*_: object) -> None:
         before_s = now_s()
         monkeypatch.setattr(time, "clock_gettime", an_hour_later)
         passed_s.append(now_s() - before_s)
 
-    monkeypatch.setattr(nodes, "_started", lambda *_: contextlib.nullcontext())
+    config = NodeConfig(name="trunk-0", run="test", servers={}, job="", credentials="", state="")
+    monkeypatch.setattr(nodes, "_started", lambda *_: contextlib.nullcontext(config))
     monkeypatch.setattr(nodes.numerics, "pin", lambda: None)
     monkeypatch.setattr("splitledger.trunk.process.run_server", serve)
     monkeypatch.setattr(nodes, "_lasting_objects", contextlib.nullcontext)
