@@ -8,9 +8,11 @@ import pytest
 
 from splitledger.config.job import MEMBERS
 from splitledger.config.timing import AVOID_S, MEMBER_PATIENCE_S, timing
+from splitledger.hospital.node import Hospital
 from splitledger.hospital.servers import Servers
 from splitledger.ledger.member import process
 from splitledger.protocol.budget import Budget
+from splitledger.protocol.messages import Item
 from splitledger.protocol.ports import DeclinedError
 from splitledger.trunk.log import reader
 from splitledger.trunk.passes.admission import Admission
@@ -219,3 +221,21 @@ async def test_a_hospital_that_all_ready_servers_turn_away_asks_no_other(_: Lone
     assert servers.choose() == T1
     await asyncio.sleep(AVOID_S)  # the news may now be wrong
     assert servers.choose() == T0
+
+
+def test_a_hospital_that_is_slow_to_catch_up_says_so(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Each fact may be too short a wait to be said."""
+    act_on = Hospital._act_on
+
+    async def slowly(hospital: Hospital, item: Item) -> None:
+        await asyncio.sleep(1)
+        await act_on(hospital, item)
+
+    with training_at_length(servers=3) as alliance:
+        [hospital], steps = alliance.hospitals[1:], alliance.oracle.replay.steps
+        alliance.world.run(lambda: len(steps) > 10)
+        hospital.go_down(power=False)
+        monkeypatch.setattr(Hospital, "_act_on", slowly)
+        hospital.come_up()
+        run_for(alliance, 5)
+        assert hospital.says() == "the decisions that it has missed"
