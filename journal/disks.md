@@ -41,7 +41,7 @@ A share that hangs holds up nothing, and there is no timeout to choose.
 `python -m benchmarks.mirror` deletes a hospital's state folder after 5,000 steps of the stand-in, with history pruned. From
 the kill until new steps were saved took 9.0, 5.6 and 6.3 s, the start of the process included.
 
-All figures on this page are from one 32-core machine that was busy with other work, at a load of 40 to 225.
+Unless it says otherwise, the figures on this page are from one 32-core machine that was busy with other work, at a load of 40 to 225.
 
 ## Rebuilding without a mirror
 
@@ -61,16 +61,18 @@ The table has the share of the link's speed that `python -m benchmarks.rebuild -
 | 300 Mbit/s | 61%, 58% | 71%, 83%, 76% | 60 before, 200 after |
 | 1 Gbit/s | about 3 steps a second, or 40%, on another occasion | 67%, 70%, 73% | 85 |
 
-**The target of 80% is missed on the quick links.** At 1 Gbit/s a step is on the link for 134 ms each way. With four in flight,
-the link stays full only if the rest of a step takes under 270 ms, and on this machine it took about 500. A rebuild cannot keep
-more in flight than the training did, since each step needs the weights from four steps before. We have not measured it on an
-idle machine, or over a real long link, where the uploads are not paced as those of training are.
+**The misses on the quick links came from the machine's load.** At 1 Gbit/s a step is on the link for 134 ms each way. With four in flight,
+the link stays full only if the rest of a step takes under 270 ms, and on the loaded machine it took about 500. A rebuild cannot keep
+more in flight than the training did, since each step needs the weights from four steps before.
+
+On an idle machine (32 cores of an AMD Zen 3) the same code reached 80%, 88% and 88% of 1 Gbit/s, and 93%, 95% and 94% of 300 Mbit/s, so we changed nothing.
+We have not measured a rebuild over a real long link, where the uploads are not paced as those of training are.
 
 ## The size
 
 `python -m benchmarks.disks` trains DenseNet-121 for 2,000 steps with `history_mib = 2048`, while a trunk server, a hospital and a
-ledger member each lose their disk. In two runs, no server ever held more than 1,502 MiB of history, or 2,231 MiB in its whole
-state folder. Unpruned, the history would have been 6,650 MiB. `verify` passed after both, and
+ledger member each lose their disk. In three runs, no server ever held more than 1,529 MiB of history, or 2,258 MiB in its whole
+state folder. Unpruned, the history would have been 6,650 MiB. `verify` passed after all three, and
 `replay` of the second, from the seed, was identical at every party.
 
 ## Estimates
@@ -81,13 +83,14 @@ once as it starts, to compare its arithmetic with the others', and that is a hos
 same in its own process, and measures the result.
 
 The table gives the estimate and then the peak of the worst node, in MiB, from one run each (`python -m benchmarks.disks --job`).
-The counts of states and passes in a server's memory were fitted to these same runs, and no other network has tested them.
+The counts of states and passes in a server's memory were fitted to the first three runs, and no other network has tested them.
 
 | job | server's disk | server's memory | hospital's disk | hospital's memory |
 |---|---|---|---|---|
 | the stand-in, 600 steps | 289 and 278 | 781 and 909 | 5 and 4 | 513 and 578 |
 | `examples/small-network.toml` | 60 and 58 | 555 and 595 | 5 and 4 | 369 and 419 |
 | DenseNet-121, as above | 2,250 and 2,231 | 3,070 and 3,418 | 6 and 6 | 1,020 and 1,204 |
+| the same, in a later run that was not fitted to | about 2,250 and 2,258 | about 3,170 and 3,949 | 6 and 9 | about 1,130 and 1,206 |
 
 The estimate of time is only a lower limit, and on this machine a poor one: these runs took 4 to 35 times as long.
 

@@ -124,4 +124,5 @@ may rise 160 MiB above idle. In single runs it rose by:
 **One machine has lost more than we wanted.** The aim was 0.9 of the speed of 0090297, and 119 ÷ 139 is 0.86. We had
 expected the allocator to decide that. But the 13 ms more for moving match the loss of `aes.c` on OpenSSL 3.0, and
 most of the 9 ms more for arithmetic match the loss of `filters.c`. [OpenSSL 3.5](public-tls.md) should return the first
-of these, which would give 0.94. We have not measured that.
+of these, which would give 0.94. We have not measured that. On a processor without AVX-512,
+[tcmalloc itself slowed the moving](lost-speed.md#the-copy-that-zen-3-makes-slowly), which is now mended.
