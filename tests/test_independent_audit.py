@@ -328,7 +328,7 @@ def test_every_promise_holds(name: str, tmp_path: Path) -> None:
 
 
 def last_view(record: queueing.Record, who: str, old: str, new: str) -> None:
-    change(record.obeyed("jobs", who=who)[-1:], "out", lambda out: out.replace(old, new))
+    change(record.obeyed("jobs", "--json", who)[-1:], "out", lambda out: out.replace(old, new))
 
 
 def start_at(record: queueing.Record, job: str, site: str, at_s: float) -> None:

@@ -10,6 +10,7 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+from splitledger.cluster import disks
 from splitledger.installation import keeping
 from tests.clusters import splitledger
 from tests.independent.serving import Serving, StallError
@@ -97,6 +98,25 @@ class ManyJobs(Serving):
         for copy in source.parent, self.home / "old" / site / "jobs" / job / "network":
             shutil.rmtree(copy, ignore_errors=True)
 
+    def copy_of_the_queue(self) -> dict[str, bytes]:
+        self.order("operator", "jobs", "--json", manners=_LAST)
+        return {path.name: path.read_bytes() for path in self.root.glob("jobs/.queue/*.notice")}
+
+    @contextlib.contextmanager
+    def behind(self, old: dict[str, bytes]) -> Iterator[None]:
+        """The operator has lost its queue, and the only server that answers has an old one."""
+        server = self.forgetful[0]
+        others = [name for name in self.job.nodes if name != server]
+        with self.watching, self.away(others, is_dead=True):  # or it would be told the news
+            with self.away([server], is_dead=True):
+                self.note("disk", kind="rollback", node=server)
+                for kit in self.kit(server), self.root:
+                    disks.wipe(kit / "jobs/.queue")
+                for name, notice in old.items():
+                    (self.kit(server) / "jobs/.queue" / name).write_bytes(notice)
+            self.until(lambda: self.say("operator", "jobs")["status"] == 0, server, True)
+            yield
+
     def settle(self) -> None:
         """Every node gets the time to fetch or rebuild what it has lost of the finished jobs."""
 
@@ -154,6 +174,7 @@ def _play(kits: ManyJobs) -> None:
 
     # The code is changed at a site after it has approved, so the job fails, and is tried again.
     kits.submit("spoilt", _job((charite, ost), 1, 1, _OWN), charite, ost)
+    before_heir = kits.copy_of_the_queue()
     kits.submit("heir", _job(SITES, 2, 2, _OWN, '[start]\nrun = "second"'), charite, ost, st_marys)
     kits.until_saved("endless", kits.saved("endless") + 30)
     with kits.spoiling(ost, "spoilt"):
@@ -162,6 +183,9 @@ def _play(kits: ManyJobs) -> None:
     kits.until_saved("heir", 30)
     if kits.state("spoilt") == "failed":
         kits.order("operator", "retry", "spoilt")
+    with kits.behind(before_heir):
+        kits.say("operator", "remove", "second", "--yes", refusal="Remove job heir first")
+    kits.until(lambda: kits.say("operator", "jobs", "heir")["status"] == 0, "heir", is_calm=True)
     kits.refuse("Remove job heir first", "operator", "remove", "second", "--yes")
     kits.order("operator", "remove", "scrap", "--yes")
     kits.until_over("heir")

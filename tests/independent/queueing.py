@@ -50,7 +50,7 @@ class Record:
         return [line for line in self.commands(verb, job, who) if line["status"] == 0]
 
     def views(self, who: str) -> list[tuple[dict, dict[str, dict]]]:
-        asked = self.obeyed("jobs", who=who)
+        asked = self.obeyed("jobs", "--json", who)
         return [(line, {job["name"]: job for job in json.loads(line["out"])}) for line in asked]
 
     @property
@@ -70,7 +70,8 @@ class Record:
 
 
 def _job_of(command: dict) -> str:
-    return command["words"][-1 if command["words"][0] == "submit" else 1]
+    verb, *words = command["words"]
+    return "".join(words[-1:] if verb == "submit" else words[:1])
 
 
 def _first_s(lines: list[dict], key: str = "time") -> float:
@@ -266,8 +267,8 @@ def privacy(record: Record):
 
 def removal(record: Record):
     """The servers and the members delete a job that is removed, and its site keeps its records."""
-    if not record.last["scrap"]["removed"]:
-        yield "scrap is not shown as removed"
+    if (removed := [name for name, job in record.last.items() if job["removed"]]) != ["scrap"]:
+        yield f"{removed} are shown as removed"
     for path in record.left:
         if path.parts[0] == "nodes" and path.parts[1] not in SITES:
             yield f"{path} is left of scrap"
@@ -347,7 +348,9 @@ def audit_jobs(root: Path) -> Verdict:
     for name in (name for name in DUE if name in record.jobs):
         evidence, reading = record.jobs[name]
         if start := evidence.job.start:
-            parts = finals[Path(start.run).name]
+            if not (parts := finals.get(Path(start.run).name)):
+                verdict.broken[name] = ["the job from which it starts has no final snapshot"]
+                continue
             evidence.starts = parts | {"trunk-0": parts["trunk"]}
         retraining = Retraining(evidence, reading)
         if reading.is_finished:

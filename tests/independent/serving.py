@@ -42,6 +42,7 @@ class Serving(Kits):
         self.chance = random.Random(seed)
         self.forgetful = [self.chance.choice(each) for each in (self.job.servers, self.job.members)]
         self.shown: dict[str, dict] = {}  # by the latest `jobs --json`
+        self.watching = threading.Lock()  # held while the second operator asks
         self._back_s = dict.fromkeys(self.job.nodes, 0.0)  # when to start or wake each node
         self._lock, self._is_over = threading.RLock(), threading.Event()
 
@@ -213,7 +214,9 @@ class Serving(Kits):
 
     def _watch(self) -> None:
         while not self._is_over.wait(2):
-            if (done := self.say("watcher", "jobs", "--json"))["status"] == 0:
+            with self.watching:
+                done = self.say("watcher", "jobs", "--json")
+            if done["status"] == 0:
                 self.shown = {job["name"]: job for job in json.loads(done["out"])}
             ports = set()
             for name in list(self.processes):
