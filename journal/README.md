@@ -67,6 +67,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [The update rule](update-rule.md) | Muon, with look-ahead | Adam |
 | [Staleness](staleness.md) | a loose bound, and a cap on steps in flight | a tight bound; larger rounds |
 | [Many small sites](many-sites.md) | damped Muon, a centred gradient, and a common start on request | a strong secret start; a start that is half secret |
+| [Real networks](real-networks.md) | stronger centring | a small secret start; a trunk that pulls the bottoms together |
 | [Pace](pace.md) | a site that is ahead waits a little | priority in each server's queue |
 | [Synthetic studies](synthetic-studies.md) | moderately faint findings | two fainter kinds |
 | [Numerics](numerics.md) | only those savings that keep PyTorch's bits | quicker sums in another order |

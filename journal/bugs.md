@@ -889,3 +889,9 @@ All of these seeds pass now. That says little, as each now draws other faults, s
 | 466871, 514970 | A hospital waited for its old self's memory. | [Mended](#a-hospital-waited-for-its-old-selfs-lease), and tested in `test_scheduling.py`. |
 | 268332, 499084, 612825, 315380 | A bootstrap waited for a server that was gone. | A bootstrap [asks no server](finality.md) any more. `test_recoveries.py` has a blackout without a member and a server. |
 | 499125, 617875 | A server copied the log too slowly. | [Mended](#copying-the-log-went-at-20-entries-a-second), and tested in `test_recoveries.py`. |
+
+## A full disk left a hospital out of the report
+
+- **Symptom.** A run of eight hospitals ended just after its machine's disk had been full. Its mean AUROC was over seven.
+- **Cause.** We did not keep that run's logs. But a score that the disk refused was dropped, like a loss, and the final score was no exception.
+- **Fix.** A hospital waits until the disk takes a score, and cuts off a line of which the disk took only a part.

@@ -26,9 +26,25 @@ We expected Wilson's interval alone to be enough, and it was not. A small sample
 score and too small a variance, and resampling cannot bring back what the sample lacks. One made-up patient mends that, and
 costs 2% of the width with 90 positive patients. With 90, average precision is covered in 93% to 94% of trials.
 
-Figures that are not shares keep the percentiles. Those of a regression were covered in 93% to 95% of trials. The calibration slope
-was covered in 92% to 93%, and in only 81% in the last column's cohort, where the Brier score had 89%.
+Most figures that are not shares keep the percentiles. Those of a regression were covered in 93% to 95% of trials, and a threshold in 93% to 94%.
 `python -m tests.evaluation.cohorts` measures the method that was chosen, and the first two rows.
+
+### Calibration
+
+With percentiles, the calibration slope was covered in only 81% of the trials in the last column's cohort, and the Brier score in 89%. A slope that is
+fitted to few errors comes out too steep, and its resamples come out steeper still, so their middle 95% doubles the bias. We compared these
+methods on 400 trials of each of six cohorts, with 120 resamples. The table has the lowest and the highest coverage.
+
+| method | calibration slope | Brier score | observed to expected |
+|---|---|---|---|
+| percentiles | 81 to 93 | 88 to 94 | 90 to 93 |
+| the value ± Student's t × the resamples' standard deviation | **96 to 99** | 91 to 96 | 93 to 97 |
+| the same, on a log scale | a slope may be negative | **93 to 96** | **96 to 98** |
+| the same, on the scale of the inverse hyperbolic sine | 92 to 98 | 91 to 96 | 95 to 97 |
+| as a share, by Wilson's interval | | 95 to 99.5, and up to 1.6 times as wide | |
+
+A task's `Figure` now names its scale. We then measured the chosen methods on 1,000 new trials of the four cohorts in the command above. The slope was covered in
+96% to 99%, the Brier score in 94% to 97%, and observed to expected in 96% to 99%. So for a nearly perfect model the slope's interval is now somewhat too wide.
 
 ## The alliance's table
 
