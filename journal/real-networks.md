@@ -4,8 +4,8 @@
 default settings, to come within 0.01 AUROC of the same network on the pooled data under AdamW. That had never been measured.
 
 **The outcome.** The target is [missed](../docs/results.md#real-networks-against-pooled-training). We kept one change of the update rule,
-which is stronger centring (b77a908), and mended how servers score (9bf71b5, 97f665d). Two causes are left: each site's secret bottom, and small
-sites that finish early.
+which is stronger centring (b77a908), and mended how servers score (9bf71b5, 97f665d). Two known causes are left: small sites that finish early, and each
+site's secret bottom. They do not explain all that the ViT loses.
 
 ## Choosing on the validation split
 
@@ -70,6 +70,19 @@ behind, each scoring still makes its version once.
 This is not mended. The scheduler [holds a small site back](pace.md) for 2 s at most, which suits steps of a third of a second. In these
 runs the largest site saved a step only every 2 s or more, so all sites went nearly equally fast. The smallest had finished before half of the job, and
 the trunk moved on without it. A hospital also asks for one step at a time, so the largest site cannot get ahead while steps queue for a server's memory.
+
+This seems to be the larger cause. Once the defaults were fixed, we scored simulated runs on the test split. In a simulation all sites finish together.
+These are single runs with seed 2, which was the worst seed on the real cluster, and the secrets differ between the rows.
+
+| test AUROC | ViT | ResNet-18 |
+|---|---|---|
+| pooled | 0.960 | 0.940 |
+| on the real cluster | 0.900 | 0.911 |
+| simulated | 0.931 | 0.946 |
+| simulated, with a common start | 0.932 | |
+| simulated, with the old centring | | 0.936 |
+
+So ResNet-18 might meet the target if the sites were kept together. The ViT would not, even with a common start, which raised only its worst site (0.905 to 0.929).
 
 We tried ordering scarce credits by the whole spacing, without the cap (9bf71b5). After 300 steps the smallest site had still done 40% of its
 work, and the largest 14%, so we removed that again (01f0c4a). With `trunk_memory_mib = 2048` the first 115 steps were no better. The likely cure is to
