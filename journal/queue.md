@@ -77,3 +77,16 @@ One finding was older than the queue. A job could name one finding in 31 spellin
 its own. A majority vote then gave 99.4% of the true labels, where ε = 1 allows 73.1%. Spellings of one finding are now one name.
 
 Our wrong guess was that a closed job needs less care than a running one. Its saved steps are promised just the same.
+
+## What the second review found
+
+A second review, of 27f5030, lost steps again, each time in a job that was not running. So did the audit, with `remove`.
+
+| what happened | now |
+|---|---|
+| A job that had saved steps and waited for its `retry` was neither open nor ended, and nobody refilled it. | A server keeps every job that has ever begun. |
+| All four members were replaced while a job was closed. Its `retry` began an empty ledger, and an empty server wrote a second `Begin`. | The queue says how far the log had come. Members that lack that much wait for `recover`. |
+| A closed job counted on a machine that a later job had retired, and so never made up for its replicas. | A server that sees a retirement tells the queue, and the earlier jobs place their replicas anew. |
+| `remove` was given while only a server with an old queue answered, and deleted a job from which a running job started. | A removal counts for nothing while another job needs the job, whoever knew of that. The command also needs nearly all servers. |
+
+The last of these shows the limit of a queue without a vote. An old copy does no harm only while nothing is destroyed on its word.

@@ -88,14 +88,14 @@ def test_a_job_that_fails_or_is_cancelled_makes_way_for_the_next(tmp_path: Path)
             "endless", two, "epochs = 100000", OWN_NETWORK, approved_by=("charite", "mercy")
         )
         kits.until_saved("endless", 10)
+        shutil.rmtree(changed.parent)
+        assert "is waiting" in splitledger("retry", kits.root, "changed").stdout
         for server in kits.job.servers:  # whose disks are lost far apart
             state = RunFolder(kits.folder("changed", server)).state(server)
             kits.kill(server)
             shutil.rmtree(state)
             kits.serve(server)
             wait_until(lambda state=state: (state / "whole").exists())
-        shutil.rmtree(changed.parent)
-        assert "is waiting" in splitledger("retry", kits.root, "changed").stdout
         assert "has withdrawn" in splitledger("decline", kits.kit("mercy"), "endless").stdout
         status = ("status", kits.folder("endless"), "--json")
         wait_until(lambda: json.loads(splitledger(*status).stdout)["trunk-0"]["retired"])

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import itertools
 import json
 from collections.abc import Iterator
 from pathlib import Path
@@ -111,15 +110,17 @@ def test_an_offer_holds_only_the_code_that_its_digest_names(kits: Served) -> Non
 
 
 def test_no_caller_can_keep_others_from_a_closed_job(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(wishes, "now_s", itertools.count(step=60).__next__)
+    now_s = 0
+    monkeypatch.setattr(wishes, "now_s", lambda: now_s)
     asked, runs = wishes.Wishes(), {*"abcd"}
     asked.note("operator", "d")
     for run in "abcabc":
+        now_s += 6
         asked.note("mercy", run)
         assert asked.granted(runs) == {"d", run}
     asked.note("charite", "a")
     assert asked.granted(runs) == {"d", "c"}
-    asked.forget("d")
+    now_s += 6  # and "d" has had its turn
     assert asked.granted(runs) == {"c", "a"}
 
 

@@ -2,21 +2,26 @@
 
 import itertools
 
+from msgspec.structs import replace
+
 from splitledger.config.job import Job
 from splitledger.protocol.notices import (
     Answer,
     Began,
     Cancelled,
     Ended,
+    Inheritance,
     Key,
     LeftOut,
     Offer,
     Plan,
+    Removed,
     Statement,
     key_of,
     rank_of,
 )
 from splitledger.protocol.queue import CANCELLED, NO_SITE, Queue
+from splitledger.protocol.steps import Blob
 
 FIRST, SITES = "0" * 8, ("mercy", "st-marys")
 Said = tuple[str, Statement]
@@ -90,6 +95,18 @@ def test_a_retry_keeps_the_answers_and_forgets_the_failure() -> None:
     assert (
         states(again)[2] == "a waiting" and again.ready[0].name == "a" and again.ready[0].has_begun
     )
+
+
+def test_a_removal_counts_for_nothing_while_the_job_is_needed() -> None:
+    start = Inheritance(A.run, 0, Blob("state", "1", bytes(16)), {})
+    heir, removal = replace(B, start=start), ("operator", Removed(A.run, 1))
+    offered = "operator", Offer(heir.run, 3, heir)
+
+    def is_removed(*more: Said) -> bool:
+        return queue_of(*OFFERS, removal, *more).by_run[A.run].is_removed
+
+    assert is_removed() and is_removed(offered, ("operator", Removed(heir.run, 3)))
+    assert not is_removed(offered) and not is_removed(("operator", Offer(A.run, 3, A)))
 
 
 def test_nodes_that_have_heard_the_same_in_any_order_run_the_same_job() -> None:

@@ -72,9 +72,10 @@ def hospital(kit: Kit, form: Format = "text", metrics_file: MetricsFile = None) 
 def trunk(
     kit: Kit,
     form: Format = "text",
-    # These two are for `serve`, which keeps the port and knows which jobs have ended.
+    # These three are for `serve`, which keeps the port and knows which jobs have ended.
     listen: Annotated[str | None, typer.Option(hidden=True)] = None,
     closed_at: Annotated[int | None, typer.Option(hidden=True)] = None,
+    without: Annotated[list[str] | None, typer.Option(hidden=True)] = None,
 ) -> None:
     """Run a trunk server."""
     with _started("trunk", kit, form) as config:
@@ -83,7 +84,8 @@ def trunk(
         from splitledger.trunk.process import run_server
 
         with asyncio.Runner(loop_factory=WakefulLoop) as runner:  # for the leases
-            runner.run(run_server(replace(config, listen=listen or config.listen), closed_at))
+            config = replace(config, listen=listen or config.listen)
+            runner.run(run_server(config, closed_at, without or []))
 
 
 @app.command(rich_help_panel=_PANEL)

@@ -217,17 +217,22 @@ async def retry(copy: Copy, name: str) -> Queued:
 
 async def remove(copy: Copy, name: str, is_confirmed: bool) -> None:
     async with up_to_date(copy) as contacts:
+        silent = copy.config.servers.keys() - await contacts.compare_with_all()
         if not (job := job_named(copy, name)).is_over:
             raise BadInputError(f"Job {name} has not ended. Cancel it first.")
-        for heir in copy.queue.jobs:
-            is_heir = heir.plan and heir.plan.start and heir.plan.start.run == job.run
-            if is_heir and not (heir.is_removed or job.is_removed):
-                raise BadInputError(
-                    f"Job {heir.name} starts from job {name}, and needs it to make up for a lost "
-                    f"disk. Remove job {heir.name} first."
-                )
+        if heirs := copy.queue.heirs_of(job):
+            raise BadInputError(
+                f"Job {heirs[0].name} starts from job {name}, and needs it to make up for a lost "
+                f"disk. Remove job {heirs[0].name} first."
+            )
+        machines = Machines.at(copy.config.servers)
+        if silent and machines.count(silent) > min(1, machines.count(copy.config.servers) - 2):
+            raise FatalError(
+                f"{', '.join(sorted(silent))} did not answer, and may know of a job that needs "
+                f"job {name}. Nothing is removed. Give the command again when more servers answer."
+            )
         if is_confirmed:
-            await _say(copy, contacts, Removed(job.run))
+            await _say(copy, contacts, Removed(job.run, job.attempt))
 
 
 async def revoke(place: Path, lists: Revoked) -> dict[str, bool] | None:

@@ -31,12 +31,14 @@ def require_acceptable(copy: Copy, job: Queued, policy: Policy) -> None:
     """Of all that the site's policy asks, but for whose code it is.
 
     A job that has failed before it began counts too, as the operator can try it again.
+    The site gets that share back by declining the job.
     """
     policy.require_privacy(job.job)
     if (most := policy.max_total_label_epsilon) is None:
         return
+    own = copy.config.name
     others = (each for each in approved_jobs(copy) if each.run != job.run)
-    totals = spent([job, *(e for e in others if not e.is_removed or may_have_run(copy, e))])
+    totals = spent([job, *(e for e in others if own not in e.declined or may_have_run(copy, e))])
     for finding in _findings(job.job):
         if totals[finding] > most * (1 + 1e-9):
             raise BadInputError(

@@ -30,7 +30,7 @@ from splitledger.installation import code, keeping
 from splitledger.installation.children import Exit, run_command
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
-from splitledger.installation.folders import folder_of, inherit, lay_out
+from splitledger.installation.folders import folder_of, inherit, lay_out, remind_member
 from splitledger.protocol.queue import Queued
 from splitledger.transport.upkeep import keep_up
 
@@ -46,6 +46,8 @@ class Duty(NamedTuple):
     run: str
     attempt: int
     is_closed: bool = False
+    end: int = 0  # which a closed job's log is known to have reached
+    without: tuple[str, ...] = ()  # the servers that are gone since it was closed
 
 
 class Node:
@@ -86,7 +88,7 @@ class Node:
 
     async def _prepare(self, job: Queued) -> bool:
         """Returns False while something has yet to come from another node."""
-        lay_out(self._copy, job)
+        remind_member(lay_out(self._copy, job), job)
         return True
 
     def _arguments(self, duty: Duty) -> list[object]:
@@ -139,7 +141,9 @@ class Node:
             if duty not in self._children:
                 self._children[duty] = asyncio.create_task(self._do(duty))
         for job in jobs:  # whose child, if it had one, is gone by now
-            if job.is_removed and self._role != "hospital" and job.run not in self._emptied:
+            if not job.is_removed:
+                self._emptied.discard(job.run)
+            elif self._role != "hospital" and job.run not in self._emptied:
                 await asyncio.to_thread(keeping.empty, self._state_of(job))
                 self._emptied.add(job.run)
 
@@ -173,7 +177,7 @@ class Node:
             if is_failing := errors >= _ERRORS or signals >= _SIGNALS:
                 log.warning("job %s fails here: %s", self._job(duty).name, error)
                 await self._report(duty, error)
-                if self._job(duty).is_over:
+                if duty.is_closed or self._job(duty).is_over:
                     self._failed_s[duty.run] = now_s()
             await asyncio.sleep(FAILING_APART_S if is_failing else LOOK_S)
 
@@ -196,13 +200,18 @@ class Party(Node):
 
     def __init__(self, copy: Copy, contacts: Contacts, log_format: str) -> None:
         super().__init__(copy, contacts, log_format)
-        self._lacking: set[str] = set()  # of the jobs that have ended, by run
+        self._lacking: dict[str, float] = {}  # by run: how long its next turn at refilling is
+        self._turn = "", -math.inf  # whose it is, and until when
         self._scrubbed_s: dict[Duty, float] = {}
         self._begun = "", -math.inf  # the last job to run here, and since when
 
     def _kept(self) -> list[Queued]:
-        """The jobs that have ended, and of which this node should hold its part."""
+        """The jobs that are not running, and of which this node should hold its part."""
         raise NotImplementedError
+
+    def _keeping(self, job: Queued) -> Duty:
+        """The duty by which this node makes sure of such a job."""
+        return Duty(job.run, job.attempt)
 
     def _wants_code_of(self, job: Queued) -> bool:
         """Before it is needed: a site reviews it, and a server hands it on."""
@@ -232,7 +241,7 @@ class Party(Node):
 
     async def _prepare(self, job: Queued) -> bool:
         config, plan = lay_out(self._copy, job), job.plan
-        if not job.is_over and job.run != self._begun[0]:
+        if job is self._copy.queue.running and job.run != self._begun[0]:
             self._begun = job.run, now_s()
         if plan is None:
             return True
@@ -249,31 +258,40 @@ class Party(Node):
                     "or have the operator leave this node out."
                 )
             self._tell("needs", f"waits for its part of the snapshot that {job.name} starts from")
-            self._lacking.add(plan.start.run)
+            self._lacking.setdefault(plan.start.run, REFILL_TURN_S)
             return False
         return True
 
     async def _scrub(self) -> None:
         """Finds the jobs of which this node has lost something."""
         await asyncio.sleep(LOOK_S)  # for a job that has just begun to be started
-        for job in self._kept():
-            duty = Duty(job.run, job.attempt)
-            is_busy = any(each.run == job.run for each in self._children)
-            due_s = self._scrubbed_s.get(duty, -math.inf) + ENDED_SCRUB_S
-            if not is_busy and now_s() > max(due_s, self._begun[1] + REFILL_AFTER_S):
-                if not await asyncio.to_thread(keeping.is_whole, self._state_of(job), job.attempt):
-                    self._lacking.add(job.run)
+        duties = map(self._keeping, self._kept())
+        self._scrubbed_s = {duty: self._scrubbed_s.get(duty, -math.inf) for duty in duties}
+        for duty, last_s in self._scrubbed_s.items():
+            is_busy = any(each.run == duty.run for each in self._children)
+            if not is_busy and now_s() > max(
+                last_s + ENDED_SCRUB_S, self._begun[1] + REFILL_AFTER_S
+            ):
+                state = self._state_of(self._job(duty))
+                if not await asyncio.to_thread(keeping.is_whole, state, duty):
+                    self._lacking.setdefault(duty.run, REFILL_TURN_S)
                 self._scrubbed_s[duty] = now_s()
 
     def _to_refill(self) -> list[Queued]:
-        """One at a time. They take turns, so that one which is beyond help holds up no other."""
-        lacking = [job for job in reversed(self._kept()) if job.run in self._lacking]
-        lacking = [job for job in lacking if not self._is_failing(job.run)]
+        """One at a time. Each has ever longer turns, so one that is beyond help holds up none."""
+        sound = (job for job in reversed(self._kept()) if not self._is_failing(job.run))
+        lacking = {job.run: job for job in sound if job.run in self._lacking}
         running = self._copy.queue.running
-        start = running.plan.start if running and running.plan else None
-        lacking = [job for job in lacking if start and job.run == start.run] or lacking
-        return [lacking[int(now_s() / REFILL_TURN_S) % len(lacking)]] if lacking else []
+        if running and running.plan and running.plan.start and running.plan.start.run in lacking:
+            return [lacking[running.plan.start.run]]
+        run, until_s = self._turn
+        if lacking and (run not in lacking or now_s() > until_s):
+            run = min(lacking, key=self._lacking.__getitem__)
+            self._turn = run, now_s() + self._lacking[run]
+            self._lacking[run] *= 2
+        return [lacking[run]] if lacking else []
 
-    async def _note_whole(self, job: Queued) -> None:
-        await asyncio.to_thread(keeping.note_whole, self._state_of(job), job.attempt)
-        self._lacking.discard(job.run)
+    async def _note_whole(self, duty: Duty) -> None:
+        """With the duty, since an old disk has a true note of a time when less was asked."""
+        await asyncio.to_thread(keeping.note_whole, self._state_of(self._job(duty)), duty)
+        self._lacking.pop(duty.run, None)

@@ -21,6 +21,7 @@ from splitledger.config.scans import Scans
 from splitledger.identity.credentials import Credentials, write_private
 from splitledger.identity.revocations import SignedGeneration
 from splitledger.installation.copy import Copy
+from splitledger.ledger.member.disk import Disk
 from splitledger.protocol.messages import Content, Fetch
 from splitledger.protocol.notices import Inheritance, Plan
 from splitledger.protocol.ports import LinkError
@@ -61,6 +62,18 @@ def lay_out(copy: Copy, job: Queued) -> NodeConfig:
     _write(folder.job_file, as_toml(_placed_job(job.plan, may_run)))
     _write(folder.node_file(name), as_toml(_node_file(copy, job, job.plan, folder)))
     return load_node(folder.node_file(name))
+
+
+def remind_member(config: NodeConfig, job: Queued) -> None:
+    """Of how far the job's log had come. Members do not refill a job while it is closed.
+
+    So all of them may since have been replaced, and must not then begin its ledger afresh.
+    """
+    if job.last_end:
+        own = Credentials(Path(config.credentials))
+        then = SignedGeneration(own.core_authority, Path(os.devnull), job.label)
+        then.take(job.last_end.generation)
+        Disk(config, then.generation.number).note_reached(job.last_end.position)
 
 
 def policy_of(copy: Copy) -> Policy:

@@ -22,13 +22,13 @@ _NOT_ITS_OWN = ("jobs", "lost+found")
 _PASSING = (_WHOLE, "lock", "waiting")
 
 
-def note_whole(state: Path, attempt: int) -> None:
-    write_durably(state / _WHOLE, _digest(state, attempt))
+def note_whole(state: Path, stamp: object) -> None:
+    write_durably(state / _WHOLE, _digest(state, stamp))
 
 
-def is_whole(state: Path, attempt: int) -> bool:
+def is_whole(state: Path, stamp: object) -> bool:
     with contextlib.suppress(OSError):
-        return (state / _WHOLE).read_bytes() == _digest(state, attempt)
+        return (state / _WHOLE).read_bytes() == _digest(state, stamp)
     return False
 
 
@@ -41,8 +41,8 @@ def _things_in(state: Path) -> Iterator[Path]:
     return (path for path in sorted(state.glob("*")) if path.name not in _NOT_ITS_OWN)
 
 
-def _digest(state: Path, attempt: int) -> bytes:
-    whole = blake3(encode(attempt))
+def _digest(state: Path, stamp: object) -> bytes:
+    whole = blake3(encode(stamp))
     for thing in (path for path in _things_in(state) if path.name not in _PASSING):
         for path in filter(Path.is_file, [thing, *sorted(thing.rglob("*"))]):
             whole.update(encode((path.relative_to(state).as_posix(), described(path))))

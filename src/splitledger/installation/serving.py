@@ -23,7 +23,7 @@ from splitledger.installation.copy import Copy
 from splitledger.installation.desk import Desk
 from splitledger.installation.duties import Duty, Node, Party
 from splitledger.installation.folders import folder_of, policy_of
-from splitledger.installation.steward import keep_jobs_going
+from splitledger.installation.steward import keep_jobs_going, tell_who_is_gone
 from splitledger.installation.wishes import Wishes
 from splitledger.protocol.notices import MOST_WORDS, ServerReport, SiteReport
 from splitledger.protocol.queue import Queued
@@ -100,7 +100,7 @@ class _Site(Party):
             if not (await run_command("evaluate", folder, is_quiet=True)).status:
                 break
             await asyncio.sleep(10 * LOOK_S)
-        await self._note_whole(self._job(duty))
+        await self._note_whole(duty)
         await self._say(duty, "done")
 
     async def _answer(self) -> None:
@@ -137,10 +137,14 @@ class _Server(Party):
         return True
 
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
-        return [*super()._chores(), self._keep_jobs_going]
+        return [*super()._chores(), self._keep_jobs_going, self._tell_who_is_gone]
 
     async def _keep_jobs_going(self) -> None:
         await keep_jobs_going(self._copy, self._contacts, self._desk.saved)
+
+    async def _tell_who_is_gone(self) -> None:
+        await asyncio.sleep(4 * LOOK_S)
+        await tell_who_is_gone(self._copy, self._contacts)
 
     def _is_in(self, job: Queued) -> bool:
         """A server that was added to the first job is in no job file."""
@@ -148,9 +152,17 @@ class _Server(Party):
         return (job.plan is None or self._name in job.job.servers) and not has_left
 
     def _kept(self) -> list[Queued]:
+        """Also a job that has saved steps, and waits to go on."""
         queue = self._copy.queue
-        closed = (job for job in queue.jobs if job.ended and job is not queue.open)
+        closed = (job for job in queue.jobs if job.has_begun and job is not queue.open)
         return [job for job in closed if self._is_in(job) and not job.is_removed]
+
+    def _keeping(self, job: Queued) -> Duty:
+        end, without = (
+            job.last_end.position if job.last_end else 0,
+            self._copy.queue.gone_since(job),
+        )
+        return Duty(job.run, job.attempt, True, end, without)
 
     def _wants_code_of(self, job: Queued) -> bool:
         return not job.is_removed
@@ -160,22 +172,23 @@ class _Server(Party):
         sound = {job.run: job for job in self._kept() if not self._is_failing(job.run)}
         wanted = self._wishes.granted({*sound}) | {job.run for job in self._to_refill()}
         closed = (job for run, job in sound.items() if run in wanted)
-        return [*open_duties, *(Duty(job.run, job.attempt, is_closed=True) for job in closed)]
+        return [*open_duties, *map(self._keeping, closed)]
 
     def _arguments(self, duty: Duty) -> list[object]:
         job = self._job(duty)
-        closing = ["--closed-at", job.ended.position] if duty.is_closed and job.ended else []
-        return ["--listen", self.inbox_of(job.label), *closing]
+        closing = ["--closed-at", duty.end] if duty.is_closed else []
+        without = [f"--without={server}" for server in duty.without]
+        return ["--listen", self.inbox_of(job.label), *closing, *without]
 
     async def _report(self, duty: Duty, error: str) -> None:
         job, error = self._job(duty), error[:MOST_WORDS]
-        if not job.is_over and error != job.server_errors.get(self._name, ""):
+        if not (duty.is_closed or job.is_over) and error != job.server_errors.get(self._name, ""):
             turn = job.servers[self._name].turn + 1 if self._name in job.servers else 0
             await self._contacts.say(ServerReport(job.run, job.attempt, turn, error))
 
     async def _finish(self, duty: Duty, is_retired: bool) -> None:
         if is_retired or not duty.is_closed:  # or it is drained
-            self._given_up.add(duty._replace(is_closed=False))
+            self._given_up.add(Duty(duty.run, duty.attempt))
         else:
-            await self._note_whole(self._job(duty))
+            await self._note_whole(duty)
             self._wishes.forget(duty.run)

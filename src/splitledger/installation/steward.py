@@ -29,7 +29,7 @@ from splitledger.operations.operator import Operator
 from splitledger.protocol.entries import Retire, Stop
 from splitledger.protocol.machines import FEWEST_MACHINES, Machines
 from splitledger.protocol.messages import Done, Propose, Status
-from splitledger.protocol.notices import MOST_WORDS, Began, Ended
+from splitledger.protocol.notices import MOST_WORDS, Began, Ended, Gone
 from splitledger.protocol.queue import CANCELLED, NO_SITE, Queued
 
 log = logging.getLogger(__name__)
@@ -47,6 +47,21 @@ async def keep_jobs_going(copy: Copy, contacts: Contacts, saved: dict[str, int])
             await asyncio.sleep(QUEUE_LOOK_S)
 
 
+async def tell_who_is_gone(copy: Copy, contacts: Contacts) -> None:
+    if job := copy.queue.open:
+        with _asking(lay_out(copy, job)) as operator:
+            status = await operator.inspect(copy.config.name)
+        for server in status.roster.at("drained", "retired") if status else ():
+            if server not in job.gone:
+                await contacts.say(Gone(job.run, server))
+
+
+def _asking(config: NodeConfig) -> contextlib.closing[Operator]:
+    """This server's own process is dialled where it listens, and not as the others know it."""
+    here = {config.name: (config.listen or "").replace("0.0.0.0:", "127.0.0.1:")}
+    return contextlib.closing(Operator(replace(config, servers=config.servers | here)))
+
+
 async def _see_out(copy: Copy, contacts: Contacts, job: Queued, saved: dict[str, int]) -> None:
     def is_past() -> bool:
         now = copy.queue.running
@@ -55,9 +70,7 @@ async def _see_out(copy: Copy, contacts: Contacts, job: Queued, saved: dict[str,
     async def until_past() -> None:
         await copy.changed.until(is_past)
 
-    config = lay_out(copy, job)
-    here = {config.name: (config.listen or "").replace("0.0.0.0:", "127.0.0.1:")}
-    with contextlib.closing(Operator(replace(config, servers=config.servers | here))) as operator:
+    with _asking(config := lay_out(copy, job)) as operator:
         watch = _Watch(config, operator, lambda: copy.queue.by_run[job.run], saved)
         if ended := await race(until_past(), watch.until_ended()):
             await contacts.say(ended)

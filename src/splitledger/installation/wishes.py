@@ -1,15 +1,15 @@
 """Which closed jobs a trunk server opens, as callers ask for them.
 
-Each open job is a process, so only a few are open at once, and the others wait their turn. No
-caller can end a process that another has asked for. A hospital or an operator has one *wish* at a
-time, so none of them can take all the places. The other servers have places of their own.
+Each open job is a process, so only a few are open at once, and they take turns with any others.
+A hospital or an operator has one *wish* at a time, so none of them can take all the places. The
+other servers have places of their own.
 """
 
-import itertools
+import math
 
 from splitledger.concurrency import now_s
 from splitledger.config.node import role_of
-from splitledger.config.timing import WISH_S
+from splitledger.config.timing import PLACE_S, WISH_S
 
 PLACES = 2
 
@@ -18,6 +18,7 @@ class Wishes:
     def __init__(self) -> None:
         self._of_servers: dict[str, None] = {}  # runs, the oldest first
         self._of_others: dict[str, tuple[str, float]] = {}  # by caller: the run, and since when
+        self._granted_s: dict[str, float] = {}  # since when
 
     def note(self, caller: str, run: str) -> None:
         if role_of(caller) == "trunk":
@@ -33,6 +34,11 @@ class Wishes:
         self._of_others = {who: its for who, its in self._of_others.items() if its[0] != run}
 
     def granted(self, possible: set[str]) -> set[str]:
+        since_s, self._granted_s = self._granted_s, {}
         others = dict.fromkeys(run for run, _ in self._of_others.values())
-        lines = (filter(possible.__contains__, line) for line in (self._of_servers, others))
-        return {run for line in lines for run in itertools.islice(line, PLACES)}
+        for wished in [*self._of_servers], [*others]:
+            line = [run for run in wished if run in possible]
+            if line[PLACES:] and now_s() > since_s.get(line[0], math.inf) + PLACE_S:
+                self.forget(line.pop(0))  # whoever still needs it asks again, and is last
+            self._granted_s |= {run: since_s.get(run, now_s()) for run in line[:PLACES]}
+        return {*self._granted_s}

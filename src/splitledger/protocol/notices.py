@@ -94,9 +94,10 @@ class Cancelled(Tagged, frozen=True):
 
 
 class Removed(Tagged, frozen=True):
-    """The servers and members are to delete all that they have of a job, whatever its attempt."""
+    """The servers and members are to delete all that they have of a job, unless it is needed."""
 
     run: RunId
+    attempt: Number
 
 
 # What a site says. It crosses the boundary, so there is no place in it for a text.
@@ -133,6 +134,13 @@ class ServerReport(Tagged, frozen=True):
     error: Words  # with which the job's process keeps ending, if it does
 
 
+class Gone(Tagged, frozen=True):
+    """A job has retired or drained this server, so the earlier jobs should not count on it."""
+
+    run: RunId
+    server: Annotated[str, msgspec.Meta(pattern=r"^trunk-[0-9]{1,3}\Z")]
+
+
 class Ended(Tagged, frozen=True):
     run: RunId
     attempt: Number
@@ -146,13 +154,22 @@ class Ended(Tagged, frozen=True):
 
 
 Statement = (
-    Offer | LeftOut | Cancelled | Removed | Answer | SiteReport | Began | ServerReport | Ended
+    Offer
+    | LeftOut
+    | Cancelled
+    | Removed
+    | Answer
+    | SiteReport
+    | Began
+    | ServerReport
+    | Gone
+    | Ended
 )
 
 _MAY_SAY: dict[str, tuple[type[Statement], ...]] = {
     "operator": (Offer, LeftOut, Cancelled, Removed),
     "hospital": (Answer, SiteReport),
-    "trunk": (Began, ServerReport, Ended),
+    "trunk": (Began, ServerReport, Gone, Ended),
 }
 
 
@@ -213,6 +230,7 @@ Key = tuple[str, str, str]  # the run, the kind of statement, and whom it is abo
 def key_of(statement: Statement, author: str) -> Key:
     about = author if isinstance(statement, Answer | SiteReport | ServerReport) else ""
     about = statement.site if isinstance(statement, LeftOut) else about
+    about = statement.server if isinstance(statement, Gone) else about
     kind = statement.says if isinstance(statement, Answer) else type(statement).__name__
     return statement.run, kind, about
 
@@ -221,7 +239,7 @@ def rank_of(statement: Statement) -> tuple[tuple[int, ...], bytes]:
     """The statement's bytes break a tie in the same way at every node."""
     rank: tuple[int, ...]
     match statement:
-        case Offer() | Cancelled():
+        case Offer() | Cancelled() | Removed():
             rank = (statement.attempt,)
         case SiteReport() | ServerReport():
             rank = statement.attempt, statement.turn
@@ -230,6 +248,6 @@ def rank_of(statement: Statement) -> tuple[tuple[int, ...], bytes]:
         case Ended():
             is_whole = statement.has_final_snapshot
             rank = not statement.failure, is_whole, statement.attempt, statement.position
-        case Answer() | LeftOut() | Removed():
+        case Answer() | LeftOut() | Gone():
             rank = ()
     return rank, encode(statement)

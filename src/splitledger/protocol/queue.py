@@ -16,6 +16,7 @@ from splitledger.protocol.notices import (
     Began,
     Cancelled,
     Ended,
+    Gone,
     Key,
     LeftOut,
     Offer,
@@ -50,6 +51,7 @@ class Queued:
     is_removed: bool = False
     sites: dict[str, SiteReport] = field(default_factory=dict)
     servers: dict[str, ServerReport] = field(default_factory=dict)
+    gone: set[str] = field(default_factory=set)  # servers
     ended: Ended | None = None
     last_end: Ended | None = None  # also of an earlier attempt
 
@@ -124,8 +126,10 @@ class Queued:
                 (self.approved if statement.says == "approved" else self.declined).add(about)
             case LeftOut():
                 self.left_out.add(about)
-            case Removed():
+            case Removed() if statement.attempt == self.attempt:
                 self.is_removed = True
+            case Gone():
+                self.gone.add(about)
             case Began():
                 self.last_place = statement.place
                 self.place = statement.place if statement.attempt == self.attempt else self.place
@@ -152,6 +156,9 @@ class Queue:
             jobs[run]._note(about, statement)
         self.jobs = sorted(jobs.values(), key=lambda each: (each.attempt, each.run))
         self.by_run = jobs
+        # Whoever removed a job may not have heard of one that starts from it.
+        while needed := [job for job in self.jobs if job.is_removed and self.heirs_of(job)]:
+            needed[0].is_removed = False
         begun = [each for each in self.jobs if each.has_begun]
         self._begun = sorted(begun, key=lambda each: each.last_place or 0)
 
@@ -179,6 +186,16 @@ class Queue:
     @property
     def next_place(self) -> int:
         return 1 + max((each.last_place or 0 for each in self._begun), default=0)
+
+    def gone_since(self, job: Queued) -> tuple[str, ...]:
+        """The servers that later jobs have given up. A closed job's own log cannot say so."""
+        later = (each for each in self._begun if (each.last_place or 0) > (job.last_place or 0))
+        return tuple(sorted({server for each in later for server in each.gone}))
+
+    def heirs_of(self, job: Queued) -> list[Queued]:
+        """The jobs that start from it, and need it to make up for a lost disk."""
+        kept = (each for each in self.jobs if not each.is_removed)
+        return [e for e in kept if e.plan and e.plan.start and e.plan.start.run == job.run]
 
     def state_of(self, job: Queued) -> JobState:
         if job.is_over:

@@ -4,6 +4,7 @@ import contextlib
 import logging
 import math
 import random
+from collections.abc import Collection
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -40,7 +41,9 @@ def check_budget(job: Job, path: Path, model: TrunkModel) -> None:
         )
 
 
-async def run_server(config: NodeConfig, closed_at: int | None = None) -> None:
+async def run_server(
+    config: NodeConfig, closed_at: int | None = None, gone: Collection[str] = ()
+) -> None:
     """`closed_at` is where the log ends, if the job has given the ledger up to another."""
     job = load_job(Path(config.job))
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
@@ -91,7 +94,7 @@ async def run_server(config: NodeConfig, closed_at: int | None = None) -> None:
             network.trust.has_left = lambda name: name in server.archive.state.retired
             later = revocations.until_later_than(*generation.rank)
             await race(
-                server.run() if closed_at is None else server.run_closed(closed_at),
+                server.run() if closed_at is None else server.run_closed(closed_at, gone),
                 model.keep_ending_the_stopped(),
                 keep_up(network, waits) if is_open else watch(network, waits),
                 gauge.run(),

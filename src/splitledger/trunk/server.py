@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
 from splitledger.concurrency import Waits, now_s, race
@@ -175,9 +175,10 @@ class TrunkServer:
                 self._coordinate_when_elected(),
             )
 
-    async def run_closed(self, end: int) -> None:
+    async def run_closed(self, end: int, gone: Collection[str]) -> None:
         """Serves a job whose log has reached `end`, until it holds all and nobody needs it."""
         needed_until_s = now_s() + CLOSED_FOR_PEERS_S
+        self._peers.give_up(gone)
 
         async def answer(channel: Channel, opening: Message) -> None:
             nonlocal needed_until_s
@@ -200,7 +201,8 @@ class TrunkServer:
         async def count_on_all() -> None:
             """No coordinator says who is there, and whoever is dialled is started."""
             while True:
-                healths = dict.fromkeys(self._peers.ring(0), messages.Health(0, ready=True))
+                there = (server for server in self._peers.ring(0) if server not in gone)
+                healths = dict.fromkeys(there, messages.Health(0, ready=True))
                 self._peers.note(self._name, messages.Heartbeat(True, healths, 0, b"", {}))
                 await asyncio.sleep(LOOK_S)
 

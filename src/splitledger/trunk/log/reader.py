@@ -107,7 +107,8 @@ class LogReader:
         self._halt("the job is closed")
         await self._copy_from_peers(end)
         # The log went on until the next job began. Unless it had finished, it may have more steps.
-        self.has_closed_log, unheard = self._state.finished, self._peers.others()
+        self.has_closed_log = self._state.finished
+        unheard = [peer for peer in self._peers.others() if not self._peers.is_absent(peer)]
         with self._waits.on(lambda: f"{', '.join(unheard)}, which may have more of this job's log"):
             while True:
                 are_heard = await every(map(has_no_more, unheard))

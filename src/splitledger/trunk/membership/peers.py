@@ -40,6 +40,10 @@ class Peers:
         missed = self._roster.places.keys() - self._healths.keys()
         self._missed_since_s = {name: self._missed_since_s.get(name, now_s()) for name in missed}
 
+    def give_up(self, servers: Iterable[str]) -> None:
+        """They are absent from now on, unless a heartbeat names them."""
+        self._missed_since_s |= dict.fromkeys(servers, -math.inf)
+
     def ring(self, start: int | str) -> list[str]:
         """This server and the others that count, in order from a name or from a blob's number."""
         roster = self._roster
