@@ -895,3 +895,9 @@ All of these seeds pass now. That says little, as each now draws other faults, s
 - **Symptom.** A run of eight hospitals ended just after its machine's disk had been full. Its mean AUROC was over seven.
 - **Cause.** We did not keep that run's logs. But a score that the disk refused was dropped, like a loss, and the final score was no exception.
 - **Fix.** A hospital waits until the disk takes a score, and cuts off a line of which the disk took only a part.
+
+## A short pause kept a hospital silent
+
+- **Symptom.** The watchdog failed seed 3076532. A hospital whose steps were being refused said nothing for 10 s.
+- **Cause.** A hospital speaks after 6 s without a saved step. A pause of a moment began those 6 s again.
+- **Fix.** Only a saved step begins them again.

@@ -64,10 +64,11 @@ class Refusals:
         def has_moved_on() -> bool:
             return self._saved != saved or not is_training()
 
+        saved, quiet_until_s = self._saved, now_s() + Waits.NOTICE_S
         while True:
-            quiet_until_s = now_s() + Waits.NOTICE_S  # the time spent catching up counts too
+            if self._saved != saved:  # the time spent catching up or paused counts too
+                saved, quiet_until_s = self._saved, now_s() + Waits.NOTICE_S
             await self._changed.until(is_training)
-            saved = self._saved
             if not await self._changed.until(has_moved_on, quiet_until_s - now_s()):
                 last = self._in_a_row[-1] if self._in_a_row else None
                 # Its head may not have been timed yet, so a value for `reclaim_s` must wait.
