@@ -244,7 +244,7 @@ def rank_of(statement: Statement) -> tuple[tuple[int, ...], bytes]:
         case SiteReport() | ServerReport():
             rank = statement.attempt, statement.turn
         case Began():
-            rank = statement.attempt, -statement.place
+            rank = statement.attempt, statement.place  # a server that is behind gives a lower one
         case Ended():
             is_whole = statement.has_final_snapshot
             rank = not statement.failure, is_whole, statement.attempt, statement.position

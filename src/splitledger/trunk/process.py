@@ -104,9 +104,10 @@ async def run_server(
     async def serve(waits: Waits) -> None:
         with contextlib.closing(TlsNetwork(credentials, config.servers, config.listen)) as network:
             while True:
+                before = network.trust.revocations.generation
                 await serve_a_generation(network, waits)
-                if closed_at is not None:
-                    return
+                if network.trust.revocations.generation == before:
+                    return  # the job is closed, and this server holds all of it
                 log.warning("starts again, as the operator is recovering the ledger")
 
     try:
