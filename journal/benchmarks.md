@@ -103,3 +103,26 @@ In the second, the references followed each of our runs, with `--seconds 12`:
 [arithmetic](arithmetic.md), which `bare` and the frameworks share, and 17 are moving, which `bare` shares. So the
 steady ratios to `bare` and FLARE rose only from 0.68 and 1.09 to 0.73 and 1.19, and that to torch RPC stayed at 0.6.
 Only `unsplit` shares neither, and there it rose from 0.32 to 0.41. The earlier ratios are from another machine.
+
+## On a long link
+
+For [one large site](../docs/results.md#one-large-site-beside-other-frameworks) the link is the limit, and not the processors. So the best ways on one machine
+were not the best here. Each figure is one run of 18 s at 1 Gbit/s and 20 ms, in steps a second (8008d97). Several processes on the hospital's machine count as one site.
+
+| processes × steps in flight | FLARE | Flower | torch RPC |
+|---|---|---|---|
+| 1 × 4 | 5.72 | 4.22 | 4.78, or 4.50 `multiplexed` |
+| 1 × 8 | 4.39, or 5.16 with `grpcs` | 4.11 | 5.27, or 4.94 `multiplexed` |
+| 1 × 8, with `turns` | 5.11 | 5.00 | 4.16 `multiplexed` |
+| 2 × 4 | 6.72, 7.05, or 5.83 with `turns` | 6.00 | 6.39, 6.22, 5.16, or 5.72 with `turns` |
+| 2 × 4, `streamed` | 6.66, 6.66, 5.66 | | |
+| 2 × 6 | **7.16** | | 6.89 |
+| 2 × 8 | 6.77 `streamed` | 6.77 | **7.05** |
+| 4 × 1 | 5.16 | | 4.72 |
+| 4 × 2 | 5.89 | 5.55 | 5.88 |
+| 4 × 4 | 6.89 | 6.54, 7.05, or 6.44 with `turns` | 5.16 `multiplexed` |
+| 4 × 6 | | **7.16** | |
+
+We had expected that taking turns to upload would help them, as it helps `benchmarks/moving.py`. What helped was many steps in flight, over several
+connections. All three then come within 6% of the link's limit, so further tuning could gain little. At 100 Mbit/s, 8 to 16 steps in flight gave
+0.71 or 0.72 steps a second, of a possible 0.745. Four in flight gave 0.57 to 0.72.

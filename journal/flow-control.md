@@ -111,6 +111,61 @@ A hospital opens one step until one is saved, and then as many as fit the lease.
 two steps in eight were refused: a queue of seconds made their servers seem silent. Pacing alone left two in fifteen,
 since Linux sends a new connection's first ten packets at once. So a step now allows for that queue too.
 
-**What is left.** On a thin link, whole downloads are sometimes a little slower than uploads, so that two or three come to
-overlap. In [our runs](../docs/results.md#thin-links-and-slow-paths) 4 steps of 348 were refused at 30 and 6 Mbit/s. We traced one, and that queue was its cause. We tried allowing only two steps after a download that took 1.3 times its upload. That refused none of 428 steps at those speeds, but one
-of 1,251 at 100 Mbit/s, and one link fell to 82% full. It was not kept.
+### Downloads take turns
+
+With all that, 4 steps of 348 were still refused at 30 and 6 Mbit/s. Downloads were a little slower than uploads, so that two or three came to overlap.
+We had blamed a long queue, and that was wrong. `ss -ti` showed a round trip of only 90 ms, but a steady loss of packets, because the link's queue was short.
+TCP doubles its wait each time that it loses a keepalive, and so a healthy server seemed silent.
+
+Each design ran on several links at once, with whole payloads, at 100, 30 and 6 Mbit/s.
+
+| design | mean overlap of two downloads at 30 Mbit/s | link in use | refused |
+|---|---|---|---|
+| as before (52ac581) | 0.9 to 3.8 s | 78 to 94% | 2 of 606 |
+| only two steps after a slow download, tried earlier | | down to 82% | 1 of 1,679 |
+| uploads are spaced by the last download's time (10f5c9b) | 0.6 to 0.7 s | 86 to 95% | 0 of 271 |
+| and a step asks for its gradient only when the download before has ended | none | 88 to 93% | 0 of 269 |
+| the same, or when that download has had 1.1 times its usual time | 0.01 s | 87 to 94% | 2 of 674 |
+| and no download is sent above its pace (bf5ecc4) | 0.07 s at most | 88 to 94% | 1 of 1,584 |
+| **and a step bears silence for as long as a download takes** (0cee0fe) | 0.01 s | 89 to 94% | **0 of 2,245** |
+
+- Spacing alone corrects an overlap two steps too late.
+- Waiting for the download's end leaves the link idle during the trunk's backward pass. That is 30 ms with the stand-in, but seconds with DenseNet. Hence the 1.1.
+- Both refusals of the fifth row were uploads that ran beside a download at 1.25 times its pace. Such a probe is needless, since downloads follow the uploads' pace.
+- The one refusal of the sixth row was of a step that had voted, beside an ordinary upload. Small packets can be lost beside any payload, so a step now outlasts one.
+
+The last change makes a refusal rarer, and not impossible. It also costs a thin site up to 10 s more to notice a dead server.
+At 6 Mbit/s a hospital's request for news is still given up every few minutes. The hospital logs that and asks again, and no step is refused.
+
+## The largest site has the best link
+
+The scheduler holds each site to its share of what the largest could do. It took that from the median site's link, so that a slow or hostile
+largest site could not hold up the rest. But our sizing guide tells smaller sites that they need only smaller links. With 600 Mbit/s at 34 sites,
+the largest was held to 4.65 steps a second on its 1 Gbit/s.
+
+| what sets the pace | |
+|---|---|
+| the median site's link | It wastes the largest site's link. |
+| the largest site's link | That site could slow all others to one step in 2 s. Not built. |
+| **the quicker of the two** (839894f) | 5.84 steps a second. A largest site that lies can only let the others run ahead. |
+
+## Fewer servers
+
+On 16 servers the largest site makes 6.2 to 6.4 steps a second. With 4 steps in flight it has almost no time to spare, so every millisecond at a server counts.
+Eight servers were 50 to 70% busy, and about a third of that was the machines' tunnels. A step then took 720 ms and not 640, and the difference was spread over all its stages.
+These are runs of about a minute with five dominant sites. The first three are of 52ac581. The last two are of 839894f, in a quarter of an hour when all runs on these machines were slower.
+
+| on 8 servers | steps a second at the largest site |
+|---|---|
+| as it is | 5.5 |
+| `credits = 14` and `trunk_memory_mib = 1024` | 5.3 |
+| spacings 17% longer, so that smaller sites do not run ahead | 5.5 |
+| the same, and a server is full at 0.9 times its credits and not 1.5 | 4.5, as half of the steps changed servers |
+| the same spacings, more credits and memory, and a server is full at 3 times its credits | 4.2 |
+
+On busy servers the measured speed of the link sank to 800 Mbit/s, and we suspected that. So four large sites each tried four paces in turn, on 10 servers. The usual pace gave
+4.96 steps a second, and three higher ones 4.73 to 4.75. `benchmarks/moving.py` made only 3.8 to 4.9 to the same busy servers. So the measurement was right, and the
+servers' machines were the limit. Nothing was changed.
+
+On other machines, the whole epoch of `alliance.toml` then took 29% longer on 8 servers than on 16. The largest site made 4.85 steps a second there with 839894f, and 4.83 with
+52ac581, so the change to the spacings is not the cause.
