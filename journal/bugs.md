@@ -901,3 +901,10 @@ All of these seeds pass now. That says little, as each now draws other faults, s
 - **Symptom.** The watchdog failed seed 3076532. A hospital whose steps were being refused said nothing for 10 s.
 - **Cause.** A hospital speaks after 6 s without a saved step. A pause of a moment began those 6 s again.
 - **Fix.** Only a saved step begins them again.
+
+## A leader that slept wrote its first entry late
+
+- **Symptom.** The oracle failed seed 6052157, as a cluster with epoch 15 seemed to come after one with epoch 16.
+- **Cause.** The oracle was wrong. The cluster of epoch 15 had elected its leader first, and that leader then slept. It made its first write, which could
+  never commit, after the next cluster had begun. The oracle ordered clusters by that write.
+- **Fix.** The oracle orders clusters by their first elections, and requires their epochs to rise in that order.

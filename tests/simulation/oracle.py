@@ -75,7 +75,7 @@ class Oracle:
         self._entries: list[bytes] = []  # the one log
         self._tails: dict[int, bytes] = {}  # carried over before their own cluster committed them
         self._trimmed = 0  # the furthest position that the ledger has given up
-        self._epochs: dict[int, int] = {}  # of the clusters that have had a leader, by their IDs
+        self._epochs: dict[int, int | None] = {}  # by cluster, in the order of their first leaders
         self._grants: dict[StepId, tuple[Process, float]] = {}
         self._in_time: set[StepId] = set()  # whose Save the ledger took while the lease ran
         self._dismissed: set[str] = set()  # by the operator
@@ -213,14 +213,20 @@ class Oracle:
             f"retiring: {server} calls {hospital} absent, having just read of its saved steps",
         )
 
+    def elected(self, cluster_id: int) -> None:
+        self._epochs.setdefault(cluster_id, None)
+
     def founded(self, cluster_id: int, epoch: int) -> None:
-        """Of a cluster that has a leader. Its copies must outrank those of all before it."""
-        if cluster_id not in self._epochs:
-            self._require(
-                epoch > max(self._epochs.values(), default=0),
-                f"epochs: a new cluster has epoch {epoch}, no higher than an earlier one's",
-            )
-            self._epochs[cluster_id] = epoch
+        """A cluster's copies must outrank those of all that had a leader before it did.
+
+        Its epoch shows only in its first write, which a leader that has slept may make late.
+        """
+        self._epochs[cluster_id] = self._epochs[cluster_id] or epoch
+        known = [each for each in self._epochs.values() if each is not None]
+        self._require(
+            epoch > 0 and known == sorted(set(known)),
+            f"epochs: a new cluster has epoch {epoch}, no higher than an earlier one's",
+        )
 
     def bootstrapped(self, trimmed: int, carried: list[bytes]) -> None:
         """A new cluster has all that was ever committed, and perhaps a tail that was not."""

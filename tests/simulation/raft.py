@@ -31,6 +31,8 @@ Kind = Literal["probe", "append", "bootstrap", "compact", "add", "readdress", "p
 class Onlooker(Protocol):
     def proposed(self, process: Process, proposal: bytes) -> None: ...
 
+    def elected(self, cluster_id: int) -> None: ...
+
     def founded(self, cluster_id: int, epoch: int) -> None: ...
 
     def bootstrapped(self, trimmed: int, carried: list[bytes]) -> None: ...
@@ -266,6 +268,7 @@ class Etcd:
         for each in backers:
             each.term, each.leader = term, self
             each._put_off_standing()
+        self.log.onlooker.elected(self.cluster.id)
         self._world.note(self.host, "leads cluster", self.cluster.id, "in term", term)
         self._world.seen["tail committed by an election"] += any(
             record.request.kind == "append" for record in self._records[len(self.cluster.records) :]
