@@ -908,3 +908,10 @@ All of these seeds pass now. That says little, as each now draws other faults, s
 - **Cause.** The oracle was wrong. The cluster of epoch 15 had elected its leader first, and that leader then slept. It made its first write, which could
   never commit, after the next cluster had begun. The oracle ordered clusters by that write.
 - **Fix.** The oracle orders clusters by their first elections, and requires their epochs to rise in that order.
+
+## The oracle forgot a mirror's checkpoint
+
+- **Symptom.** The oracle failed seed 10602147, as a hospital seemed to waive steps that it had never mirrored.
+- **Cause.** The oracle was wrong. The hospital had mirrored them. Two faults in a row then put other hospitals' checkpoints of the same name in
+  its mirror, and the simulated disk remembered only the last thing that it had lost under each name.
+- **Fix.** It remembers all that it has lost.

@@ -36,6 +36,7 @@ class Shelf:
         self.visible: Contents = {}
         self.durable: Contents = {}
         self.lost: Contents = {}  # was durable until a fault took it: no node is to blame
+        self.all_lost: list[tuple[Hashable, bytes | Harm]] = []  # a name may be lost twice
         self._unsynced: list[Change] = []
 
     def change(self, change: Change) -> None:
@@ -57,6 +58,7 @@ class Shelf:
 
     def replace(self, contents: Contents) -> None:
         self.lost |= {key: value for key, value in self.durable.items() if isinstance(value, bytes)}
+        self.all_lost += self.durable.items()
         self.visible, self.durable, self._unsynced = dict(contents), dict(contents), []
 
     def kept(self, key: Hashable) -> bool:

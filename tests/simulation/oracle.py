@@ -298,7 +298,7 @@ class Oracle:
         held = (
             msgspec.msgpack.decode(data[16:], type=HospitalState)
             for disk in self.mirrors[name]
-            for key, data in [*disk.parts.durable.items(), *disk.parts.lost.items()]
+            for key, data in [*disk.parts.durable.items(), *disk.parts.all_lost]
             if key.startswith("checkpoint") and isinstance(data, bytes)
         )
         return self._require(
