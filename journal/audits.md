@@ -479,6 +479,16 @@ The same reader checked the changes from 0b2c9d5 to 30490e2, and found two that 
 | `test_callers.py`, `test_uplink.py`, `test_slow_passes.py` | They follow the new flow control. | As strict. The first lets its hostile hospital open four steps, as it did. |
 | the audit's reading of `Waive` and `Prune` | The author of those rules added them to it. | It lacked the rule for a snapshot that is not filed, and used the planned number of studies. Both are mended, and `waivers` checks the promise apart from the rule. |
 
+The queue's own tests were written after 9a32f61, and changed as it was mended. Those changes were read too:
+
+| test | change | verdict |
+|---|---|---|
+| `test_queue.py`, nodes that have heard the same | When the later place of a job came to count, the rival job was moved to a place of its own. | Looser, as no two jobs then claimed one place. The rival claims the same place again, and the test passes. |
+| `test_many_jobs.py`, a job that fails | The servers lose their disks after `retry`, where it was before. | Another case, with the same assertions. The refill of a job that stands as failed is now left to `queue-N`. |
+| `test_refusals.py`, closed jobs | A wish ends by time, where a call ended it. | As strict. |
+| `test_queue.py` and `test_refusals.py`, the rest | They follow new names and fields, and ask for more. | As strict, or stricter. |
+| `test_extras.py`, another PyTorch | It moved to `test_releases.py`, and starts real nodes. | Stricter. |
+
 The auditor changed these of the audit's own checks:
 
 | check | change | why |
@@ -553,3 +563,48 @@ These are **as strict**, or stricter:
 
 One weakness of the simulator is left. A write or a computation that a fault has slowed keeps its length, and has ended up to 25 s after the
 last fault. If the run needs that node, no system could resume within the 15 s. No seed has failed for that reason alone, so the limit is unchanged.
+
+## The changed tests of the queue and of sites' names
+
+Someone who wrote none of them read every change to an existing test from 9a32f61 to 7960272. No test had been skipped or marked to
+fail, no seed had been dropped, and no limit of time had been raised. These ask for **less**, each because a rule was changed on purpose:
+
+| test | change | verdict |
+|---|---|---|
+| `test_identity.py`, each role keeps to its own | A trunk server had to be refused `Inspect` and the retirement of a hospital. It may now ask for both, and for `Stop`. | Accepted. A server could always write those entries to the ledger itself. It must still be refused `Mark` and the lists of the revoked, and now also `Examine` and the retirement of a server. Hospitals and members must be refused all that they were, and `Stop` too. |
+| `test_changes.py`, `test_membership.py`, and the audit's reading of `Admit` | A hospital that was not the next in number had to be refused. | Accepted, as sites now have any names. The tests refuse a name that is taken or reserved in its place, and `test_names.py` has the other bad names. |
+| `test_tables.py`, a site without patients | The warning had to say "4 of hospital-0's 4 studies". It now says "hospital-0's studies". | Slightly looser. No test reads the count that is still given when only some studies lack a patient. It is no fault test. |
+
+These are **as strict**, or stricter:
+
+| test | change | verdict |
+|---|---|---|
+| the oracle's `final` | A leader that slept may commit an entry that a bootstrap has carried over. | As strict. The exception is used up at its first use, and needs the same position and the same bytes, so the log cannot change by it. |
+| `test_recover.py`, no older disk joins | It waits for a second server to have what the hospital may have been told. | As strict. The runbook says that `recover --without` may lose such a step. The 1,500 entries that must be left out are still on one server alone, and every assertion is the same. |
+| `test_client.py`, flipped bits | A shorter copy must say so, and a copy may no longer read as nothing. | Stricter. |
+| `test_recoveries.py`, a bootstrap of three | It must resume in 4 s, where it was 15 s. | Stricter. |
+| `test_seeds.py` | It keeps its 10 seeds and has 21 more. | Stricter. |
+| `test_tables.py`, a misspelt finding | It must be refused, where it was warned of. Another message is matched in its new words. | Stricter. |
+| the oracle's boundary, and the simulator's reading of `Admit` | They know a hospital by its role, and not by the word "hospital". | As strict. Otherwise a site with its own name would not be checked at all. |
+| `kits.py`, `test_leakage.py`, `test_counting.py`, `test_scheduler.py`, `test_flow_control.py`, `test_suspension.py`, `fuzzing/frames.py`, the simulator's members and diary | They follow new arguments, types and places. | As strict. Each keeps its workload and its assertions. |
+
+The auditor changed these parts of the audit itself:
+
+| check | change | why |
+|---|---|---|
+| `boundary`, `numbers` | A voucher has a fourth field, which must be the first chain hash of its own run. | The voucher now names its run. A new forgery pads that field, and must fail. |
+| `memory` | The draft of a list of the revoked, or of a recovery's notice, may have eight hexadecimal digits in its name. | `serve` and its child may both write one. The names are still excused only in a run with a revocation or a recovery. |
+| `sealed` | A record is checked with its own hospital's secret. Only the twin's is checked with that of hospital-0. | Stricter. Any unknown file was taken for hospital-0's. |
+| the tap, and the checks that ask for a node's role | They follow the mark of a later job's entries, and sites' names. | As strict. |
+
+## The first audit of the queue
+
+The drill `queue-N` found these on its first seeds. None lost a saved step or gave a wrong weight.
+
+| finding | cause | now |
+|---|---|---|
+| `leave-out`, `cancel` and `retry`, given again after a failed try, reported success with their notice on one server. | The first try had put the notice in the operator's own copy, so the second found nothing to do. | Mended. Each hands its notice over again. |
+| A server that had lost its disk refilled one ended job every two minutes, although each took 6 s. | The job's process sat out its idle time before the next could start. | Mended, except that a job which a site or an operator has just asked for still stays open until it has been idle. |
+| Damage to a job that had ended was never noticed. A hospital's snapshot stayed spoilt. | An empty file marked the job as whole, and damage left that file alone. | Mended. The mark is a digest of the folder. |
+| A cancelled job was ended without its snapshot after 3 s, and shown with 0 of its 431 steps. | A server that had just lost its disk had no status of the job, and took that for a job that was stuck. | Mended. The job has its 30 s, and the furthest server's count is taken. |
+| `remove` deleted a job from which a running job started. | The operator had lost its copy of the queue, and the one server that answered had an old copy, without the later job. | Mended. A removal counts for nothing while another job starts from that job. The drill now makes such a server on purpose. |

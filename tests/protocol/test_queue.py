@@ -111,7 +111,7 @@ def test_a_removal_counts_for_nothing_while_the_job_is_needed() -> None:
 
 def test_nodes_that_have_heard_the_same_in_any_order_run_the_same_job() -> None:
     rivals: list[Said] = [
-        ("trunk-0", Began(B.run, 2, 3)),
+        ("trunk-0", Began(B.run, 2, 2)),
         ("trunk-1", Began(A.run, 1, 1)),
         ("trunk-2", Began(A.run, 1, 2)),
         *answers(A, "approved"),
