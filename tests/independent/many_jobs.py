@@ -1,18 +1,14 @@
 """The schedule `queue-N`: seven jobs on one enrolment of sites that have names of their own."""
 
 import contextlib
-import json
 import re
 import shutil
 import time
 from collections.abc import Iterator
-from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 from splitledger.cluster import disks
-from splitledger.installation import keeping
-from tests.clusters import splitledger
 from tests.independent.serving import Serving, StallError
 
 # The policy of mercy answers for it. It lists the jobs' code, and allows a total epsilon of 4.
@@ -24,6 +20,7 @@ import os, time
 from splitledger.learning.stand_in import build
 os.symlink(__file__, f"{imports}/offered-{{time.time_ns()}}")
 """
+_REST_S = 25.0  # a node looks at its ended jobs 10 s after it has started the last one
 _LAST = ("plain",)
 _OWN = '[network]\nbuild = "marked:build"\npath = "code"\ncut = "sparse"'
 
@@ -118,23 +115,19 @@ class ManyJobs(Serving):
             yield
 
     def settle(self) -> None:
-        """Every node gets the time to fetch or rebuild what it has lost of the finished jobs."""
+        """Every node gets the time to fetch or rebuild what it has lost of the ended jobs."""
+        busy_s = time.monotonic()
 
-        def is_whole(job: str, node: str) -> bool:
-            """The node's own opinion, which only says when to look."""
-            inside = "." if job == "first" else f"jobs/{job}"
-            state = self.kit(node) / inside / "nodes" / node
-            if job == last and node in self.job.servers:
-                said = splitledger("status", self.home / "watcher" / inside, "--json", status=None)
-                return bool((json.loads(said.stdout or "{}").get(node) or {}).get("settled"))
-            return any(keeping.is_whole(state, attempt) for attempt in range(len(DUE) + 3))
+        def is_at_rest() -> bool:
+            """Each server keeps one process, for the last job, and a site keeps none."""
+            nonlocal busy_s
+            most = dict.fromkeys(self.job.servers, 1) | dict.fromkeys(SITES, 0)
+            if self._back_s or any(len(self._family(name, False)) > most[name] for name in most):
+                busy_s = time.monotonic()
+            return time.monotonic() - busy_s > _REST_S
 
-        last = "spoilt" if [*self.shown][-1] == "spoilt" else "heir"
-        told = self.order("operator", "cancel", "endless", manners=_LAST)["out"]
-        for job in "first", "second", "endless", "spoilt", "heir":
-            is_final = job != "endless" or "has a final snapshot" in told
-            for node in *self.job.servers, *self.shown[job]["hospitals"] * is_final:
-                self.until(partial(is_whole, job, node), f"{node} to have {job}", is_calm=True)
+        self.order("operator", "cancel", "endless", manners=_LAST)
+        self.until(is_at_rest, "the nodes to repair the jobs that have ended", is_calm=True)
         for who in "operator", *SITES:
             self.order(who, "jobs", "--json", manners=_LAST)
         for site in SITES:
