@@ -566,7 +566,7 @@ last fault. If the run needs that node, no system could resume within the 15 s. 
 
 ## The changed tests of the queue and of sites' names
 
-Someone who wrote none of them read every change to an existing test from 9a32f61 to 7960272. No test had been skipped or marked to
+Someone who wrote none of them read every change to an existing test from 9a32f61 to 7960272, and the simulator's just after it. No test had been skipped or marked to
 fail, no seed had been dropped, and no limit of time had been raised. These ask for **less**, each because a rule was changed on purpose:
 
 | test | change | verdict |
@@ -580,10 +580,12 @@ These are **as strict**, or stricter:
 | test | change | verdict |
 |---|---|---|
 | the oracle's `final` | A leader that slept may commit an entry that a bootstrap has carried over. | As strict. The exception is used up at its first use, and needs the same position and the same bytes, so the log cannot change by it. |
+| the oracle's `epochs` | Clusters are ordered by their first leaders, where it was by their first writes. | As strict. Epochs must still rise strictly, and `final` still fails any entry that a late cluster loses or changes. |
+| the oracle's check of mirrors | It remembers every checkpoint that a fault has taken, and not only the last of each name. | As strict. Only what had been durable is excused. |
 | `test_recover.py`, no older disk joins | It waits for a second server to have what the hospital may have been told. | As strict. The runbook says that `recover --without` may lose such a step. The 1,500 entries that must be left out are still on one server alone, and every assertion is the same. |
 | `test_client.py`, flipped bits | A shorter copy must say so, and a copy may no longer read as nothing. | Stricter. |
 | `test_recoveries.py`, a bootstrap of three | It must resume in 4 s, where it was 15 s. | Stricter. |
-| `test_seeds.py` | It keeps its 10 seeds and has 21 more. | Stricter. |
+| `test_seeds.py` | It keeps its 10 seeds and has 23 more. | Stricter. |
 | `test_tables.py`, a misspelt finding | It must be refused, where it was warned of. Another message is matched in its new words. | Stricter. |
 | the oracle's boundary, and the simulator's reading of `Admit` | They know a hospital by its role, and not by the word "hospital". | As strict. Otherwise a site with its own name would not be checked at all. |
 | `kits.py`, `test_leakage.py`, `test_counting.py`, `test_scheduler.py`, `test_flow_control.py`, `test_suspension.py`, `fuzzing/frames.py`, the simulator's members and diary | They follow new arguments, types and places. | As strict. Each keeps its workload and its assertions. |
@@ -595,11 +597,13 @@ The auditor changed these parts of the audit itself:
 | `boundary`, `numbers` | A voucher has a fourth field, which must be the first chain hash of its own run. | The voucher now names its run. A new forgery pads that field, and must fail. |
 | `memory` | The draft of a list of the revoked, or of a recovery's notice, may have eight hexadecimal digits in its name. | `serve` and its child may both write one. The names are still excused only in a run with a revocation or a recovery. |
 | `sealed` | A record is checked with its own hospital's secret. Only the twin's is checked with that of hospital-0. | Stricter. Any unknown file was taken for hospital-0's. |
+| the end of `queue-N` | It waits until the nodes' processes are at rest, where it asked `keeping.is_whole`. | It was wrong, as that function's stamp had changed. The checks are the same, and the 240 s now cover all repairs together. |
+| `kept` | A slot that was moved to `foreign-TIME/` is not given up when a new slot takes its name. | It was wrong. The old file is still on the disk. |
 | the tap, and the checks that ask for a node's role | They follow the mark of a later job's entries, and sites' names. | As strict. |
 
 ## The first audit of the queue
 
-The drill `queue-N` found these on its first seeds. None lost a saved step or gave a wrong weight.
+The drill `queue-N` found these on its first seeds. Only the last lost anything that had been saved.
 
 | finding | cause | now |
 |---|---|---|

@@ -427,6 +427,8 @@ def _given_up(life: Life):
             yield f"gradient.{line['content']}", here
         elif line["what"] in ("found", "slotted"):
             slots[path.name] = line["content"]
+        elif path.name == "blobs" and "/foreign-" in line.get("to", ""):
+            slots.clear()  # they are set aside whole, and new slots take their names
         elif path.suffix == ".safetensors":
             yield path.stem, here
         elif (content := slots.pop(path.name, None)) and content not in slots.values():

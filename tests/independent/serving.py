@@ -122,8 +122,10 @@ class Serving(Kits):
         with self._lock:
             self.note("fault", kind="kill" if is_dead else "pause", nodes=names, for_s=None)
             self._back_s |= dict.fromkeys(names, math.inf)
-            for name in names:
-                os.killpg(self.processes[name].pid, signal.SIGKILL if is_dead else signal.SIGSTOP)
+            if is_dead:
+                self._kill(*names)
+            for name in () if is_dead else names:
+                os.killpg(self.processes[name].pid, signal.SIGSTOP)
         yield
         with self._lock:
             self._back_s |= dict.fromkeys(names, 0.0)
