@@ -612,3 +612,15 @@ The drill `queue-N` found these on its first seeds. Only the last lost anything 
 | Damage to a job that had ended was never noticed. A hospital's snapshot stayed spoilt. | An empty file marked the job as whole, and damage left that file alone. | Mended. The mark is a digest of the folder. |
 | A cancelled job was ended without its snapshot after 3 s, and shown with 0 of its 431 steps. | A server that had just lost its disk had no status of the job, and took that for a job that was stuck. | Mended. The job has its 30 s, and the furthest server's count is taken. |
 | `remove` deleted a job from which a running job started. | The operator had lost its copy of the queue, and the one server that answered had an old copy, without the later job. | Mended. A removal counts for nothing while another job starts from that job. The drill now makes such a server on purpose. |
+
+## Two changes to the simulator's oracle
+
+A sweep of 7960272 failed two of 100,000 seeds, [both through faults of the oracle](bugs.md#a-leader-that-slept-wrote-its-first-entry-late). Someone who had not
+written them checked each change, by running the old and the new check side by side with planted bugs.
+
+| change | verdict | evidence |
+|---|---|---|
+| ad7aca0, which orders clusters by their first elections | as strict | With five planted bugs in 100 seeds each, both checks caught the same seeds at the same instant. Over every order of four clusters, the new check found 91 violations that the old one missed. |
+| 0dd6810, by which a disk remembers all that it has lost | as strict | With three planted bugs in 150 seeds each, both checks agreed on all 5,855 waivers. |
+
+Neither the old nor the new check looks at what a mirror holds at the instant of a waiver. A mirror that is spoilt just before one is a lost disk like any other, and is repaired within seconds.
