@@ -915,3 +915,15 @@ All of these seeds pass now. That says little, as each now draws other faults, s
 - **Cause.** The oracle was wrong. The hospital had mirrored them. Two faults in a row then put other hospitals' checkpoints of the same name in
   its mirror, and the simulated disk remembered only the last thing that it had lost under each name.
 - **Fix.** It remembers all that it has lost.
+
+## A retired hospital was told to have itself retired
+
+- **Symptom.** In seed 10700372 a hospital stopped in the middle of a rebuild, and said that its history was pruned and that the operator should retire it.
+- **Cause.** It had just been retired, which allowed the pruning. A server checked for retirement only as a request began, and then answered "pruned".
+- **Fix.** A server that cannot serve a version checks again, and tells such a hospital that it is retired.
+
+## A server outlived its nursery
+
+- **Symptom.** The audit's drill `forks` killed the process from which a server forks its passes, and the server was still running a minute later.
+- **Cause.** The server noticed that only when it next needed a fork, and it was given no further step.
+- **Fix.** It looks twice a second, and ends itself to be started again.

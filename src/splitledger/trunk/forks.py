@@ -70,7 +70,7 @@ class ForkedTrunk(Adding):
                 pass_fds=[theirs.fileno()],
                 preexec_fn=dying_with_us(),
             )
-        self._nursery_pid = process.pid
+        self._nursery_pid, self._nursery_status = process.pid, process.poll
         self.close = weakref.finalize(self, _end, process, self._nursery)
         with contextlib.suppress(ConnectionError):  # which `_built` will find too
             send(self._nursery, Setup(job, started_as), start or b"")
@@ -130,6 +130,8 @@ class ForkedTrunk(Adding):
         before: set[int] = set()
         while True:
             await asyncio.sleep(_LOOK_S)
+            if self._nursery_status() is not None:
+                _end_without_nursery()
             for pid in before & (stopped := set(_stopped_in_family(self._nursery_pid))):
                 log.warning("ends its process %d, which has been stopped", pid)
                 with contextlib.suppress(OSError):
@@ -179,9 +181,13 @@ class ForkedTrunk(Adding):
         try:
             return _Fork(self._nursery, work, self._job.batch_size * self.cut.activation_bytes)
         except ConnectionError:
-            log.error("its nursery of forks has been killed, so it ends, to be started again")
-            signal.raise_signal(signal.SIGKILL)  # an exit status would ask for a person
+            _end_without_nursery()
             raise
+
+
+def _end_without_nursery() -> None:
+    log.error("its nursery of forks has been killed, so it ends, to be started again")
+    signal.raise_signal(signal.SIGKILL)  # an exit status would ask for a person
 
 
 class _Fork:

@@ -185,20 +185,27 @@ class Passes:
 
     async def recompute(self, channel: Channel, request: Recompute) -> None:
         """It needs no credit, as it makes nothing stale, and no lease, as it saves nothing."""
-        if channel.peer in self._log.state.retired:
-            raise DeclinedError("fenced")
+        self._require_unretired(channel.peer)
         if request.studies > self._log.state.batch_size:
             raise DeclinedError("forbidden")
         await self._require_caught_up(lambda: self._log.state.version >= request.version)
-        async with self._shares.remaking[channel.peer]:
-            if request.backward:
-                served = await self._versions.served_at(request.version)
-            else:
-                served = await self._versions.to_score_on(channel.peer, request.version)
+        try:
+            async with self._shares.remaking[channel.peer]:
+                if request.backward:
+                    served = await self._versions.served_at(request.version)
+                else:
+                    served = await self._versions.to_score_on(channel.peer, request.version)
+        except DeclinedError:
+            self._require_unretired(channel.peer)  # which may be why its history was pruned
+            raise
         held_bytes = self._model.held_bytes(request.studies)
         async with self._admission.admit(channel, held_bytes) as granted:
             run = self._pass_again if request.backward else self._infer
             await run(granted, served, request.studies)
+
+    def _require_unretired(self, hospital: str) -> None:
+        if hospital in self._log.state.retired:
+            raise DeclinedError("fenced")
 
     async def _pass_again(self, granted: Granted, served: Served, studies: int) -> None:
         activations = await self._receive_activations(granted, studies)
