@@ -134,8 +134,12 @@ def revoke_unheeded(evidence: Evidence) -> None:
 
 
 def retire_one_that_is_there(evidence: Evidence) -> None:
+    """The check allows 5 s for hearsay, and on a quick machine the hospital trains for less."""
     life, entry = evidence.lives_of("trunk")[-1], ["Retire", "hospital-0"]
-    life.lines.append({"what": "proposed", "at_s": life.lines[-1]["at_s"], "entry": entry})
+    heard_s = min(
+        frame["at_s"] for frame in evidence.lives_of("hospital-0")[0].frames("got", "News")
+    )
+    life.lines.append({"what": "proposed", "at_s": heard_s + 5.1, "entry": entry})
     for log in evidence.logs.values():
         log.append((b"", msgspec.msgpack.encode(entry)))
 
