@@ -927,3 +927,16 @@ All of these seeds pass now. That says little, as each now draws other faults, s
 - **Symptom.** The audit's drill `forks` killed the process from which a server forks its passes, and the server was still running a minute later.
 - **Cause.** The server noticed that only when it next needed a fork, and it was given no further step.
 - **Fix.** It looks twice a second, and ends itself to be started again.
+
+## A short pause made a hospital fall silent again
+
+- **Symptom.** The watchdog failed seed 8052625, in which a hospital said nothing for 10 s while the ledger was down.
+- **Cause.** A pause of 0.2 s ended the hospital's wait for a saved step, and a new wait is told only after 3 s.
+- **Fix.** The wait lasts until a step is saved. It is merely not told during a pause.
+
+## A member stood back for the others' failures
+
+- **Symptom.** In seed 8058947 the ledger was not back 15 s after the last fault. Nothing was lost.
+- **Cause.** A member whose etcd fails to start stands back for a while. That while was its patience, which had grown to 20 s as bootstraps
+  failed for other reasons. Another member was away, so the ledger needed this one.
+- **Fix.** The while grows only with the member's own failures to start.

@@ -119,7 +119,7 @@ class Waits:
 
     @contextlib.contextmanager
     def on(self, what: str | Callable[[], str]) -> Iterator[None]:
-        """A wait whose words change is given as a function."""
+        """A wait whose words change is given as a function, which may also return none."""
         wait = (what, now_s())
         self._waits.append(wait)
         try:
@@ -130,4 +130,5 @@ class Waits:
     def describe(self) -> str:
         """Only the waits that have lasted long enough to be worth a person's notice."""
         long = (what for what, since_s in self._waits if now_s() - since_s >= self.NOTICE_S)
-        return "; ".join(dict.fromkeys(what() if callable(what) else what for what in long))
+        said = (what() if callable(what) else what for what in long)
+        return "; ".join(dict.fromkeys(filter(None, said)))

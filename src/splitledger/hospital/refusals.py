@@ -1,6 +1,7 @@
 """Watches why a hospital's steps are refused, so that it never tries for ever in silence."""
 
 import collections
+import functools
 import math
 from collections.abc import Callable
 
@@ -61,8 +62,14 @@ class Refusals:
     async def keep_telling(self, is_training: Callable[[], bool]) -> None:
         """Many short waits and a few refusals can add up to a long time without a saved step."""
 
+        def has_saved() -> bool:
+            return self._saved != saved
+
         def has_moved_on() -> bool:
-            return self._saved != saved or not is_training()
+            return has_saved() or not is_training()
+
+        def words(why: str) -> str:
+            return f"a step to be saved ({why})" if is_training() else ""
 
         saved, quiet_until_s = self._saved, now_s() + Waits.NOTICE_S
         while True:
@@ -74,8 +81,9 @@ class Refusals:
                 # Its head may not have been timed yet, so a value for `reclaim_s` must wait.
                 fix = self._fix_for(last) if last and last != "hospital-silent" else ""
                 why = f"the last was refused as {last}{fix}" if last else _SLOW
-                with self._waits.on(f"a step to be saved ({why})"):
-                    await self._changed.until(has_moved_on)
+                # The wait outlasts a pause, as a new one would not be told for some seconds.
+                with self._waits.on(functools.partial(words, why)):
+                    await self._changed.until(has_saved)
 
     def _fix_for(self, reason: Reason) -> str:
         if reason == "lease-expired" and self._is_lease_set:  # `overruns.py` then finds a value

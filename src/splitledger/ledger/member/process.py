@@ -129,6 +129,7 @@ class _Member:
         self.waiting_on: str | None = None
         self._patience_s = MEMBER_PATIENCE_S
         self._failed_to_start = False  # its last etcd failed by itself, before it could vote
+        self._standing_back_s = MEMBER_PATIENCE_S  # grows with each such etcd, until one votes
         self._has_voted = False  # its last etcd
         self._others_wait = False  # any of them, when it last looked
 
@@ -143,6 +144,7 @@ class _Member:
                 why = f"it cannot be run: is the disk full or failing? ({error})"
             log.warning("giving up this etcd: %s", why)
             if self._failed_to_start:
+                self._standing_back_s = min(self._standing_back_s * 1.5, LONGEST_MEMBER_PATIENCE_S)
                 await self._outlast_errors(self._try_the_disk)
             if self._patience_s > MEMBER_PATIENCE_S:  # two in a row never came to vote
                 await asyncio.sleep(LOOK_S)
@@ -176,7 +178,7 @@ class _Member:
         """
         if self._failed_to_start:
             self._say_waiting("the other members to go ahead, as its own etcd failed to start")
-            await asyncio.sleep(self._patience_s - MEMBER_PATIENCE_S)
+            await asyncio.sleep(self._standing_back_s - MEMBER_PATIENCE_S)
         self._say_waiting("its disk to be read")
         return await self._outlast_errors(lambda: self._at_disk.run(self._disk.read))
 
@@ -241,7 +243,8 @@ class _Member:
         with contextlib.suppress(OSError):  # they stay until the next etcd settles
             await self._at_disk.run(self._disk.clear_for, folder)
         log.info("voting")
-        self._has_voted, self._patience_s = True, MEMBER_PATIENCE_S
+        self._has_voted = True
+        self._patience_s = self._standing_back_s = MEMBER_PATIENCE_S
         self._say_waiting(None)
 
     async def _until_damaged(self, folder: Path) -> str:
