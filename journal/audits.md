@@ -624,3 +624,12 @@ written them checked each change, by running the old and the new check side by s
 | 0dd6810, by which a disk remembers all that it has lost | as strict | With three planted bugs in 150 seeds each, both checks agreed on all 5,855 waivers. |
 
 Neither the old nor the new check looks at what a mirror holds at the instant of a waiver. A mirror that is spoilt just before one is a lost disk like any other, and is repaired within seconds.
+
+## A forgery that was none on a quick machine
+
+The audit's own test forges the retirement of a hospital that is present. The check allows 5 s for hearsay, and on a quick machine the whole
+run was shorter than that, so the test failed by chance. The forged retirement now comes 5.1 s after the hospital first had news. Someone who
+had not written that change found it stricter: it also fails if the allowance is loosened to 5.2 s.
+
+By their reading, `take_an_earlier_part` and `write_over_what_was_found` could also fail by chance, if a run's events fall unusually. Neither has.
+The audit's own changes to its checks (c6d9c23, a1718b6, ff03a0a, 456a06a and 8740b1c) had a second reader, who found them no looser.

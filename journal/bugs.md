@@ -940,3 +940,13 @@ All of these seeds pass now. That says little, as each now draws other faults, s
 - **Cause.** A member whose etcd fails to start stands back for a while. That while was its patience, which had grown to 20 s as bootstraps
   failed for other reasons. Another member was away, so the ledger needed this one.
 - **Fix.** The while grows only with the member's own failures to start.
+
+## Three seeds that still miss their time limits
+
+These fail on 009bc8a. None lost a step, and we have not found their causes.
+
+| seed | what happens |
+|---|---|
+| 9002046 | A healthy hospital waits 5.02 s, against a limit of 5 s, after servers have lost touch with each other. |
+| 9027380 | The operator is retiring one server when another runs short of memory and then vanishes. The run still waits for that other server 15 s after the faults. |
+| 9074866 | One of three servers has vanished. Every step is then refused as `lease-expired` until the 15 s are over, and the hospitals say so. The seed does not show whether the run would recover later, so it is the first to look at. |
