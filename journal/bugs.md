@@ -943,10 +943,10 @@ All of these seeds pass now. That says little, as each now draws other faults, s
 
 ## Three seeds that still miss their time limits
 
-These fail on 009bc8a. None lost a step, and we have not found their causes.
+These fail on 009bc8a. None lost a step. We have not found the causes of the first two.
 
 | seed | what happens |
 |---|---|
 | 9002046 | A healthy hospital waits 5.02 s, against a limit of 5 s, after servers have lost touch with each other. |
 | 9027380 | The operator is retiring one server when another runs short of memory and then vanishes. The run still waits for that other server 15 s after the faults. |
-| 9074866 | One of three servers has vanished. Every step is then refused as `lease-expired` until the 15 s are over, and the hospitals say so. The seed does not show whether the run would recover later, so it is the first to look at. |
+| 9074866 | The only server of one of two machines has vanished, and the simulated operator never retires it. The run then saves nothing, even in 300 s, which is [as documented](../docs/machines.md#nodes-that-share-a-machine) for servers on one machine. So the seed probably asks too much. But the hospitals blame their leases, and no server says that a machine is missing, which is a fault. |
