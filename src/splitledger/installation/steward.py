@@ -9,7 +9,6 @@ sites that still have work do. That destroys nothing, and `splitledger retry` ta
 
 import asyncio
 import contextlib
-import logging
 import math
 from collections.abc import Callable
 from pathlib import Path
@@ -31,8 +30,6 @@ from splitledger.protocol.machines import FEWEST_MACHINES, Machines
 from splitledger.protocol.messages import Done, Propose, Status
 from splitledger.protocol.notices import MOST_WORDS, Began, Ended, Gone
 from splitledger.protocol.queue import CANCELLED, NO_SITE, Queued
-
-log = logging.getLogger(__name__)
 
 
 async def keep_jobs_going(copy: Copy, contacts: Contacts, saved: dict[str, int]) -> None:
@@ -117,8 +114,7 @@ class _Watch:
         return now_s() - self._since_s.setdefault(what, now_s()) >= for_s
 
     async def _give_orders(self, job: Queued, status: Status) -> None:
-        staying = (site for site in status.saved_by_hospital if site not in status.retired)
-        away = [site for site in staying if job.stays_away(site) and not status.finished]
+        away = [site for site in _unretired(status) if job.stays_away(site) and not status.finished]
         orders: list[Retire | Stop] = [] if job.has_no_site else [*map(Retire, away)]
         if job.is_cancelled and status.steps_left and not status.stopped:
             orders.append(Stop())
@@ -147,7 +143,7 @@ class _Watch:
     async def _end_of_log(self, job: Queued, status: Status) -> int | None:
         """Where the log may be closed, once the sites have scored and two machines have it all."""
         is_overdue = self._has_held("finished", SCORING_S)
-        sites = (site for site in status.saved_by_hospital if site not in status.retired)
+        sites = _unretired(status)
         scoring = [
             site for site in sites if not (job.stays_away(site) or job.site_is(site, "done"))
         ]
@@ -168,8 +164,7 @@ class _Watch:
         before = job.last_end or Ended(job.run, 0, "", 0, ())
         sites = [site for site in job.job.hospitals if not job.stays_away(site)]
         if status:
-            staying = (site for site in status.saved_by_hospital if site not in status.retired)
-            sites = [site for site in staying if end or not job.stays_away(site)]
+            sites = [site for site in _unretired(status) if end or not job.stays_away(site)]
         signed = Credentials(Path(self._config.credentials)).generation
         return Ended(
             job.run,
@@ -182,6 +177,10 @@ class _Watch:
             generation=signed.read_bytes() if signed.exists() else b"",
             known=tuple(status.saved_by_hospital if status and end else ()),
         )
+
+
+def _unretired(status: Status) -> list[str]:
+    return [site for site in status.saved_by_hospital if site not in status.retired]
 
 
 def _was_cancelled(job: Queued) -> bool:
@@ -197,7 +196,7 @@ def _awaited(job: Queued, status: Status | None) -> list[str]:
     """The sites that have steps left or, if none has, those that the final snapshot waits for."""
     if not (status and status.ready):
         return [site for site in job.job.hospitals if not job.stays_away(site)]
-    staying = [site for site in status.saved_by_hospital if site not in status.retired]
+    staying = _unretired(status)
     left = [s for s in staying if status.saved_by_hospital[s] < status.steps_by_hospital[s]]
     awaited = {party for snapshot in status.snapshots for party in snapshot.awaited}
     return left or [site for site in staying if site in awaited]
