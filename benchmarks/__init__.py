@@ -1,1 +1,1 @@
-"""Measures splitledger and its references side by side. docs/benchmarks.md has the method."""
+"""Measures splitledger and its references side by side. See docs/reference/measurements.md."""

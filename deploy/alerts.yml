@@ -1,4 +1,4 @@
-# Rules for Prometheus. docs/console.md says where the metrics come from.
+# Rules for Prometheus. docs/how-to/monitoring.md says where the metrics come from.
 # `promtool test rules deploy/alerts.test.yml` tries them.
 groups:
   - name: splitledger-alliance  # for the operator, from the console

@@ -2,10 +2,10 @@
 
 One file for each key decision. Each opens with the problem and the decision, and goes on to the options
 that lost, their numbers, and what we got wrong. Begin with [the starting design](design.md);
-[the glossary](../docs/glossary.md) has the words.
+[the glossary](../docs/reference/glossary.md) has the words.
 
 A journal is history: its figures and commands are of the commits that it names, and [the
-docs](../docs/README.md) have this version's. Most options that were built can be had with `git checkout`.
+docs](../docs/index.md) have this version's. Most options that were built can be had with `git checkout`.
 Where one was only a trial, or only reasoned through, the file says so.
 
 The first commit that did the main job from start to finish is 61d4055, which the benchmarks call

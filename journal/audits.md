@@ -7,7 +7,7 @@ share its code. Neither sees what a node really sends, or whether a write was sy
 and trains again by other code, and holds that record against a list of every promise. This is repeated with
 new seeds after each round of mends.
 
-[The report](../docs/independent-audit.md) says how it works, and is of this release alone. These are the
+[The report](../docs/explanation/independent-audit.md) says how it works, and is of this release alone. These are the
 audits before it, oldest first, as they were written at the time.
 
 ## The first audit
@@ -151,7 +151,7 @@ simulation passed seeds 0 to 9,999 on the first and last, and 5,000 new ones on 
 ### Separate machines
 
 Three members and six hospitals had a machine of 2 cores each, and four servers one of 4. They were
-[started by hand](../docs/machines.md). They saved about 37 steps a second, with the hospitals' processors 85%
+[started by hand](../docs/how-to/machines.md). They saved about 37 steps a second, with the hospitals' processors 85%
 busy. A power cut dropped every write to a state folder that had not been synced. Traffic went through
 tunnels that use the machines' own cores, and speeds there vary from run to run.
 
@@ -419,7 +419,7 @@ These were **looser**:
 | drills that set no `lease_s` | Their lease was 10 s. It is now measured: 300 s at first, and at least 10 s. So a pause of 12 s need not outlast it, and `thin-links` no longer needed 9 s of 10 s. | Fault tests and the audit's schedules set 10 s again, except those that are written for measured leases. |
 | the audit's `boundary` | `Ask`, `Activations` and `Join` could each carry any number, which could have been a loss or a label. | `Activations` must name exactly the bytes that it spares, and `Join` the hospital's true count. The lease is held to the job's, or to 10 s to an hour. |
 | the audit's `replicated`, now `final` | It asks for one disk, where it asked for two, as the protocol does. That is enough only if no committed entry is ever undone, which it checked only at heartbeats. | `never_undone` holds every entry that any server read to the final log. |
-| the audit's `no-ledger-disks`, `old-ledger-disks`; `test_supervisor.py`, every ledger disk lost | The run had to heal by itself. It must now stop, name `recover`, and then finish with nothing lost. | Unchanged: the promise is weaker, and [the ledger's page](../docs/ledger.md#beyond-the-fault-model) says so. |
+| the audit's `no-ledger-disks`, `old-ledger-disks`; `test_supervisor.py`, every ledger disk lost | The run had to heal by itself. It must now stop, name `recover`, and then finish with nothing lost. | Unchanged: the promise is weaker, and [the ledger's page](../docs/explanation/ledger.md#beyond-the-fault-model) says so. |
 | `test_memory_budget.py`, a site that is only slow | It was given ever more time. It now trains only while memory is to spare. | Unchanged: the promise is weaker, and the protocol says so. `test_slow_passes.py` checks that the site names the settings to raise. |
 | `supervisor.pml` | It takes Raft on trust, and no longer plants the bugs of a member that votes on an old disk. | Unchanged. Real etcd still shows that loss in `test_supervisor.py`, and the simulator has a model of Raft. |
 

@@ -5,7 +5,7 @@ that mended it. Those found by [fuzzing](hostile-peers.md#fuzzing),
 [in the console](console.md#what-looking-at-it-found), [by a newcomer](first-use.md) and
 [in changing a live run](membership.md) are told there. A simulation's seed reproduces a failure only on
 the code of its day, since any change to the nodes moves every later random draw.
-[The glossary](../docs/glossary.md) has the words.
+[The glossary](../docs/reference/glossary.md) has the words.
 
 ## A retired server died of a `ValueError`
 
@@ -949,4 +949,4 @@ These fail on 009bc8a. None lost a step. We have not found the causes of the fir
 |---|---|
 | 9002046 | A healthy hospital waits 5.02 s, against a limit of 5 s, after servers have lost touch with each other. |
 | 9027380 | The operator is retiring one server when another runs short of memory and then vanishes. The run still waits for that other server 15 s after the faults. |
-| 9074866 | The only server of one of two machines has vanished, and the simulated operator never retires it. The run then saves nothing, even in 300 s, which is [as documented](../docs/machines.md#nodes-that-share-a-machine) for servers on one machine. So the seed probably asks too much. But the hospitals blame their leases, and no server says that a machine is missing, which is a fault. |
+| 9074866 | The only server of one of two machines has vanished, and the simulated operator never retires it. The run then saves nothing, even in 300 s, which is [as documented](../docs/how-to/machines.md#nodes-that-share-a-machine) for servers on one machine. So the seed probably asks too much. But the hospitals blame their leases, and no server says that a machine is missing, which is a fault. |

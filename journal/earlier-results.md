@@ -1,7 +1,7 @@
 # Earlier results
 
 These are of release 0.1, whose code is 6454b8b's, and of the commits before it. `git show d777db3:docs/results.md` and
-`git show 81348d3:docs/results.md` have them in full. [The results](../docs/results.md) have the later ones.
+`git show 81348d3:docs/results.md` have them in full. [The results](../docs/reference/measurements.md) have the later ones.
 
 | the main job on one machine, one run each | 15af7e8 | 0806b75 | 6454b8b |
 |---|---|---|---|
@@ -55,7 +55,7 @@ of its own then, on busier hosts, so the release's higher figures do not show a 
 These figures are of 68d97ae. Each run had 59 virtual machines: 16 trunk servers with 4 cores, 3 ledger members
 with 2, and 40 hospitals with 1 to 3, each on a link of 1 Gbit/s each way and with 20 ms added to its round trip. Their
 traffic went through tunnels that used their own cores, and speeds there drift by a tenth within an hour. There was one run of
-each kind, at the same time on two sets of machines, [set up with kits](../docs/machines.md) from `examples/alliance.toml`.
+each kind, at the same time on two sets of machines, [set up with kits](../docs/how-to/machines.md) from `examples/alliance.toml`.
 
 In the second run a node lost power, was paused or lost all that it sent for 10 s, every 30 s. Of the 33 faults,
 17 struck servers (5 the coordinator), 9 ledger members and 7 hospitals.
@@ -72,7 +72,7 @@ In the second run a node lost power, was paused or lost all that it sent for 10 
 | the longest gap at a healthy hospital | 2.2 s | 4.5 s | 3 s; 4 s: **missed** |
 | `verify`, by the operator and by each hospital | clean | clean | |
 
-![Steps a second and memory over the epoch](../docs/epoch.png)
+![Steps a second and memory over the epoch](../docs/images/epoch.png)
 
 **The largest hospital sets the time.** It saved 5.6 steps a second, and [its link is why](long-links.md):
 the servers were a third busy. Thirty-two sites had finished after 14 min 20 s. Moving the bytes was timed for 25 s

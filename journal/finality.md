@@ -10,7 +10,7 @@ what the servers remembered. An entry that etcd had committed, and a server had 
 was tentative until it was "replicated", and ten places in eight files had to remember that.
 
 **The decision.** The ledger has four members. A commit needs three, and a bootstrap reads three disks, so the two sets
-share two. [The ledger's page](../docs/ledger.md) has the design. No trunk server is asked anything.
+share two. [The ledger's page](../docs/explanation/ledger.md) has the design. No trunk server is asked anything.
 
 That deleted "replicated", `Agreement`, the high-water marks, the ledger's fence, lineages, retiring without a ledger,
 `Introduce`, the early answers in `trunk/starting.py`, the watch for stray writes, and `Move` with its model.
@@ -91,7 +91,7 @@ a load average of 30 to 43. Each ran once. The time of a fault is the median and
 | two members restart | 3.2 s, 4.2 s | 2.5 s, 2.6 s |
 | all members restart | 3.3 s, 3.7 s | 2.5 s, 2.7 s |
 
-So under that load an append was slower, and a bootstrap was quicker. [The ledger's page](../docs/ledger.md#what-it-costs)
+So under that load an append was slower, and a bootstrap was quicker. [The ledger's page](../docs/explanation/ledger.md#what-it-costs)
 has a run on a quieter machine.
 
 With the new ledger, `src/` had 27,062 lines of Python and C (67f67e2), where 0090297 had 27,986. That includes other changes of the same days.

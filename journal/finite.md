@@ -38,7 +38,7 @@ are applied: `tests/learning/test_finite.py` starts from 9 × 10¹⁸. But they 
 **that is not mended**. We thought of a second bound, on the norm of a step's statistics. It fails, because activations
 of zero drive every variance to zero with a small norm, and because the site that trains last has the last word
 under any rule that blends steps. A real defence needs statistics for each site and their median, which would change
-what every round adds up. [The threat model](../docs/threat-model.md#a-hostile-hospital) says what is left open.
+what every round adds up. [The threat model](../docs/explanation/privacy.md#a-hostile-hospital) says what is left open.
 
 **Blame.** A learning rate that is too high can still make every pass overflow. A hospital whose batch has failed
 three times now runs that batch on its first weights and with no trunk. It names its studies only if that fails too.

@@ -6,7 +6,7 @@ messages.
 
 **The decision.** A step whose gradient is far larger than the median site's counts for next to nothing,
 and no site gets more than a share of anything (4beec98, 26c258d). Messages and records are fuzzed
-(8bc6404). [The threat model](../docs/threat-model.md#a-hostile-hospital) has the limits.
+(8bc6404). [The threat model](../docs/explanation/privacy.md#a-hostile-hospital) has the limits.
 
 ## Enormous gradients
 

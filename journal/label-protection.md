@@ -5,7 +5,7 @@ server can solve it for every label (AUROC 1.000).
 
 **The decision.** A hospital flips each label with a small probability, once, before anything is computed
 from it. This is *randomised response*, set by `label_epsilon` (025b7ba). We built two other defences and
-[attacked all three](../docs/privacy.md). One did as well in our trials, but only this one has a
+[attacked all three](../docs/explanation/privacy.md). One did as well in our trials, but only this one has a
 guarantee.
 
 ## Three defences

@@ -5,7 +5,7 @@ them. A hospital should be able to see how much, on its own studies, and we want
 
 **The decision.** `splitledger leakage` computes again exactly what the servers received in a hospital's
 first steps, and attacks that (a7c1adb). The defence is noise on the scan (025b7ba), which turned out poor
-and is off by default. [Privacy](../docs/privacy.md) has the results and the commands. The attacks' drafts
+and is off by default. [Privacy](../docs/explanation/privacy.md) has the results and the commands. The attacks' drafts
 were not committed, except where one is named.
 
 ## Getting what a trunk received

@@ -7,7 +7,7 @@ only 0.822. Most of that was staleness, which [the scheduler](scheduler.md) cuts
 **The decision** (973e4c8). Muon's step is *damped* along the directions in which the newest gradient is
 strong, and the trunk *centres* the features' gradient. The stand-in's head starts twice as large, the trunk
 has more momentum and less look-ahead, and rounds are smaller. Bottoms still start from secrets; a common
-start is a choice that a site may refuse. [Learning](../docs/learning.md) has the results.
+start is a choice that a site may refuse. [Learning](../docs/explanation/learning.md) has the results.
 
 Options were ranked with a copy of `benchmarks/staleness.py` that has the stand-in's first two layers fused
 in C, and is three times as quick. It was not committed. These figures are of seed 7, one run each; the

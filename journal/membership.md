@@ -35,7 +35,7 @@ in its feed, so at most `in_flight` more are decided. `verify` and the simulator
 **A member at a new address.** The first plan was to edit the node files. That is unsafe if the old
 machine is only asleep: it and ledger-1 are a quorum, and so are its successor and ledger-0. Shutting
 it out by its certificate would need both other members to remember that across a lost disk. The log
-remembers instead, and [the gate](../docs/ledger.md#replacing-a-member) asks the trunk servers before
+remembers instead, and [the gate](../docs/explanation/ledger.md#replacing-a-member) asks the trunk servers before
 it takes a place. The price is that a member joins only while some trunk server is ready.
 
 The second plan (5a28858) let the successor strike the old member off, if two other voters remained. It

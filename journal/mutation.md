@@ -2,7 +2,7 @@
 
 In release 0.1, deleting `self._ledger.fence()` passed the protocol's tests and all 400 seeds. We did not know how
 many other guards were as unwatched. Now `make mutants` breaks the code that bears on safety in some 2,500 ways, and fails
-unless each is noticed or explained. [The docs](../docs/mutation.md) name the files, and have the count for each.
+unless each is noticed or explained. [The docs](../docs/explanation/testing.md#mutation-testing) name the files, and have the count for each.
 
 ## What the first run found
 

@@ -4,7 +4,7 @@
 
 **The trial.** Someone new to it began at `splitledger/__init__.py`, and opened the docs only afterwards. The first
 answer was in the first file that its name suggested, `protocol/scheduler.py`, but the whole of it took five more. The second
-took about 20 files in four packages. Both agreed with [the protocol](../docs/protocol.md).
+took about 20 files in four packages. Both agreed with [the protocol](../docs/explanation/protocol.md).
 
 **The decision.** `protocol/__init__.py` now gives the argument in four steps, each with its file. No file was moved: the
 one that looked out of place, `trunk/forks.py`, imports PyTorch, which nothing in `trunk/passes/` does.

@@ -33,7 +33,7 @@ of the processors idle. A round's 63 gradients took 660 to 870 ms to gather, aga
   same layout, so they are now added as one array.
 - With 8 fetches at a time, one slow holder idled the other 7. It became 24 (e518574).
 
-The first two together (ee995c7) gave 70 steps/s; see [the results](../docs/results.md) for the end of it.
+The first two together (ee995c7) gave 70 steps/s; see [the results](../docs/reference/measurements.md) for the end of it.
 These were single runs on a shared machine.
 
 ## Since then

@@ -47,4 +47,4 @@ The simulator signs with a keyed hash, so a wrong key or statement still fails t
 processor time that way, and 4.0 and 4.4 s with Ed25519.
 
 **Left open.** Rounds and orders are not signed. A round would need servers to check each other's arithmetic, and any
-server may rightly retire an absent hospital. [The threat model](../docs/threat-model.md#a-stolen-server-key) has the list.
+server may rightly retire an absent hospital. [The threat model](../docs/explanation/privacy.md#a-stolen-server-key) has the list.

@@ -11,7 +11,7 @@ What does help is to cap the steps in flight when hospitals are many (01eda89), 
 Figures are from `benchmarks/staleness.py` on the main job, seed 123, one run each, where pooled training
 scores 0.906. They were recorded in 51f5a79, and those for 400 hospitals in 5208e17. The rows differ in
 the script's options and the job's settings; recipes that needed other code were not committed.
-[Learning](../docs/learning.md) has this version's figures.
+[Learning](../docs/explanation/learning.md) has this version's figures.
 
 ## Staleness
 

@@ -10,8 +10,8 @@ and only then applied.
     ledger/    the nodes that put the log's entries in order, with etcd
     learning/  the arithmetic, in PyTorch
 
-docs/architecture.md has the other packages. The names below are all that a network of your own
-needs, and a script that trains it: see docs/networks.md, docs/tasks.md and docs/python.md.
+docs/explanation/architecture.md has the other packages. The names below are the public API: all
+that you need to describe your own network and train it in a script. See docs/reference/python.md.
 """
 
 import importlib

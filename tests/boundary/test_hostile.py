@@ -128,7 +128,7 @@ def test_a_server_holds_exactly_as_many_connections_as_it_says(
             return await flood(address, held)
 
     with free_addresses(1) as [address]:
-        assert asyncio.run(count(address)) == (192, 256)  # as docs/threat-model.md has them
+        assert asyncio.run(count(address)) == (192, 256)  # as docs/explanation/privacy.md has them
 
 
 async def linger(own: limits.ConnectionLimits, address: str) -> None:

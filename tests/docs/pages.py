@@ -11,7 +11,7 @@ from pathlib import Path
 
 from tests.repository import ROOT
 
-GUIDES = sorted([*ROOT.glob("*.md"), *ROOT.glob("deploy/*.md"), *ROOT.glob("docs/*.md")])
+GUIDES = sorted([*ROOT.glob("*.md"), *ROOT.glob("deploy/*.md"), *ROOT.glob("docs/**/*.md")])
 
 _PIECE = re.compile(
     r"^#+ (?P<heading>[^\n]+)"

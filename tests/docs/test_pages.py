@@ -21,12 +21,12 @@ from splitledger.config.node import NodeConfig
 from tests.docs.pages import GUIDES, blocks, headings, prose
 from tests.repository import ROOT
 
-REFERENCE = ROOT / "docs/reference.md"
+REFERENCE = ROOT / "docs/reference"
 PAGES = [*GUIDES, *ROOT.glob("journal/*.md"), *ROOT.glob("tests/**/*.md")]
 each_guide = pytest.mark.parametrize("page", GUIDES, ids=lambda page: str(page.relative_to(ROOT)))
 
 
-def rows_under(heading: str, page: Path = REFERENCE) -> list[list[str]]:
+def rows_under(heading: str, page: Path) -> list[list[str]]:
     """The rows of its tables that begin with a name."""
     section = page.read_text().partition(f"\n## {heading}\n")[2].partition("\n## ")[0]
     return [row.strip("| ").split(" | ") for row in re.findall(r"(?m)^\| `.*", section)]
@@ -70,7 +70,8 @@ def split_command(line: str) -> tuple[str, str]:
 )
 def test_the_reference_has_each_key_and_its_default(heading: str, schema: type) -> None:
     keys = dict(keys_of(inspect.type_info(schema)))
-    written = {key.strip("`"): default for key, default, *_ in rows_under(heading)}
+    page = REFERENCE / ("job-file.md" if schema is Job else "files.md")
+    written = {key.strip("`"): default for key, default, *_ in rows_under(heading, page)}
     if schema is Job:
         del keys["counted"], keys["admitted"], keys["added_servers"]  # which no file may have
         del written["scans"]  # whose keys are under the node file
@@ -84,7 +85,8 @@ def test_the_reference_has_each_key_and_its_default(heading: str, schema: type) 
 
 
 def test_the_reference_has_each_command_and_option() -> None:
-    usages = [usage for row in rows_under("Commands") for usage in re.findall("`(.+?)`", row[0])]
+    rows = rows_under("Commands", REFERENCE / "commands.md")
+    usages = [usage for row in rows for usage in re.findall("`(.+?)`", row[0])]
     written = {
         name: set(re.findall("--[a-z-]+", rest)) for name, rest in map(split_command, usages)
     }
@@ -92,7 +94,7 @@ def test_the_reference_has_each_command_and_option() -> None:
 
 
 def test_each_fault_is_described() -> None:
-    rows = rows_under("Faults", ROOT / "docs/running.md")
+    rows = rows_under("Faults", ROOT / "docs/how-to/one-machine.md")
     assert {name for row in rows for name in re.findall(r"\w+", row[0])} == set(Action.__args__)
 
 
@@ -151,7 +153,7 @@ def test_files_that_are_named_exist(page: Path) -> None:
 
 
 def test_the_architecture_names_the_code_as_it_is() -> None:
-    page, package = ROOT / "docs/architecture.md", ROOT / "src/splitledger"
+    page, package = ROOT / "docs/explanation/architecture.md", ROOT / "src/splitledger"
     listed = [
         name for row in rows_under("The code", page) for name in re.findall(r"`(\w+)", row[0])
     ]
@@ -164,9 +166,9 @@ def test_the_architecture_names_the_code_as_it_is() -> None:
 
 
 def test_the_index_has_every_page() -> None:
-    index = (ROOT / "docs/README.md").read_text()
-    pages = {page.name for page in ROOT.glob("docs/*.md")} - {"README.md"}
-    assert not {name for name in pages if f"]({name})" not in index}
+    index = (ROOT / "docs/index.md").read_text()
+    pages = {str(page.relative_to(ROOT / "docs")) for page in ROOT.glob("docs/**/*.md")}
+    assert not {name for name in pages - {"index.md"} if f"]({name}" not in index}
 
 
 def test_links_lead_somewhere() -> None:

@@ -15,11 +15,11 @@ from tests.docs.reader import Reader
 from tests.repository import ROOT
 
 TUTORIAL = "docs/tutorial.md"
-AFTERWARDS = ("docs/predicting.md", "docs/privacy.md", "docs/threat-model.md")
+AFTERWARDS = ("docs/how-to/results.md", "docs/explanation/privacy.md")
 MACHINES, HOSPITAL, RUNBOOK = GUIDES_TO_KITS = (
-    "docs/machines.md",
-    "docs/hospital.md",
-    "docs/runbook.md",
+    "docs/how-to/machines.md",
+    "docs/how-to/hospital.md",
+    "docs/how-to/runbook.md",
 )
 # So a new page, or a first command on an old one, is typed too.
 THE_REST = tuple(

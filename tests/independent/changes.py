@@ -1,4 +1,4 @@
-"""Checks of what an operator did to a live run, from docs/runbook.md."""
+"""Checks of what an operator did to a live run, from docs/how-to/runbook.md."""
 
 import math
 from collections import Counter

@@ -1,4 +1,4 @@
-"""Holds the record of `queue-N` against every check for each job, and against docs/jobs.md."""
+"""Holds the record of `queue-N` against every check for each job, and docs/how-to/jobs.md."""
 
 import itertools
 import json

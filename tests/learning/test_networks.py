@@ -191,7 +191,7 @@ def test_sound_networks_pass_the_check(caplog) -> None:
         ("weights", "the bottom's initial weights differ"),
         ("one study", "the head cannot train on a batch of 1"),
         ("lazy", "the trunk has a lazy layer"),
-        ("closure", "the trunk cannot take .* docs/networks.md"),
+        ("closure", "the trunk cannot take .* docs/how-to/networks.md"),
         ("line search", "the trunk's optimiser fails"),
         ("loss", "the loss fails"),
         ("unheard of", "the function fails .* `network.options`"),
@@ -302,7 +302,7 @@ def test_a_cluster_replays_dropout_and_a_compressed_cut_through_a_lost_disk(tmp_
 
 
 def test_the_guides_example_passes_the_check(tmp_path) -> None:
-    guide = (ROOT / "docs" / "networks.md").read_text()
+    guide = (ROOT / "docs/how-to/networks.md").read_text()
     for name, text in re.findall(r"```\w+\n# (\S+)\n(.*?)```", guide, re.DOTALL):
         (tmp_path / name).write_text(text)
     job = load_job(tmp_path / "job.toml")

@@ -1,4 +1,4 @@
-"""Prints the figures in docs/ledger.md: `python -m tests.ledger.measure`."""
+"""Prints the figures in docs/explanation/ledger.md: `python -m tests.ledger.measure`."""
 
 import asyncio
 import contextlib

@@ -1,1 +1,1 @@
-"""Mutation testing of the code that bears on safety. `docs/mutation.md` says how to run it."""
+"""Mutation testing of the code that bears on safety. See docs/explanation/testing.md."""

@@ -31,7 +31,7 @@ def table_of(text: str) -> dict[str, dict[str, float]]:
 
 def assert_model_gives(scores: dict[str, float], model: Path, scan: Path) -> None:
     """Runs the example in the docs, where neither the package nor the network can be imported."""
-    guide = (ROOT / "docs/predicting.md").read_text()
+    guide = (ROOT / "docs/how-to/results.md").read_text()
     code = [
         "import sys; sys.modules.update(splitledger=None, small=None)",
         re.findall(r"```python\n(.*?)```", guide, re.DOTALL)[0],

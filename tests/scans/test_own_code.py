@@ -126,7 +126,7 @@ def test_a_network_that_cannot_be_exported_is_told_first_and_has_a_way_out(tmp_p
     splitledger("export", run, "--out", tmp_path / "model.safetensors")
     scan = (tmp_path / "new/scan-1.png").rename(tmp_path / "scan.png")
     [scores] = table_of(splitledger("predict", run, scan).stdout).values()
-    guide = (ROOT / "docs/predicting.md").read_text()
+    guide = (ROOT / "docs/how-to/results.md").read_text()
     program, weights = re.findall(r"```python\n(.*?)```", guide, re.DOTALL)
     code = weights + "about = {'findings': range(14)}; channels, height, width = 1, 16, 16\n"
     code += re.sub(r"(?s)extra = .*?\n\n", "", program)

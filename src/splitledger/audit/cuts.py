@@ -39,6 +39,6 @@ def attack(job: Job, cut_after: tuple[str, str], steps: int) -> dict[str, Recove
     if len(network_of(cut).input_shape) != 3:
         raise BadInputError(
             "There are attacks only on flat pictures. Leave `--attack` out, and assume that a "
-            "trunk server can work out volumes and clips: see docs/tasks.md."
+            "trunk server can work out volumes and clips: see docs/how-to/tasks.md."
         )
     return attack_scans(rehearse(cut, None, steps)).recoveries

@@ -60,7 +60,7 @@ def leakage(
         raise BadInputError(
             "There are attacks only on yes-or-no findings and on flat pictures, so none suits what "
             "was asked. Assume that a trunk server can work out this job's scans and, without "
-            "`privacy.label_epsilon`, its labels: see docs/tasks.md."
+            "`privacy.label_epsilon`, its labels: see docs/how-to/tasks.md."
         )
     found = describe(victims, labels, scans)
     if as_json:

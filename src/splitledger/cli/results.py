@@ -169,7 +169,7 @@ def export(
             shape = "×".join(map(str, model.network.input_shape))
             print(f"Wrote {_described(model)}. `{loading}` takes")
             gives = model.network.task.prediction
-            print(f"N×{shape} scans and gives {gives}: see docs/predicting.md.")
+            print(f"N×{shape} scans and gives {gives}: see docs/how-to/results.md.")
 
     asyncio.run(write())
 
@@ -211,7 +211,7 @@ def fit(
     path, content = _exported(model, part, out, "fitted")
     with _writing(path, "wb") as file:
         file.write(content)
-    _say(f"Wrote the model to {path}. To load it, see docs/predicting.md.")
+    _say(f"Wrote the model to {path}. To load it, see docs/how-to/results.md.")
 
 
 def _check_suffix(out: Path | None) -> None:

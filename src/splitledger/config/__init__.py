@@ -1,4 +1,4 @@
-"""The TOML files that a user writes, as typed structs. docs/reference.md describes every key.
+"""The TOML files that a user writes, as typed structs. docs/reference/ describes every key.
 
 job.py       what to train; network.py, training.py and scans.py are tables of it
 alliance.py  on which machines, from which `provision` makes the node files

@@ -97,7 +97,8 @@ def open_own(job: Job, name: str) -> "OwnStudies":
     if job.scans is None:
         raise BadInputError(
             f"The job has `data.findings`, but no `[scans]` says where {name}'s studies are. Add "
-            "that table to its node file or, on one machine, to the job file: see docs/scans.md."
+            "that table to its node file or, on one machine, to the job file: "
+            "see docs/how-to/scans.md."
         )
     network = network_of(job, len(job.data.findings))
     wanted = Wanted(job.data.findings, network.task, network.input_shape)

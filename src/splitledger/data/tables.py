@@ -133,7 +133,7 @@ def _read(table: Path) -> tuple[list[str], list[tuple[int, Row]]]:
         raise BadInputError(
             f"{table}: {error.strerror}. Put the scans and their labels there, or say where they "
             "are with `folder` and `labels` in `[scans]`. Both paths start at the folder of the "
-            "file that names them: see docs/scans.md."
+            "file that names them: see docs/how-to/scans.md."
         ) from None
     except (UnicodeDecodeError, csv.Error):
         raise BadInputError(f"{table}: not CSV in UTF-8. Save it as that.") from None

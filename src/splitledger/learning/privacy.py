@@ -14,7 +14,7 @@ each, and the answer is the draw of the last threshold above the share kept. The
 memory, so the answer for a smaller ε is only a noisier copy of that for a larger: both together
 cost the larger. (With one threshold, two answers that differ would show the truth for certain.)
 
-**Scans** get white noise. That has no such guarantee: see docs/privacy.md.
+**Scans** get white noise. That has no such guarantee: see docs/explanation/privacy.md.
 """
 
 from collections.abc import Sequence

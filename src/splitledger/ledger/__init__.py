@@ -6,5 +6,5 @@
     gateway.py  the calls to one etcd, for both
 
 An entry that the ledger has committed is final. Raft keeps it while a quorum runs, and
-`member/rules.py` says why it outlasts the loss of the quorum. docs/ledger.md has the argument.
+`member/rules.py` says why it outlasts the loss of the quorum. See docs/explanation/ledger.md.
 """

@@ -30,7 +30,7 @@ from splitledger.learning.tensors import decode
 from splitledger.learning.trunk import Trunk
 from splitledger.results.model import OwnModel
 
-WAY_OUT = "`export --out NAME.safetensors` writes its weights instead: see docs/predicting.md."
+WAY_OUT = "`export --out NAME.safetensors` writes its weights instead: see docs/how-to/results.md."
 
 
 class UnexportableError(BadInputError):

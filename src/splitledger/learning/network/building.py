@@ -221,7 +221,7 @@ class BuiltNetwork:
 
         shape = _spelt(inputs.shape[1:])
         problem = f"the {part.name} cannot take {source}, which is {shape} for each study"
-        fix = f"Make {source} and the {part.name}'s layers agree: see docs/networks.md."
+        fix = f"Make {source} and the {part.name}'s layers agree: see docs/how-to/networks.md."
         part.is_random, given = False, inputs.clone()
         skips = self.made_up_skips(part, len(inputs))
         with (
@@ -251,7 +251,8 @@ def network_of(job: Job, findings: int | None = None) -> BuiltNetwork:
         raise fault(
             job.network,
             "synthetic and MedMNIST studies are flat pictures with yes-or-no findings, which this "
-            "network is not for. Give the job `data.findings` and `[scans]`: see docs/tasks.md.",
+            "network is not for. Give the job `data.findings` and `[scans]`: "
+            "see docs/how-to/tasks.md.",
         )
     if not network.fits(findings := findings or network.findings):
         wanted = _spelt(network.task.logit_shape(findings, network.input_shape))

@@ -35,7 +35,8 @@ def check_task(job: Job, network: BuiltNetwork, logits: Tensor) -> None:
 
 def _check_scoring(network: BuiltNetwork, logits: Tensor, findings: Sequence[str]) -> None:
     task, labels = network.task, torch.tensor(_labels(network, len(logits)))
-    fix = "Let `measure` return a `Measure` of plain numbers for each finding: see docs/tasks.md."
+    fix = "Let `measure` return a `Measure` of plain numbers for each finding: "
+    fix += "see docs/how-to/tasks.md."
     with blamed(network.choice, "the task cannot score made-up studies", fix):
         predictions = task.predict(logits.double())
         task.row(predictions[0].numpy(), findings)
@@ -49,7 +50,9 @@ def _check_answers(
 ) -> None:
     task, count = network.task, len(logits)
     batch = Batch(network.made_up_scans(count).numpy(), _labels(network, count))
-    fix = "Let `answers` give each study the same noisy labels every time: see docs/tasks.md."
+    fix = (
+        "Let `answers` give each study the same noisy labels every time: see docs/how-to/tasks.md."
+    )
     with blamed(network.choice, "the task cannot protect made-up labels", fix):
         first, second = (task.answers(batch, findings, epsilon, b"made up") for _ in range(2))
         if first.tobytes() != second.tobytes():

@@ -22,7 +22,7 @@ from splitledger.protocol.models import Measure
 
 
 class Task(abc.ABC):
-    """A task of your own needs `metric`, `loss` and `measure`: see docs/tasks.md."""
+    """A task of your own needs `metric`, `loss` and `measure`: see docs/how-to/tasks.md."""
 
     # Of the number that `measure` gives for each finding. Its lower case is a key of report.json.
     metric: ClassVar[str]
@@ -114,7 +114,7 @@ class Task(abc.ABC):
         """What `privacy.label_epsilon` covers, in a sentence."""
         raise BadInputError(
             f"`privacy.label_epsilon` would promise nothing, as the task {type(self).__name__} "
-            "has no way to protect its labels. Remove the key, or see docs/tasks.md."
+            "has no way to protect its labels. Remove the key, or see docs/how-to/tasks.md."
         )
 
     def answers(
