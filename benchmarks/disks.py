@@ -54,7 +54,7 @@ async def measure(job: Path, root: Path) -> None:
     async def watch() -> None:
         while True:
             for name in [*cluster.job.servers, *cluster.job.hospitals]:
-                for what, pattern in ("history", "blobs/*.safetensors"), ("folder", "**/*"):
+                for what, pattern in ("history", "blobs/s*.safetensors"), ("folder", "**/*"):
                     found = size_bytes(cluster.folder.state(name), pattern)
                     peaks[name, what] = max(peaks[name, what], found)
             await asyncio.sleep(0.5)

@@ -79,20 +79,34 @@ def commit_after_the_lease(evidence: Evidence) -> None:
             line["at_s"] += evidence.job.lease_s or 3600
 
 
+def of_gradients(evidence: Evidence, what: str) -> list[dict]:
+    return [line for line in lines(evidence, "trunk", what) if "/gradient." in line["path"]]
+
+
 def drop_gradients_at_once(evidence: Evidence) -> None:
-    for life in evidence.lives_of("trunk"):
-        life.lines.sort(key=lambda line: line["what"] != "freed")
+    early = of_gradients(evidence, "removed")
+    evidence.lives_of("trunk")[-1].lines[1:1] = early
 
 
 def write_over_gradients_at_once(evidence: Evidence) -> None:
+    early = [line | {"what": "wrote"} for line in of_gradients(evidence, "removed")]
+    evidence.lives_of("trunk")[-1].lines[1:1] = early
+
+
+def replace_what_was_found(evidence: Evidence) -> None:
+    """With a draft that was never synced."""
+    evidence.lives_of("trunk")[-1].lines[1:1] = of_gradients(evidence, "renamed")[-1:]
+
+
+def write_after_the_sync(evidence: Evidence) -> None:
     for life in evidence.lives_of("trunk"):
-        life.lines.sort(key=lambda line: line["what"] not in ("slotted", "overwrote"))
+        for line in life.of("renamed"):
+            if "/gradient." in line["path"]:
+                life.lines.insert(life.lines.index(line), line | {"what": "wrote"})
 
 
-def write_over_what_was_found(evidence: Evidence) -> None:
-    life = evidence.lives_of("trunk")[-1]
-    slot = life.of("slotted")[-1]
-    life.lines[1:1] = [slot | {"what": "found"}, slot | {"what": "overwrote"}]
+def never_sync_the_blobs_folder(evidence: Evidence) -> None:
+    change(lines(evidence, "trunk", "synced"), "path", lambda path: path.removesuffix("blobs"))
 
 
 def bind_every_address(evidence: Evidence) -> None:
@@ -236,7 +250,7 @@ FORGERIES = [
     ("boundary", lambda e: lines(e, "hospital", "sent", "Activations")[0].update(size=1 << 21)),
     ("payloads", lambda e: change(lines(e, "hospital", "sent"), "digest", lambda d: d[::-1])),
     ("votes", lambda e: rewrite_saves(e, lambda save: save.__setitem__(12, b"\0" * 64))),
-    ("kept", write_over_what_was_found),
+    ("kept", replace_what_was_found),
     ("boundary", lambda e: e.lives_of("hospital")[0].lines.append({"what": "socket.listen"})),
     ("boundary", bind_every_address),
     ("boundary", lambda e: pad_a_voucher(e, 1)),
@@ -245,11 +259,9 @@ FORGERIES = [
     ("leases", commit_after_the_lease),
     ("leases", lambda e: rewrite_saves(e, lambda save: save.__setitem__(2, "trunk-0"))),
     ("durable_at_the_trunk", lambda e: change(lines(e, "trunk", "synced"), "path", str.upper)),
-    ("durable_at_the_trunk", lambda e: change(lines(e, "trunk", "slotted"), "content", str.upper)),
-    (
-        "durable_at_the_trunk",
-        lambda e: change(lines(e, "trunk", "wrote"), "may_create", lambda _: 1),
-    ),
+    ("durable_at_the_trunk", lambda e: change(of_gradients(e, "synced"), "held", str.upper)),
+    ("durable_at_the_trunk", write_after_the_sync),
+    ("durable_at_the_trunk", never_sync_the_blobs_folder),
     (
         "durable_at_the_hospital",
         lambda e: change(lines(e, "hospital", "recorded"), "at_s", lambda s: s + 9),

@@ -30,7 +30,6 @@ STAGES = {
         "trunk/replicas",
         "trunk/repair",
         "storage/blobs",
-        "storage/slots",
         "hospital/books",
         "hospital/store",
     ),

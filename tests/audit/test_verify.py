@@ -16,9 +16,8 @@ from splitledger.audit.verify.promises import broken_promises
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.entries import Closed, Join, Refused, Retire, Saved, encode
 from splitledger.protocol.steps import Step, StepId, digest
-from splitledger.storage.blobs import BlobFiles, blob_folder, blob_path
+from splitledger.storage.blobs import BlobFiles, blob_path
 from splitledger.storage.records import records_path
-from splitledger.storage.slots import slot_paths
 from tests.audit.forger import problems, under_next_id, with_flipped_bit
 
 SITE = "hospital-0"
@@ -145,13 +144,14 @@ def test_a_gradient_in_no_round_that_is_damaged_or_lost(forger) -> None:
             asyncio.run(files.write(step.save.blob, data))
 
     def found_after_damage(*states: Path) -> str:
-        for path in (path for state in states for path in slot_paths(blob_folder(state))):
+        for path in (blob_path(state, step.save.blob) for state in states):
             path.write_bytes(path.read_bytes().replace(data, b"a grodient"))
         check_blobs(forger.folder, forger.log, findings := Findings())
         return "\n".join(findings.problems)
 
     assert not found_after_damage()
-    assert found_after_damage(states[0]).endswith(f"is damaged on {step.save.shard[0]}")
+    first = blob_path(states[0], step.save.blob)
+    assert found_after_damage(states[0]) == f"{first} does not have the digest in its name"
     assert "is on no trunk server's disk" in found_after_damage(*states)
 
 

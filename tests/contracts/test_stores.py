@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import errno
 import os
+import time
 from pathlib import Path
 from unittest import mock
 
@@ -12,7 +13,7 @@ import pytest
 
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.steps import Blob, digest
-from splitledger.storage.blobs import BlobStore, blob_folder, blob_path
+from splitledger.storage.blobs import BlobFiles, BlobStore, blob_folder, blob_path
 from splitledger.storage.files import make_folder, write_durably
 from splitledger.storage.records import RecordReader, records_path, set_aside
 from tests.clusters import without_descriptors
@@ -153,6 +154,26 @@ async def test_a_failed_fsync_leaves_no_blob(bench: RealBench) -> None:
     assert blobs.held() == bench.blobs().held() == []
 
 
+@on_real
+async def test_a_write_that_fails_harms_no_replica(bench: RealBench) -> None:
+    await (blobs := bench.blobs()).write(BLOB, DATA)
+    with mock.patch("os.fsync", side_effect=OSError(errno.EIO, "I/O")), pytest.raises(OSError):
+        await blobs.write(BLOB, DATA)
+    for each in (blobs, bench.blobs()):
+        assert (each.held(), await each.read(BLOB)) == ([BLOB], DATA)
+
+
+@on_real
+async def test_no_write_lands_after_closing(bench: RealBench) -> None:
+    files = BlobFiles(bench.folder)
+    with mock.patch("os.fsync", lambda _: time.sleep(0.05)):
+        writing = asyncio.create_task(files.write(BLOB, DATA))
+        await asyncio.sleep(0)
+        files.close()
+        assert bench.blobs().held() == [BLOB]
+        await writing
+
+
 @on_both
 async def test_a_part_is_replaced_whole(bench: Bench) -> None:
     await bench.parts().write(0, b"a longer first part")
@@ -176,16 +197,16 @@ async def test_a_start_syncs_what_it_finds_and_takes_only_blobs_for_blobs(bench:
     strays = ["sum.2.%s.old", "sum.two.%s.safetensors", "gradient.2.%s.safetensors"]
     for name in [*strays, "sum.2.%s.draft"]:
         (folder / (name % content)).write_bytes(DATA)
-    with mock.patch("os.fsync") as sync_names, mock.patch("os.fdatasync") as sync_slot:
-        assert bench.blobs().held() == [BLOB, gradient]
-    assert sync_names.call_count == sync_slot.call_count == 1
+    with mock.patch("os.fsync") as sync_names:
+        assert set(bench.blobs().held()) == {BLOB, gradient}
+    assert sync_names.call_count == 1
     assert len(list(folder.iterdir())) == 2 + len(strays)
 
 
 @on_real
 async def test_a_blob_that_is_dropped_while_it_is_read_stays_dropped(_: RealBench) -> None:
     for data in DATA, b"garbled":
-        medium = mock.Mock(found=lambda: [BLOB], found_late=list, remove=mock.AsyncMock())
+        medium = mock.Mock(found=lambda: [BLOB], remove=mock.AsyncMock())
         medium.read = lambda _, data=data: asyncio.sleep(0.01, (data, digest(data)))
         blobs = BlobStore(medium)
         await asyncio.gather(blobs.read(BLOB), blobs.drop([BLOB]))

@@ -28,8 +28,7 @@ from tests.fuzzing.frames import Storm
 BATCH_CASES = 20_000
 SHARES = {
     "databases": 0.1,
-    "blobs": 0.05,
-    "slots": 0.02,
+    "blobs": 0.07,
     "progress records": 0.1,
     "egress records": 0.15,
 }

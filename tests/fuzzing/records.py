@@ -19,9 +19,8 @@ from splitledger.protocol.entries import Entry, Fact, Mark, Part, Retire, concer
 from splitledger.protocol.ports import DamagedError, Departure
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import Blob, digest
-from splitledger.storage.blobs import BlobFiles, BlobStore, blob_at, blob_folder, blob_path
+from splitledger.storage.blobs import BlobFiles, BlobStore, blob_at, blob_path
 from splitledger.storage.records import SqliteRecords, records_path, set_aside
-from splitledger.storage.slots import slot_paths
 from tests.fuzzing.frames import JOB, RUN
 from tests.fuzzing.mutation import Mutator
 
@@ -63,27 +62,13 @@ async def databases(folder: Path, chance: random.Random, count: int) -> None:
 
 async def blobs(folder: Path, chance: random.Random, count: int) -> None:
     mutator, content, files = Mutator(chance), chance.randbytes(5000), BlobStore(BlobFiles(folder))
-    blob = Blob("sum", "7", digest(content))
+    blob = Blob(*chance.choice([("sum", "7"), ("gradient", "hospital-0_1_2")]), digest(content))
     path = blob_path(folder, blob)
     for _ in range(count):
         blob_at(Path(mutator.raw(path.name.encode()).decode(errors="surrogateescape")))
         await files.write(blob, content)
         path.write_bytes(mutator.raw(path.read_bytes()))
         assert await files.read(blob) in (None, content)
-
-
-async def slots(folder: Path, chance: random.Random, count: int) -> None:
-    mutator, content = Mutator(chance), chance.randbytes(200)
-    blob = Blob("gradient", "hospital-0_1_2", digest(content))
-    with contextlib.closing(BlobFiles(folder)) as files:
-        await files.write(blob, content)
-    [path] = slot_paths(blob_folder(folder))
-    whole = path.read_bytes()
-    for _ in range(count):
-        path.write_bytes(mutator.raw(whole))
-        with contextlib.closing(BlobFiles(folder)) as files:
-            assert (store := BlobStore(files)).held() in ([], [blob])
-            assert await store.read(blob) in (None, content)
 
 
 async def progress_records(folder: Path, chance: random.Random, count: int) -> None:
@@ -123,7 +108,6 @@ async def egress_records(folder: Path, chance: random.Random, count: int) -> Non
 ON_DISK = {
     "databases": databases,
     "blobs": blobs,
-    "slots": slots,
     "progress records": progress_records,
     "egress records": egress_records,
 }

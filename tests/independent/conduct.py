@@ -238,26 +238,23 @@ def votes(evidence: Evidence, reading: Reading, _):
             yield f"{step.step_id} is saved otherwise than it was voted for"
 
 
+def _is_whole(path: PurePath, held: dict[str, str]) -> bool:
+    """Whether the file held the digest in its name when it was last synced."""
+    return held.get(path.name) == path.stem.rpartition(".")[2]
+
+
 def _durable_s(life: Life) -> dict[str, float]:
-    """When each blob, named LABEL.DIGEST, was first synced, in a file whose name was synced too."""
-    synced, named, durable = set(), {}, {}
-    made_s, listed_s = defaultdict(float), -math.inf  # of each slot, and of their folder
-    for line in life.of("synced", "renamed", "wrote", "slotted"):
+    """When each blob, named LABEL.DIGEST, was first whole on disk under a synced name."""
+    held, named, durable = {}, {}, {}
+    for line in life.of("synced", "renamed", "wrote"):
         path = PurePath(line["path"])
-        if line["what"] == "wrote":
-            if line["may_create"]:
-                made_s[path.name] = line["at_s"]
-        elif line["what"] == "slotted":
-            (durable if made_s[path.name] < listed_s else named).setdefault(
-                line["content"], line["at_s"]
-            )
-        elif line["what"] == "renamed":
-            if path.parent.name == "blobs" and path.name in synced:
+        if line["what"] == "renamed":
+            is_named = PurePath(line["to"]) == path.with_suffix(".safetensors")
+            if path.parent.name == "blobs" and is_named and _is_whole(path, held):
                 named[path.stem.partition(".")[2]] = line["at_s"]
         elif path.name != "blobs":
-            synced.add(path.name)
+            held[path.name] = line.get("held")  # a write undoes an earlier sync
         else:
-            listed_s = max(listed_s, line["began_s"])
             for content in [each for each, at_s in named.items() if at_s < line["began_s"]]:
                 durable.setdefault(content, line["at_s"])
                 del named[content]
@@ -419,20 +416,16 @@ def _needed_until(reading: Reading) -> dict[str, float]:
 
 def _given_up(life: Life):
     """The blobs that a server let go of, each with how much of the log was then on its disk."""
-    slots = {}
-    whats = "removed", "renamed", "found", "slotted", "overwrote", "freed"
-    for line, here in _archiving(life, *whats):
-        path = PurePath(line.get("path", ""))
-        if line["what"] == "freed":
-            yield f"gradient.{line['content']}", here
-        elif line["what"] in ("found", "slotted"):
-            slots[path.name] = line["content"]
-        elif path.name == "blobs" and "/foreign-" in line.get("to", ""):
-            slots.clear()  # they are set aside whole, and new slots take their names
-        elif path.suffix == ".safetensors":
+    held = {}
+    for line, here in _archiving(life, "removed", "renamed", "wrote", "synced"):
+        path, target = PurePath(line["path"]), PurePath(line.get("to", ""))
+        if line["what"] != "synced" and path.suffix == ".safetensors":
             yield path.stem, here
-        elif (content := slots.pop(path.name, None)) and content not in slots.values():
-            yield f"gradient.{content}", here
+        if target.suffix == ".safetensors" and not (
+            target.stem == path.stem and _is_whole(path, held)
+        ):
+            yield target.stem, here  # it was replaced by something else
+        held[path.name] = line.get("held")
 
 
 def kept(evidence: Evidence, reading: Reading, _):

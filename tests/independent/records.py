@@ -3,18 +3,16 @@
 import itertools
 import re
 from collections import Counter
-from pathlib import Path
 
 import safetensors.numpy
 
 from tests.independent.evidence import Evidence, Note, digest, keyed
 from tests.independent.reading import Reading
 from tests.independent.retraining import Retraining
-from tests.independent.tap import gradient_in
 
 TRUNK_FILE = re.compile(
     r"|lock|waiting|owner(\.draft)?|(damaged-\d+/)?records\.sqlite(-shm|-wal)?"
-    r"|(blobs/(sum|state)\.[^/]+|snapshots/\d+)\.(safetensors|draft)|blobs/gradient\.\d+\.slot"
+    r"|(blobs/(gradient|sum|state)\.[^/]+|snapshots/\d+)\.(safetensors|draft)"
 )
 
 
@@ -174,20 +172,14 @@ def replicas(evidence: Evidence, reading: Reading, _):
                 yield f"the {kind} of round {closing.version} is only on {whole}"
 
 
-def _tensors_in(path: Path) -> dict:
-    if path.suffix == ".slot" and (held := gradient_in(path)):
-        return safetensors.numpy.load(held[1])
-    return safetensors.numpy.load_file(path) if path.suffix == ".safetensors" else {}
-
-
 def trunk_disks(evidence: Evidence, reading: Reading, _):
     """They hold nothing but the log and tensors of the trunk."""
     for server in set(evidence.job.servers) - reading.retired if reading.is_finished else ():
         for name, path in evidence.files[server].items():
             if not TRUNK_FILE.fullmatch(name):
                 yield f"{server} holds {name}"
-            else:
-                for tensor in _tensors_in(path):
+            elif name.endswith(".safetensors"):
+                for tensor in safetensors.numpy.load_file(path):
                     if "trunk." not in tensor and tensor != "optimiser.updates":
                         yield f"{server} holds {tensor} in {name}"
 

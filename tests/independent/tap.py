@@ -22,7 +22,6 @@ import struct
 import subprocess
 import sys
 import time
-import tomllib
 from pathlib import Path
 
 import msgspec
@@ -159,9 +158,7 @@ def tap_interpreter(notebook: Notebook) -> None:
         if event in ("socket.connect", "socket.bind", "socket.sendto", "socket.sendmsg"):
             notebook.note(event, address=arguments[1])
         elif event == "open" and arguments[2] & _WRITING and not isinstance(arguments[0], int):
-            notebook.note(
-                "wrote", path=os.fspath(arguments[0]), may_create=arguments[2] & os.O_CREAT
-            )
+            notebook.note("wrote", path=os.fspath(arguments[0]))
         elif event == "os.rename":
             notebook.note("renamed", path=os.fspath(arguments[0]), to=os.fspath(arguments[1]))
         elif event == "os.remove":
@@ -175,49 +172,6 @@ def tap_interpreter(notebook: Notebook) -> None:
     socket.socket.listen = tapped_listen
 
 
-def gradient_in(slot: Path) -> tuple[str, bytes] | None:
-    """The LABEL.DIGEST and the bytes of the gradient that a slot holds, if that is whole."""
-    stored = slot.read_bytes()
-    if blake3(stored[:112]).digest(16) != stored[112:128]:
-        return None
-    label, content, size = struct.unpack_from("!88s16sQ", stored)
-    data = stored[128 : 128 + size]
-    name = f"{label.decode().rstrip(chr(0))}.{content.hex()}"
-    return (name, data) if blake3(data).digest(16) == content else None
-
-
-def tap_slots(notebook: Notebook) -> None:
-    """A gradient is *slotted* if it lay whole in a slot before a sync of that, which succeeded."""
-    from splitledger.storage.blobs import BlobFiles
-
-    node_file = Path(sys.argv[2])
-    state = node_file.parent / tomllib.loads(node_file.read_text())["state"]
-    for slot in state.glob("blobs/*.slot"):  # what an earlier process left must be kept too
-        if held := gradient_in(slot):
-            notebook.note("found", path=str(slot), content=held[0])
-
-    pwrite, fdatasync, remove = os.pwrite, os.fdatasync, BlobFiles.remove
-
-    def tapped_pwrite(descriptor: int, *arguments) -> int:
-        if (path := Path(f"/proc/self/fd/{descriptor}").readlink()).suffix == ".slot":
-            notebook.note("overwrote", path=str(path))
-        return pwrite(descriptor, *arguments)
-
-    def tapped_fdatasync(descriptor: int) -> None:
-        path = Path(f"/proc/self/fd/{descriptor}").readlink()
-        held = path.suffix == ".slot" and gradient_in(path)
-        fdatasync(descriptor)
-        if held:
-            notebook.note("slotted", path=str(path), content=held[0])
-
-    async def tapped_remove(self, blobs) -> None:
-        for blob in (blob for blob in blobs if blob.kind == "gradient"):
-            notebook.note("freed", content=f"{blob.label}.{blob.digest.hex()}")
-        await remove(self, blobs)
-
-    os.pwrite, os.fdatasync, BlobFiles.remove = tapped_pwrite, tapped_fdatasync, tapped_remove
-
-
 def _content_of(descriptor: int) -> bytes:
     return Path(f"/proc/self/fd/{descriptor}").read_bytes()
 
@@ -229,8 +183,9 @@ def tap_disk(notebook: Notebook) -> None:
 
     def tapped_fsync(descriptor: int) -> None:
         path, began_s = Path(f"/proc/self/fd/{descriptor}").readlink(), time.monotonic()
+        held = blake3(_content_of(descriptor)).digest(16) if path.parent.name == "blobs" else None
         fsync(descriptor)
-        notebook.note("synced", path=str(path), began_s=began_s)
+        notebook.note("synced", path=str(path), began_s=began_s, held=held)
         if path.name.startswith("checkpoint-"):  # in a mirror, behind a seal of 16 bytes
             weights = msgspec.msgpack.decode(_content_of(descriptor)[16:])["states"][-1]
             notebook.note("mirrored", path=str(path), digest=blake3(weights).digest(16))
@@ -309,7 +264,7 @@ if __name__ == "__main__":
         sys.dont_write_bytecode = True
         own = Notebook(taps / f"{node}.{time.time_ns()}.jsonl")
         own.note("started", boot=Path("/proc/sys/kernel/random/boot_id").read_text().strip())
-        of_a_job = (tap_slots, tap_ledger) if is_in_a_job else ()
+        of_a_job = (tap_ledger,) if is_in_a_job else ()
         for tap in (tap_tls, tap_disk, *of_a_job, tap_interpreter):
             tap(own)
     cli.main()

@@ -9,7 +9,7 @@ SERVER = [
     "tests/contracts/test_passing_errors.py",
     "tests/simulation/test_callers.py",
 ]
-BLOBS = [f"tests/contracts/test_{name}.py" for name in ("slots", "stores", "passing_errors")]
+BLOBS = [f"tests/contracts/test_{name}.py" for name in ("stores", "passing_errors")]
 HOSPITAL = [
     "tests/hospital",
     *(f"tests/contracts/test_{it}.py" for it in ("hospital_store", "diary")),
@@ -55,7 +55,6 @@ SCOPES = {
     "trunk/replicas/repair.py": Scope(SERVER),
     "storage/blobs.py": Scope(BLOBS),
     "storage/files.py": Scope(BLOBS, only=("write_durably", "sync_folder", "make_folder")),
-    "storage/slots.py": Scope(BLOBS),
     "hospital/history.py": Scope(HOSPITAL),
     "hospital/state.py": Scope(HOSPITAL),
     "hospital/store.py": Scope(HOSPITAL),

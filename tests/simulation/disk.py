@@ -216,12 +216,6 @@ class FakeBlobFiles(_Store):
     def found(self) -> list[Blob]:
         return [blob for blob, data in self._shelf.visible.items() if data != Harm.MISSING]
 
-    def found_late(self) -> list[Blob]:
-        return []
-
-    def has_unread(self) -> bool:
-        return False
-
     async def read(self, blob: Blob) -> tuple[bytes, bytes]:
         await asyncio.sleep(self._disk.delay_s() / 4)
         self._disk.may_fail("blobs", 0.8)

@@ -3,18 +3,16 @@
 import asyncio
 from unittest import mock
 
-from msgspec.structs import replace
-
 from splitledger.concurrency import Waits
 from splitledger.config.timing import timing
 from splitledger.protocol.budget import Budget
-from splitledger.protocol.entries import UNSIGNED, Add, Drain, Retire
+from splitledger.protocol.entries import Add, Drain, Retire
 from splitledger.protocol.messages import Health, Heartbeat, Inspect
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import Blob, digest
 from splitledger.trunk.membership.lifecycle import Lifecycle
 from splitledger.trunk.status import Inspection
-from tests.protocol.scripts import honest, prepare, step
+from tests.protocol.scripts import step
 from tests.simulation.disk import FakeBlobFiles
 from tests.trunk.lone import OPENING, T0, T1, T2, T3, T4, Lone, alone, encoded, started
 
@@ -79,32 +77,19 @@ async def test_a_server_leaves_once_others_have_its_drain_and_its_replicas(serve
 
 
 @alone
-async def test_a_server_with_a_slot_that_it_cannot_read_leaves_no_gradient_on_one_disk(
-    server: Lone,
-) -> None:
-    """The only other replica is on a server that is away, and the `Save` lands late."""
-    save = replace(prepare(step(0)), trunk_digest=digest(b"gradient"), signature=UNSIGNED)
-    server.others[T4].blobs[save.blob] = b"gradient"
+async def test_a_server_leaves_no_gradient_that_it_cannot_read_on_one_disk(server: Lone) -> None:
+    """The only other replica is on a server that is away, and the `Save` has yet to land."""
+    blob = Blob.gradient(step(0).id, digest(b"gradient"))
+    await server.blobs.write(blob, b"gradient")
+    server.others[T4].blobs[blob] = b"gradient"
     server.ledger.entries += encoded(Drain(T0, 0))
     server.hears_of(T1, T2, T3, durable=4)
-    with mock.patch.object(FakeBlobFiles, "has_unread", return_value=True):
+    with mock.patch.object(FakeBlobFiles, "read", side_effect=OSError("I/O")):
         await living(server)
-        assert await stage_after(server, LEASE_S - 1) == "draining"
-        await server.reader.propose(honest(save))
-        assert await stage_after(server, 60) == "draining"
+        assert await stage_after(server, 60 + LEASE_S) == "draining"
         server.hears_of(T1, T2, T3, T4, durable=4)
         assert await stage_after(server, 5) == "drained"
-    assert server.holders(save.blob) == [T1, T2, T3, T4]
-
-
-@alone
-async def test_a_server_with_such_a_slot_waits_for_a_ledger_that_is_down(server: Lone) -> None:
-    server.ledger.entries += encoded(Drain(T0, 0))
-    server.hears_of(T1, T2, T3, durable=4)
-    with mock.patch.object(FakeBlobFiles, "has_unread", return_value=True):
-        await living(server)
-        for server.ledger.is_down, stage in (True, "draining"), (False, "drained"):
-            assert await stage_after(server, 3 * LEASE_S) == stage
+    assert server.holders(blob) == [T1, T2, T3, T4]
 
 
 @alone

@@ -15,11 +15,10 @@ from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.steps import Blob, digest
-from splitledger.storage.blobs import blob_folder, blob_path
+from splitledger.storage.blobs import blob_path
 from splitledger.storage.files import part_path
 from splitledger.storage.ownership import OWNER_KEY
 from splitledger.storage.records import RecordReader, records_path
-from splitledger.storage.slots import read_content, read_header, slot_paths
 
 T = TypeVar("T")
 
@@ -50,24 +49,12 @@ def read_lines(path: Path, kind: type[T]) -> Iterator[T]:
 
 
 def find_blob(folder: RunFolder, servers: list[str], blob: Blob) -> bytes | None:
-    """A sum or a checkpoint, from the first of these servers that has it whole."""
+    """From the first of these servers that has it whole."""
     for server in servers:
         with contextlib.suppress(OSError):
             if digest(data := blob_path(folder.state(server), blob).read_bytes()) == blob.digest:
                 return data
     return None
-
-
-def check_slots(state: Path, wanted: set[Blob]) -> dict[Blob, bool]:
-    """Those of these gradients that a server's slots name, and whether it has each whole."""
-    is_whole: dict[Blob, bool] = {}
-    folder = blob_folder(state)
-    for path in slot_paths(folder) if wanted and folder.exists() else ():
-        with contextlib.suppress(FileNotFoundError, DamagedError):
-            if (header := read_header(path)) and header.blob in wanted:
-                content = digest(read_content(path, header.size_bytes))
-                is_whole[header.blob] = is_whole.get(header.blob) or content == header.blob.digest
-    return is_whole
 
 
 def read_records(state: Path) -> dict[tuple[str, int], bytes]:

@@ -168,9 +168,6 @@ class Blobs(Protocol):
     def doubts(self, blob: Blob) -> bool:
         """Whether its last read failed. It is kept all the same, as the next may succeed."""
 
-    def may_hold_more(self) -> bool:
-        """Whether gradients from before the start may lie where it has not been able to read."""
-
     async def read(self, blob: Blob) -> bytes | None:
         """None if it is missing, damaged, or cannot be read just now."""
 

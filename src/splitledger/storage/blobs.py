@@ -1,10 +1,8 @@
-"""Gradients, sums and checkpoints of the trunk, each known by its digest.
+"""Gradients, sums and checkpoints of the trunk, each in a file that is named by its digest.
 
 `BlobStore` decides what a server holds, and `BlobFiles` only makes the system calls for it. No read
 ever deletes a file. One that cannot be read, or does not match its digest, is *in doubt*: it counts
 as no replica, and stays where it is until it reads well, a good one replaces it or it is dropped.
-
-A sum or a checkpoint is a file that is named by its digest. A gradient lies in a slot: `slots.py`.
 """
 
 import asyncio
@@ -19,7 +17,6 @@ import msgspec
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.steps import Blob, digest
 from splitledger.storage.files import make_folder, sync_folder, write_durably
-from splitledger.storage.slots import Slots
 
 log = logging.getLogger(__name__)
 
@@ -29,7 +26,6 @@ def blob_folder(state: Path) -> Path:
 
 
 def blob_path(state: Path, blob: Blob) -> Path:
-    """Of a sum or a checkpoint."""
     return blob_folder(state) / f"{blob.kind}.{blob.label}.{blob.digest.hex()}.safetensors"
 
 
@@ -38,10 +34,9 @@ def blob_at(path: Path) -> Blob | None:
     try:
         kind, label, content, _ = path.name.split(".")
         blob = msgspec.convert((kind, label, bytes.fromhex(content)), Blob)
-        int(blob.label)
     except (ValueError, msgspec.ValidationError):
         return None
-    return blob if path.suffix == ".safetensors" and kind != "gradient" else None
+    return blob if path.suffix == ".safetensors" and blob.is_well_named else None
 
 
 class Medium(Protocol):
@@ -49,12 +44,6 @@ class Medium(Protocol):
 
     def found(self) -> Iterable[Blob]:
         """Those that were there at the start."""
-
-    def found_late(self) -> Iterable[Blob]:
-        """Those that were too, but have only now been made out. It looks again for any others."""
-
-    def has_unread(self) -> bool:
-        """Whether there may be such others."""
 
     async def read(self, blob: Blob) -> tuple[bytes, bytes]:
         """What is there, and its digest, which takes too long to make on the event loop."""
@@ -83,12 +72,7 @@ class BlobStore:
     def doubts(self, blob: Blob) -> bool:
         return not self._is_whole.get(blob, True)
 
-    def may_hold_more(self) -> bool:
-        return self._medium.has_unread()
-
     async def read(self, blob: Blob) -> bytes | None:
-        if not self.holds(blob):
-            self._is_whole |= dict.fromkeys(self._medium.found_late(), True)
         if blob not in self._is_whole:
             return None
         try:
@@ -132,35 +116,21 @@ class BlobFiles:
         sync_folder(self._folder)  # a process that was killed may have left names unsynced
         for draft in self._folder.glob("*.draft"):
             draft.unlink()
-        self._slots = Slots(self._folder, self._threads)
 
     def found(self) -> Iterable[Blob]:
-        return [*filter(None, map(blob_at, self._folder.iterdir())), *self._slots.found()]
-
-    def found_late(self) -> Iterable[Blob]:
-        return self._slots.found_late()
-
-    def has_unread(self) -> bool:
-        return self._slots.has_unread()
+        return list(filter(None, map(blob_at, self._folder.iterdir())))
 
     async def read(self, blob: Blob) -> tuple[bytes, bytes]:
-        if blob.kind == "gradient":
-            return await self._slots.read(blob)
         return await asyncio.wrap_future(self._threads.submit(self._read, blob))
 
     async def write(self, blob: Blob, data: Buffer) -> None:
-        if blob.kind == "gradient":
-            await self._slots.write(blob, data)
-        else:
-            await asyncio.wrap_future(self._threads.submit(self._write, blob, data))
+        await asyncio.wrap_future(self._threads.submit(self._write, blob, data))
 
     async def remove(self, blobs: Sequence[Blob]) -> None:
-        await self._slots.remove(blobs)
-        if files := [blob for blob in blobs if blob.kind != "gradient"]:
-            await asyncio.wrap_future(self._threads.submit(self._remove, files))
+        await asyncio.wrap_future(self._threads.submit(self._remove, blobs))
 
     def close(self) -> None:
-        """Waits for the writes under way, which must not land in a successor's slots."""
+        """Waits for the work under way, which must not touch a successor's files."""
         self._threads.shutdown()
 
     def _read(self, blob: Blob) -> tuple[bytes, bytes]:

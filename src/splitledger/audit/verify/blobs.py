@@ -35,28 +35,14 @@ def check_blobs(folder: RunFolder, log: Log, findings: Findings) -> None:
     may_prune = log.job.disks.history_mib and not log.is_settled
     pruned = (read_facts(folder) if may_prune else log).state.pruned
     check_replicas(log, pruned, holders, servers, findings)
-    _check_gradients(folder, log, servers, findings)
+    if unheld := [saved for saved in log.state.unapplied if not holders.get(saved.save.blob)]:
+        applied = read_facts(folder).state.applied  # a live run may have summed them meanwhile
+        steps = (saved.save.step.id.text(log.run) for saved in unheld if saved.index >= applied)
+        findings.problems += [f"the trunk gradient of step {step} {_LOST}" for step in steps]
     for blob in filter(None, (closed.round.state_blob for closed in log.facts(Closed))):
         state = disks.find_blob(folder, servers, blob)
         if state and (wrong := flaw_in(state, int(blob.label))):
             findings.problems.append(f"the checkpoint of round {blob.label} {wrong}")
-
-
-def _check_gradients(folder: RunFolder, log: Log, servers: list[str], findings: Findings) -> None:
-    """Of those that are in no round yet. A slot that names any other is free, and may be torn."""
-    needed = {saved.save.blob for saved in log.state.unapplied}
-    slots = {name: disks.check_slots(folder.state(name), needed) for name in servers}
-    problems = []
-    for saved in log.state.unapplied:
-        what = f"the trunk gradient of step {saved.save.step.id.text(log.run)}"
-        is_whole = {name: slots[name].get(saved.save.blob) for name in servers}
-        damaged = (name for name in saved.save.shard if is_whole.get(name) is False)
-        problems += [(saved, f"{what} is damaged on {name}") for name in damaged]
-        if not any(is_whole.values()):
-            problems.append((saved, f"{what} {_LOST}"))
-    if problems:
-        applied = read_facts(folder).state.applied  # a live run may have summed them meanwhile
-        findings.problems += [problem for saved, problem in problems if saved.index >= applied]
 
 
 def check_replicas(

@@ -9,8 +9,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from splitledger.concurrency import Waits, now_s, race
-from splitledger.config.timing import LONGEST_LEASE_S, RETRY_S, USUAL_LEASE_S, timing
-from splitledger.protocol.entries import Enlist, Leave, Save
+from splitledger.config.timing import RETRY_S, USUAL_LEASE_S, timing
+from splitledger.protocol.entries import Enlist, Leave
 from splitledger.protocol.ports import Blobs
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.reader import LogReader
@@ -52,28 +52,12 @@ class Lifecycle:
     async def _leave(self, since: int) -> None:
         await self._until_logged(since)
         with self._waits.on("the servers that stay to take its replicas"):
-            if self._blobs.may_hold_more():
-                await self._hand_over_unread()
             for blob in list(self._blobs.held()):
                 await self._replicas.hand_over(blob)
         with self._waits.on("its last steps to end"):
             await self._until_quiet()
         while True:
             await self._reader.propose(Leave(self._name, since))
-
-    async def _hand_over_unread(self) -> None:
-        """Every gradient that the log needs, as a slot that cannot be read may hold any of them."""
-        state = self._archive.state
-
-        async def hand_over(save: Save) -> None:
-            await self._replicas.hand_over(save.blob, lambda: save in state.unsummed())
-
-        # In this time its `Save` lands, if that is ever to count.
-        await asyncio.sleep(self._lease_s or LONGEST_LEASE_S)
-        while not await self._reader.read_to_the_end():
-            await asyncio.sleep(RETRY_S)
-        for save in state.unsummed():
-            await hand_over(save)
 
     async def _until_logged(self, position: int) -> None:
         """The ledger may have trimmed entries because this server had them."""

@@ -8,7 +8,7 @@ since that still survives the loss of a machine, and `repair.py` makes the third
 import asyncio
 import contextlib
 from asyncio import FIRST_COMPLETED
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from splitledger.concurrency import Waits, stop
@@ -55,10 +55,10 @@ class Replicas:
                     return
                 await asyncio.sleep(RETRY_S)
 
-    async def hand_over(self, blob: Blob, may_be_here: Callable[[], bool] = lambda: False) -> None:
+    async def hand_over(self, blob: Blob) -> None:
         """Returns once a blob of this server, which is draining, is on servers that stay."""
         peers = self._peers
-        while self._blobs.holds(blob) or self._blobs.doubts(blob) or may_be_here():
+        while self._blobs.holds(blob) or self._blobs.doubts(blob):
             if data := await self._blobs.read(blob) or await self.fetch(blob):
                 keepers = peers.keepers(peers.name if blob.kind == "gradient" else int(blob.label))
                 present = [server for server in keepers if not peers.is_absent(server)]
