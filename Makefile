@@ -22,13 +22,17 @@ apt_install = $(if $(shell command -v apt-get), \
 		apt-get install -qq --yes --no-install-recommends $(1), \
 	@echo "There is no apt-get here. Install what Debian calls: $(1)" >&2; exit 1)
 
-.PHONY: demo test drills mutants bench wheel lint install system-packages browser container-tools
+.PHONY: demo test docs drills mutants bench wheel lint install system-packages browser container-tools
 
 demo: install  ## trains a small alliance, kills nodes on the way, and checks the promises
 	$(BIN)/python examples/demo.py
 
-test: lint browser  ## everything but the full-size and timed checks
+test: lint docs browser  ## everything but the full-size and timed checks
 	$(BIN)/pytest -n $(WORKERS) --dist worksteal
+
+docs: install  ## builds the documentation into build/site/index.html; a warning is an error
+	rm -rf build/site
+	$(BIN)/sphinx-build --quiet --fail-on-warning --conf-dir docs . build/site
 
 drills: install container-tools  ## the full-size and timed checks, one at a time so that their times mean something
 	$(BIN)/pytest -m drill $(DRILLS)
