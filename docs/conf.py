@@ -19,6 +19,7 @@ from splitledger.protocol.release import VERSION
 
 ROOT = Path(__file__).resolve().parent.parent
 LINK = re.compile(r"(?<!!)\[([^][]+)\]\((?!https?:)([^)#\s]+)(#[^)\s]*)?\)")
+AUTODOC = re.compile(r"(?m)^<!-- (auto\w+): (\S+) (:members: )?-->$")
 LEXERS = {".py": "python", ".toml": "toml", ".yml": "yaml", ".yaml": "yaml", ".c": "c"}
 
 project = "splitledger"
@@ -34,8 +35,8 @@ highlight_language = "none"
 smartquotes = False  # which would turn an option's two hyphens into a dash
 autodoc_member_order = "bysource"
 autodoc_typehints = "none"
-autodoc_default_options = {"members": True}
 autodoc_inherit_docstrings = False
+napoleon_use_ivar = True
 
 html_theme = "furo"
 html_title = f"splitledger {VERSION}"
@@ -68,7 +69,7 @@ def _link(link: re.Match[str], folder: Path) -> str:
 
 def _adapt(app: Sphinx, name: str, source: list[str]) -> None:
     text = LINK.sub(lambda link: _link(link, (ROOT / name).parent), source[0])
-    text = re.sub(r"<!-- (auto\w+): (\S+) -->", r"```{eval-rst}\n.. \1:: \2\n```", text)
+    text = AUTODOC.sub(r"```{eval-rst}\n.. \1:: \2\n   \3\n```", text)
     if name == root_doc:
         text += _menu(source[0])
     elif not name.startswith("docs/"):

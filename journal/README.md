@@ -114,6 +114,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Checking apart](checking-apart.md) | each party replays its own part | one joint replay |
 | [One verify, one replay](one-check.md) | one judge over three sources | one way to compute for all three |
 | [Documentation](documentation.md) | a test types the pages into shells | generated pages |
+| [The docs' site](docs-site.md) | Sphinx with MyST, given the whole repository | Zensical; MkDocs |
 | [Reading the trunk](reading-the-trunk.md) | the argument for safety in `protocol/__init__.py` | leaving it to the docs; moving files |
 | [Simplifying for 0.1](simplifying.md) | short modules, held to the same bits | fewer lines |
 

@@ -10,11 +10,11 @@ _LOADER_SHORTAGES = ("failed to map segment", *map(os.strerror, _PASSING))  # it
 
 
 class BadInputError(Exception):
-    """The user must fix something first. The message names the file, the field and the fix."""
+    """The user must correct something first. The message names the file, the key and the fix."""
 
 
 class FatalError(Exception):
-    """Going on could give a wrong answer, or can never succeed. Restarting will not help."""
+    """The run cannot go on safely, and starting it again will not help. The message says why."""
 
 
 class DrainedError(FatalError):

@@ -27,10 +27,24 @@ def train(
     build: Callable[..., object] | None = None,
     **keys: Any,
 ) -> dict[str, Any]:
-    """Trains an alliance on this machine, as `splitledger run` does, and returns its report.
+    """Trains a job on this machine, as `splitledger run` does, and prints its progress.
 
-    `keys` are those of a job file, with a dictionary for each table, and override the file `job`.
-    `build` is the network's function, which must be in a file. Called again, it resumes.
+    If the call is interrupted, no saved step is lost. The same call then resumes the run.
+
+    Args:
+        folder: The folder in which the run keeps its weights, logs and report.
+        job: A job file. Paths in `keys` are relative to this file's folder, or to the working
+            folder if there is no job file.
+        build: The function that builds the network, in place of the key `network.build`. The
+            function must be defined in a module of its own, because every node imports it.
+        **keys: Keys of a job file, with a dictionary for each table. They override `job`.
+
+    Returns:
+        The contents of the run's `report.json`.
+
+    Raises:
+        BadInputError: The job, the network or the scans must be corrected.
+        FatalError: The run started, and then failed.
     """
     if build is not None:
         keys["network"] = {**keys.get("network", {}), **_named(build)}
@@ -53,7 +67,20 @@ def evaluate(
     snapshot: int | None = None,
     specificities: Sequence[float] = (),
 ) -> dict[str, Any]:
-    """Writes what `splitledger evaluate` does, and returns each hospital's figures by finding."""
+    """Measures the model on the held-out studies, as `splitledger evaluate` does.
+
+    The call also writes an HTML report and a CSV file for each hospital into `folder/evaluation/`.
+
+    Args:
+        folder: The folder of a run, or a hospital's kit.
+        hospital: The hospital to evaluate. By default, all hospitals of the run are evaluated.
+        snapshot: The number of the snapshot to evaluate. The default is the best epoch if the job
+            keeps its best epoch, and otherwise the last snapshot.
+        specificities: The specificities at which to report sensitivity, by default 0.9 and 0.95.
+
+    Returns:
+        The metrics with their 95% intervals, as `{hospital: {finding: {...}}}`.
+    """
     given = [("--hospital", hospital), ("--snapshot", snapshot)]
     options = [*given, *(("--specificity", each) for each in specificities)]
     words = [word for option in options if option[1] is not None for word in option]

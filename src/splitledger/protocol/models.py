@@ -73,11 +73,17 @@ class RoundFacts(msgspec.Struct, frozen=True):
 
 
 class Measure(msgspec.Struct, frozen=True):
-    """How well one finding is predicted, by a metric that only the task understands."""
+    """How well one finding is predicted. `Task.measure` returns a `Measure` for each finding.
 
-    value: float | None  # None if the held-out studies do not allow it
-    counts: dict[str, int]  # the studies that it rests on, by kind
-    others: dict[str, float | None] = {}  # further metrics, by name
+    Attributes:
+        value: The task's metric, or `None` if the held-out studies are too few to compute it.
+        counts: How many studies of each kind the value is based on, such as `{"positives": 12}`.
+        others: Further metrics, by name.
+    """
+
+    value: float | None
+    counts: dict[str, int]
+    others: dict[str, float | None] = {}
 
 
 class Scores(msgspec.Struct, frozen=True):

@@ -24,7 +24,7 @@ OptimiserFactory = Callable[[list["nn.Parameter"]], "Optimizer"]
 
 
 def loss_of_known_labels(logits: Tensor, labels: Tensor) -> Tensor:
-    """Binary cross-entropy, averaged over the labels that are not missing (NaN)."""
+    """Returns the mean binary cross-entropy of the labels that are not missing (NaN)."""
     from torch.nn.functional import binary_cross_entropy_with_logits
 
     known = ~labels.isnan()
@@ -41,44 +41,74 @@ def _findings() -> Task:
 
 @dataclass(frozen=True, kw_only=True)
 class SplitNetwork:
-    """A whole `model` that gives the task's logits, which is cut where the job's `cut_after` says.
+    """A network and how to train it. The function that the job's `network.build` names returns one.
 
-    Or else three modules, such that `head(trunk(bottom(scans)))` gives them.
+    Give either `model`, or all three of `bottom`, `trunk` and `head`. All weights must be float32.
+
+    Args:
+        model: A whole model that takes a batch of scans and returns logits. The job's
+            `network.cut_after` says where the model is cut.
+        bottom: The first layers, which run at each hospital.
+        trunk: The middle layers, which run on the trunk servers.
+        head: The last layers, which run at each hospital. `head(trunk(bottom(scans)))` must give
+            the logits. Each part takes one tensor and returns one tensor, with the batch first.
+        input_shape: The shape of one scan: `(channels, height, width)` for pictures, or
+            `(channels, slices, height, width)` for volumes and clips. Scans are resized to it.
+        task: What the network is trained to do. The default is `Findings()`.
+        loss: A function `loss(logits, labels)` that returns one number, in place of the task's own
+            loss. A missing label is NaN.
+        augment: A random transform for training studies. It takes and returns a dictionary with
+            the keys `image` and `label`, and must keep both shapes.
+        schedule: A function from the share of the training that is done (0 to 1) to a factor for
+            every learning rate. It replaces the job's `training.schedule`.
+        optimisers: For `"bottom"`, `"trunk"` or `"head"`, a function that takes a list of
+            parameters and returns a `torch.optim` optimiser. A part that is left out follows the
+            job's `[training]` table.
     """
 
     model: nn.Module | None = None
     bottom: nn.Module | None = None
     trunk: nn.Module | None = None
     head: nn.Module | None = None
-    input_shape: tuple[int, ...]  # of one scan: channels, any slices or frames, height and width
+    input_shape: tuple[int, ...]
     task: Task = field(default_factory=_findings)
-    loss: Loss | None = None  # in place of the task's own
-    augment: Augment | None = None  # changes each training study at random
-    schedule: Schedule | None = None  # in place of the job's `training.schedule`
-    # A part that is left out follows the job's `[training]` table.
+    loss: Loss | None = None
+    augment: Augment | None = None
+    schedule: Schedule | None = None
     optimisers: Mapping[PartName, OptimiserFactory] = field(default_factory=dict)
 
     @property
     def parts(self) -> dict[str, nn.Module]:
-        """The three modules. A whole model has them once it has been cut."""
+        """The bottom, trunk and head by name. A whole `model` has none until it has been cut."""
         given = {"bottom": self.bottom, "trunk": self.trunk, "head": self.head}
         return {name: module for name, module in given.items() if module is not None}
 
 
 @dataclass(frozen=True)
 class Setting:
-    """What a network is built for. Meanwhile torch's own random numbers are keyed by `key`."""
+    """The first argument that splitledger passes to the function that builds your network.
 
-    findings: int  # made up at a trunk server if the job names none: it keeps only the trunk
-    key: tuple[int | bytes, ...] = field(default=(0,), repr=False)  # may hold a hospital's secret
+    Attributes:
+        findings: The number of findings in the job, which is usually the number of outputs. The
+            trunk must not depend on this number: if the job has no `data.findings`, the trunk
+            servers are given a made-up number.
+        key: What seeds torch's random numbers while the network is built. Your code does not need
+            the key, and must not print it, because it may hold a hospital's secret.
+    """
+
+    findings: int
+    key: tuple[int | bytes, ...] = field(default=(0,), repr=False)
 
     @property
     def is_secret(self) -> bool:
-        """Whether the bottom is one hospital's own. If not, all may start from it."""
+        """Whether the bottom starts from one hospital's secret, and not from the public seed."""
         return len(self.key) > 1
 
     def uniform(self, shape: tuple[int, ...], name: str) -> Tensor:
-        """Numbers in [0, 1) that depend on `name` and the key, and not on PyTorch's version."""
+        """Returns random numbers in [0, 1) that are the same in every version of PyTorch.
+
+        The numbers depend on `name` and on the key, so use a different `name` for each tensor.
+        """
         import torch
 
         from splitledger.learning import draws

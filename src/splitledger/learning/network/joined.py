@@ -19,10 +19,14 @@ if TYPE_CHECKING:
 
 
 def load_model(path: str | os.PathLike[str], build: str | Callable[..., SplitNetwork]) -> nn.Module:
-    """Loads what `splitledger export --out NAME.safetensors` wrote, with the job's own function.
+    """Loads a model that `splitledger export --out NAME.safetensors` wrote.
 
-    That is given itself or as `module:function`. The result takes scans, and gives the task's
-    predictions.
+    Args:
+        path: The exported file.
+        build: The function that built the network for training, or its name as `module:function`.
+
+    Returns:
+        A module that takes a batch of scans and returns the task's predictions.
     """
     from safetensors import safe_open
     from safetensors.torch import load_file

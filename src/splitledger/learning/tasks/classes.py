@@ -19,7 +19,11 @@ from splitledger.protocol.models import Measure
 
 
 class Classes(Task):
-    """Each finding is a class. A label is 1 for the study's own class, and 0 for the others."""
+    """Multi-class classification: each study belongs to exactly one of the job's findings.
+
+    A label is 1 for the study's own class and 0 for the other classes. The loss is cross-entropy,
+    and the metric is balanced accuracy.
+    """
 
     # A class's is the share of its studies that are put in it, so the mean is balanced.
     metric = "balanced_accuracy"

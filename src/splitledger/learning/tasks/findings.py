@@ -16,7 +16,10 @@ from splitledger.protocol.models import Measure
 
 
 class Findings(Task):
-    """A label is 1 where the finding is present and 0 where it is absent."""
+    """Multi-label classification: each finding is present (1) or absent (0) in each study.
+
+    The loss is binary cross-entropy, and the metric is AUROC. This is the default task.
+    """
 
     metric = "AUROC"
     label_kind = "yes or no"

@@ -21,7 +21,14 @@ Bound = float | Sequence[float]  # for all findings, or for each
 
 
 class Regression(Task):
-    """Labels and predictions are in the findings' own units, from `low` to `high`."""
+    """Regression: each finding is a number from `low` to `high`, in the finding's own unit.
+
+    The loss is the squared error, and the metric is the mean absolute error.
+
+    Args:
+        low: The lowest possible label: one number for all findings, or a list with one for each.
+        high: The highest possible label, given in the same way as `low`.
+    """
 
     metric = "MAE"
     higher_is_better = False

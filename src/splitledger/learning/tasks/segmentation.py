@@ -14,7 +14,10 @@ from splitledger.protocol.models import Measure
 
 
 class Segmentation(Task):
-    """A mask counts the findings from 0, and the first finding is the background."""
+    """Segmentation: the label is a mask in which the value `n` marks the job's finding number `n`.
+
+    Finding 0 is the background. The loss is cross-entropy plus Dice loss, and the metric is Dice.
+    """
 
     metric = "Dice"
     label_kind = "mask"

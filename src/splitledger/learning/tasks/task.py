@@ -22,26 +22,38 @@ from splitledger.protocol.models import Measure
 
 
 class Task(abc.ABC):
-    """A task of your own needs `metric`, `loss` and `measure`: see docs/how-to/tasks.md."""
+    """The base class of all tasks. A subclass must define `metric`, `loss` and `measure`.
 
-    # Of the number that `measure` gives for each finding. Its lower case is a key of report.json.
+    A task must keep no state and draw no random numbers. Labels are float32, with NaN for unknown.
+
+    Attributes:
+        metric: The name of the metric, in one word. Its lower case is a key in `report.json`.
+        higher_is_better: Whether a higher value of the metric is better. The default is `True`.
+        label_kind: How a hospital's table gives a label: `"numbers"` (the default), `"yes or no"`,
+            or `"mask"` for the path of a file.
+        prediction: A few words that describe what `predict` returns.
+        glossary: A title and an explanation for each metric, for the evaluation report.
+    """
+
     metric: ClassVar[str]
     higher_is_better: ClassVar[bool] = True
-    # How a hospital's table gives a label: as numbers, as 1, 0 or names, or as a file.
     label_kind: ClassVar[Literal["numbers", "yes or no", "mask"]] = "numbers"
-    prediction: ClassVar[str] = "a number for each finding"  # what `predict` gives, in words
+    prediction: ClassVar[str] = "a number for each finding"
     glossary: ClassVar[Mapping[str, Figure]] = {}  # by the metric's key, or a name in `others`
 
     def label_shape(self, findings: int, input_shape: Shape) -> Shape:
-        """Of one study's label."""
+        """Returns the shape of one study's label, given the number of findings."""
         return (1, *input_shape[1:]) if self.label_kind == "mask" else (findings,)
 
     def logit_shape(self, findings: int, input_shape: Shape) -> Shape:
-        """Of what the head must give for one study."""
+        """Returns the shape of the head's output for one study, given the number of findings."""
         return (findings,)
 
     def label(self, given: Floats, findings: Sequence[str]) -> Floats:
-        """From what a table, a mask or a `Dataset` gives. A `ValueError` says how to fix that."""
+        """Checks and converts one study's label, as read from a table, a mask or a `Dataset`.
+
+        To reject the label, raise a `ValueError` whose message says how to correct it.
+        """
         if self.label_kind == "mask":
             return given
         if given.size != len(findings) or np.isinf(given).any():
@@ -50,32 +62,32 @@ class Task(abc.ABC):
 
     @abc.abstractmethod
     def loss(self, logits: Tensor, labels: Tensor) -> Tensor:
-        """One number for a batch."""
+        """Returns the loss of a batch, as one number."""
 
     def using(self, loss: Loss) -> Loss:
-        """What is trained on if the network has a `loss` of its own."""
+        """Returns the loss to train on when the `SplitNetwork` brings a `loss` of its own."""
         return loss
 
     def predict(self, logits: Tensor) -> Tensor:
-        """For a batch. It is also the last layer of an exported model."""
+        """Turns a batch of logits into predictions. An exported model ends with this function."""
         return logits
 
     def row(self, prediction: Floats, findings: Sequence[str]) -> dict[str, str | float]:
-        """One study's cells in the table that `splitledger predict` writes."""
+        """Returns one study's cells in the table that `splitledger predict` writes."""
         values = prediction.flatten().tolist()
         is_one_each = len(values) == len(findings)
         names = findings if is_one_each else [f"prediction_{n}" for n in range(len(values))]
         return dict(zip(names, values, strict=True))
 
     def condense(self, predictions: Tensor, labels: Tensor) -> tuple[Tensor, Tensor]:
-        """What is kept of a held-out batch for `measure`, still with a row for each study."""
+        """Shrinks a held-out batch before it is kept for `measure`. Keep one row for each study."""
         return predictions, labels
 
     @abc.abstractmethod
     def measure(
         self, predictions: Floats, labels: Floats, findings: Sequence[str]
     ) -> dict[str, Measure]:
-        """How good the predictions for a hospital's held-out studies are, by finding."""
+        """Returns a `Measure` for each finding, from arrays with a row for each held-out study."""
 
     # For `splitledger evaluate`. All take what `condense` has kept.
 
@@ -86,7 +98,10 @@ class Task(abc.ABC):
         findings: Sequence[str],
         specificities: Sequence[float],
     ) -> dict[str, Measure]:
-        """As `measure`, with whatever else a paper needs. Each figure is given an interval."""
+        """Returns the metrics that `splitledger evaluate` reports. The default is `measure`.
+
+        To compute the intervals, this method is called for each resample and each single patient.
+        """
         return self.measure(predictions, labels, findings)
 
     def explain(self, figure: str) -> Figure:
@@ -96,13 +111,13 @@ class Task(abc.ABC):
     def plots(
         self, predictions: Floats, labels: Floats, findings: Sequence[str]
     ) -> dict[str, list[Plot]]:
-        """By finding."""
+        """Returns the plots that `splitledger evaluate` draws for each finding."""
         return {}
 
     def held_out_row(
         self, prediction: Floats, label: Floats, findings: Sequence[str]
     ) -> dict[str, str | float]:
-        """One study's cells in the table of held-out predictions."""
+        """Returns one study's cells in the CSV file that `splitledger evaluate` writes."""
         values = label.flatten().tolist()
         names = findings if len(values) == len(findings) else range(len(values))
         truth = {f"true_{name}": value for name, value in zip(names, values, strict=True)}
@@ -111,7 +126,10 @@ class Task(abc.ABC):
     # Label protection. A task that leaves these three alone refuses it.
 
     def protection(self, epsilon: float) -> str:
-        """What `privacy.label_epsilon` covers, in a sentence."""
+        """Returns a sentence that says what `privacy.label_epsilon` protects.
+
+        The default refuses the job. To protect labels, override this method and `answers`.
+        """
         raise BadInputError(
             f"`privacy.label_epsilon` would promise nothing, as the task {type(self).__name__} "
             "has no way to protect its labels. Remove the key, or see docs/how-to/tasks.md."
@@ -120,11 +138,11 @@ class Task(abc.ABC):
     def answers(
         self, batch: Batch, findings: Sequence[str], epsilon: float, secret: bytes
     ) -> Floats:
-        """The noisy labels that are trained on. A study must get the same ones every time."""
+        """Returns the noisy labels to train on. A study must get the same labels every time."""
         raise NotImplementedError("it has `protection`, and no `answers`")
 
     def loss_of_answers(self, loss: Loss, epsilon: float) -> Loss:
-        """What is trained on in place of `loss`, which is for true labels."""
+        """Returns the loss for the noisy labels, given the `loss` for true labels."""
         return loss
 
 
