@@ -16,7 +16,7 @@ bringing every hospital's secret and weights to one place, which is what the pro
 The second was chosen, since a hospital can check on any day without anyone's leave. We added one thing
 to it: the server returns the digest of the trunk gradient that it has just recomputed, and the
 hospital holds that to the log. One link is then left unchecked, that a round's stored sum is the sum
-of those gradients. [The docs](../docs/how-to/checking.md#on-separate-machines) say so.
+of those gradients. [The docs](../docs/how-to/checking.md#check-a-run-on-separate-machines) say so.
 
 **A feed is not signed,** and a hospital cannot check the hash chain, as it sees only its own facts. It
 asks two servers and compares.

@@ -50,6 +50,67 @@ of its own then, on busier hosts, so the release's higher figures do not show a 
 **A leak that the allowance would hide.** Without arithmetic (`python -m benchmarks.control`) a server grew by 7 MiB over
 80,000 steps, and a ledger member by 21, both ever more slowly.
 
+## What the ledger costs
+
+These figures are of 327ff30.
+
+`python -m tests.ledger.measure` prints these figures. It runs four members on etcd 3.4.23 and 16 clients on one machine, with
+entries of 200 bytes. The time of a fault runs until *every* client has read a new entry, under 100 appends a second, and is the
+median and the worst of 5 tries. The machine had 32 cores and other work: its load average rose from 2 to 26 during the first run,
+and was 30 to 43 during the second.
+
+| | first run | second run, on a saturated machine |
+|---|---|---|
+| an append at 100 a second: median, 99th percentile | 4.5 ms, 14 ms | 7.1 ms, 36 ms |
+| an append at 300 a second: median, 99th percentile | 3.4 ms, 12 ms | 14 ms, 64 ms |
+| all four etcds, at 100 and 300 appends a second | 0.88 and 1.6 cores | 0.80 and 1.5 cores |
+| all 16 clients, at the same rates | 0.24 and 0.48 cores | 0.25 and 0.46 cores |
+| the leader is killed | 1.0 s, 1.3 s | 1.0 s, 1.5 s |
+| the leader is paused | 1.7 s, 2.2 s | 1.7 s, 2.1 s |
+| another member is paused | 0.0 s, 1.3 s | 0.0 s, 0.0 s |
+| two members restart | 2.5 s, 2.8 s | 2.5 s, 2.6 s |
+| all four members restart | 1.8 s, 2.2 s | 2.5 s, 2.7 s |
+| the cluster is renewed: the longest append (one try) | 2.5 s | 3.0 s |
+| a restarted member votes again, at 4,000 entries (one try; the others commit meanwhile) | 1.1 s | 1.6 s |
+| the same, just before a renewal, with entries of 600 bytes | 4.7 s | 4.7 s |
+| the memory of one etcd, just before a renewal | 213 MiB | 223 MiB |
+
+With 250 MB of untrimmed entries, which is about a million steps, a bootstrap took 111 s.
+
+## Sizes in the guides at bd379ef
+
+The processor times are release 0.1's, with the stand-in on virtual machines. A VPN took as much processor time again at a hospital,
+and half as much at a server. The sizes on disk are from `du -ab` after a run of five hospitals with 40,960 studies each.
+
+| | processor time a step | memory | growth on disk |
+|---|---|---|---|
+| hospital | 65 ms | 470 MiB | 100 bytes a step of metrics, and 600 of egress record |
+| trunk server | 95 to 130 ms, or 3.5 s with DenseNet-121 | 380 MiB, and 1.25 times `trunk_memory_mib` | 400 bytes a step of log; 4.1 MB a round over all servers |
+| ledger member | 2 ms | 170 MiB | 1 kB a step, until the cluster is renewed |
+
+A pass was granted 54 MiB of the memory budget, or 1.4 GiB with DenseNet-121. tcmalloc saved about 15% of the processor time, and TLS
+took twice the processor time without the compiled module. The console kept about 120 bytes a step. A link of 1 Gbit/s with a round trip
+of 20 ms was 85% full, and thinner links about 90%.
+
+## Limits to growth on paper
+
+This estimate for 4,000 hospitals was made at bd379ef, and was not measured. Ten times the largest run is 640 servers and some 4,300 steps a second. In order:
+
+1. **Staleness, and with it accuracy.** This already shows at 400. On 64 busy servers a step was applied
+   1.7 s after it read the trunk. At 4,300 steps a second that is 7,000 steps, over a hundred times the main
+   job's, so the job would have to be about as many times longer to learn as well. A shorter one should
+   run on fewer servers, and take longer.
+2. **The aggregator.** At 64 servers it closes a round about every 0.4 s, and rounds grow with the
+   cluster. At 640 it would take in 25 subtotals a round, from partial aggregators that each store
+   170 gradients a second: more than a core, and 200 MB/s of fsynced writes. Summing would need a
+   second level.
+3. **The coordinator** takes about four reports for each step, and looks at every waiting hospital a hundred
+   times a second, all on one event loop, which would be saturated.
+4. **Its heartbeats** tell every server the health of all, four times a second: 2,560 messages of 640 entries.
+5. **Every server reads the whole log:** a quarter of a core, and 1.8 MB/s of disk that nothing prunes.
+
+etcd is not on the list. It takes one group commit every 40 ms however many steps are in it.
+
 ## The main job on separate machines, before flow control
 
 These figures are of 68d97ae. Each run had 59 virtual machines: 16 trunk servers with 4 cores, 3 ledger members

@@ -8,7 +8,7 @@ none saved, although `preflight` had said "ok". The lease that `run` advised for
 action needed, because the limit ended every measurement. The advice came from the link alone, and from one step at a time.
 
 **The decision.** Only a step has a lease, and a hospital whose steps overrun times a pass without one.
-[The sizing guide](../docs/how-to/machines.md#the-lease) has the rules.
+[The sizing guide](../docs/how-to/machines.md#choose-the-lease) has the rules.
 
 - A lease keeps a promise about saving, and scoring and rebuilding save nothing. Their lease only bounded how long they held
   memory. They now give that memory up after a lease only if another site is short of it (`Budget.overstayed`).

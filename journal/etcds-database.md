@@ -21,4 +21,4 @@ position is only a count that each etcd keeps. Two hostile reviews of [the new l
 
 **What it costs.** Raft's log now grows in memory and on disk, and a joining member replays all of it. So the members renew their
 cluster, by an ordinary bootstrap, when that log has 100,000 entries. A lower limit would make joining and a blackout quicker, but would
-stop the main job once or twice, whose epoch writes about 80,000 entries. [The ledger's page](../docs/explanation/ledger.md#what-it-costs) has the times.
+stop the main job once or twice, whose epoch writes about 80,000 entries. [The table of costs](earlier-results.md#what-the-ledger-costs) has the times.

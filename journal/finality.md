@@ -91,7 +91,7 @@ a load average of 30 to 43. Each ran once. The time of a fault is the median and
 | two members restart | 3.2 s, 4.2 s | 2.5 s, 2.6 s |
 | all members restart | 3.3 s, 3.7 s | 2.5 s, 2.7 s |
 
-So under that load an append was slower, and a bootstrap was quicker. [The ledger's page](../docs/explanation/ledger.md#what-it-costs)
+So under that load an append was slower, and a bootstrap was quicker. [The table of costs](earlier-results.md#what-the-ledger-costs)
 has a run on a quieter machine.
 
 With the new ledger, `src/` had 27,062 lines of Python and C (67f67e2), where 0090297 had 27,986. That includes other changes of the same days.

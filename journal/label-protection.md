@@ -82,3 +82,43 @@ to rates, momentum, decay and the head all gave 0.892 to 0.894 against 0.893, an
 **A second head**, trained on true labels and kept at home, was tried in
 [the quick simulation](many-sites.md) and not built. On the whole job it gained nothing at ε = 2 and 0.003 at
 ε = 1. On a tenth it gained 0.014 at ε = 1, where a site still does better alone.
+
+## The measurements before release 0.2
+
+These figures are of 1230b6f, from `python -m benchmarks.privacy examples/alliance.toml`, with `--every 8` for a tenth of the
+job and `--every 4` for a quarter. [The page on privacy](../docs/explanation/privacy.md) describes the attacks.
+
+This is **a tenth of the main job**: every eighth hospital at its full size, 10,358 steps, simulated,
+with one seed. The victim is the smallest, with 20,000 studies, which scores 0.828 alone. The attacks'
+AUROCs are good to 0.008, and weigh findings by how common they are.
+
+| ε for a finding | none | 4 | 3 | 2 | 1 |
+|---|---|---|---|---|---|
+| the model, mean of the sites | 0.892 | 0.890 | 0.883 | 0.860 | 0.756 |
+| the model at the smallest site | 0.896 | 0.897 | 0.890 | 0.866 | 0.770 |
+| norm | 0.769 | 0.741 | 0.724 | 0.698 | 0.667 |
+| direction | 0.950 | 0.894 | 0.838 | 0.769 | 0.634 |
+| clustering | 0.887 | 0.825 | 0.768 | 0.709 | 0.632 |
+| regression | 0.957 | 0.913 | 0.861 | 0.791 | 0.660 |
+| public head | 0.965 | 0.935 | 0.902 | 0.837 | 0.702 |
+| **known head** | **1.000** | **0.983** | **0.954** | **0.881** | **0.731** |
+| the strongest, with labels shuffled | 1.000 | 0.982 | 0.952 | 0.879 | 0.734 |
+| *the bound* | 1 | 0.982 | 0.953 | 0.881 | 0.731 |
+| the scans alone, as training goes | 0.871 | 0.864 | 0.851 | 0.825 | 0.748 |
+| scans and gradients | 1.000 | 0.995 | 0.986 | 0.954 | 0.851 |
+
+The strongest attack reaches the bound, so there is no slack in it. With the scans a trunk does better
+than the bound, and better still if it keeps the activations until the model is trained.
+
+**Noise is paid for in studies.** ε = 2 costs a tenth of the job 0.032, 0.042 and 0.026 on three seeds, and
+the whole job 0.010, 0.013 and 0.009. At ε = 1 the whole job scores 0.855, and a tenth of it leaves the smallest
+site worse off than alone.
+
+| at ε = 2, simulated | mean | smallest site (0.828 alone) | known head | scans | scans and gradients |
+|---|---|---|---|---|---|
+| a tenth of the job | 0.860 | 0.866 | 0.881 | 0.825 | 0.954 |
+| a quarter | 0.885 | 0.885 | 0.881 | 0.853 | 0.961 |
+| **the whole** (mean 0.905 unprotected) | **0.896** | **0.906** | 0.881 | 0.882 | 0.968 |
+
+On PneumoniaMNIST, with one finding and 4,708 studies, the mean is 0.939 unprotected, and 0.934, 0.924
+and 0.877 at ε = 4, 2 and 1. There the scans give the labels away at 0.97 or more, whatever ε is.

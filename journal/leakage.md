@@ -60,3 +60,21 @@ for any network, and costs 4 ms a step.
 It is a poor defence. At σ = 0.5 the synthetic job loses 0.092, and every recovered scan is still matched
 to its original. A diagnosis needs much the same parts of a picture as recognising it does. It stays, off
 by default, because it cost only 0.005 on PneumoniaMNIST, and halved the detail that a leaked bottom gives.
+
+## The measurements before release 0.2
+
+These figures are of 1230b6f, from `python -m benchmarks.privacy` with `examples/alliance.toml --every 8` and with
+`examples/pneumonia.toml`. σ is `scan_noise`.
+
+*Likeness* is the correlation with the true scan, leaving out what all scans share. *Detail* is the same
+for all that is finer than 9 pixels. *Matched* is the share that are most like their own of 128 scans.
+
+| σ | model | known bottom: likeness | detail | secret bottom: likeness | detail | matched |
+|---|---|---|---|---|---|---|
+| a tenth of the main job: none | 0.892 | 1.00 | 1.00 | 0.93 | 0.76 | all |
+| 0.25 | 0.832 | 0.96 | 0.82 | 0.94 | 0.76 | all |
+| 0.5 | 0.789 | 0.93 | 0.72 | 0.91 | 0.68 | all |
+| 1 | 0.756 | 0.86 | 0.57 | 0.86 | 0.58 | all |
+| PneumoniaMNIST: none | 0.939 | 1.00 | 1.00 | 0.98 | 0.60 | all |
+| 0.5 | 0.921 | 0.97 | 0.52 | 0.97 | 0.51 | all |
+| 2 | 0.892 | 0.88 | 0.33 | 0.87 | 0.26 | all |

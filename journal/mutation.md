@@ -60,3 +60,42 @@ was replicated, and a server that computes another version than the log has and 
 The price is some 250 lines of our own, and a pinned version of mutmut. We left out its operators that change
 strings or put `None` for a value. Deleting an assignment mostly gives a `NameError`, so the share that is killed
 flatters the tests: the number to watch is that of the survivors.
+
+## The run at 9c998cb
+
+With the source of commit 9c998cb, 2,447 of 2,565 mutants are killed and 118 explained: 37 are equivalent, 49 bear on
+speed or size, 21 on wording, and 11 make other changes that are harmless. The full run was at 884458f, and took
+about three minutes on 128 cores. After it, only its new survivors and the mutants of functions that had changed or
+been added were run, mostly against the quick tests alone.
+
+| `src/splitledger/` | mutants | killed | explained |
+|---|---|---|---|
+| `hospital/history.py` | 59 | 57 | 2 |
+| `hospital/state.py` | 63 | 62 | 1 |
+| `hospital/store.py` | 84 | 81 | 3 |
+| `ledger/client.py`: following and fencing | 30 | 25 | 5 |
+| `ledger/member/rules.py` | 239 | 237 | 2 |
+| `protocol/accounts.py` | 26 | 25 | 1 |
+| `protocol/lease.py` | 14 | 14 | 0 |
+| `protocol/rights.py` | 24 | 24 | 0 |
+| `protocol/roster.py` | 52 | 52 | 0 |
+| `protocol/signatures.py` | 41 | 41 | 0 |
+| `protocol/snapshots.py` | 14 | 13 | 1 |
+| `protocol/state.py` | 474 | 472 | 2 |
+| `storage/blobs.py` | 106 | 102 | 4 |
+| `storage/files.py`: writing durably | 20 | 19 | 1 |
+| `storage/slots.py` | 120 | 115 | 5 |
+| `trunk/aggregation/aggregator.py`: closing a round | 50 | 47 | 3 |
+| `trunk/aggregation/snapshots.py` | 46 | 44 | 2 |
+| `trunk/aggregation/sums.py`: adding up | 29 | 26 | 3 |
+| `trunk/aggregation/versions.py`: checking and remaking | 60 | 60 | 0 |
+| `trunk/coordination/coordinator.py`: reports, and the replicated position | 75 | 58 | 17 |
+| `trunk/log/archive.py` | 192 | 177 | 15 |
+| `trunk/log/feeds.py` | 50 | 49 | 1 |
+| `trunk/log/high_water_mark.py` | 51 | 50 | 1 |
+| `trunk/log/reader.py` | 169 | 154 | 15 |
+| `trunk/membership/lifecycle.py` | 50 | 48 | 2 |
+| `trunk/membership/peers.py`: counting disks | 28 | 26 | 2 |
+| `trunk/passes/proposals.py` | 39 | 39 | 0 |
+| `trunk/replicas/placement.py` | 185 | 177 | 8 |
+| `trunk/replicas/repair.py` | 175 | 153 | 22 |

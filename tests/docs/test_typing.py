@@ -15,7 +15,7 @@ from tests.docs.reader import Reader
 from tests.repository import ROOT
 
 TUTORIAL = "docs/tutorial.md"
-AFTERWARDS = ("docs/how-to/results.md", "docs/explanation/privacy.md")
+AFTERWARDS = ("docs/how-to/results.md", "docs/explanation/privacy.md", "docs/how-to/checking.md")
 MACHINES, HOSPITAL, RUNBOOK = GUIDES_TO_KITS = (
     "docs/how-to/machines.md",
     "docs/how-to/hospital.md",
@@ -76,11 +76,11 @@ def test_the_guides_to_running_an_alliance(tmp_path: Path) -> None:
         reader.follow(MACHINES, "Start the nodes")
         reader.follow(HOSPITAL, "Request a certificate")
         reader.follow(MACHINES, "Sign the hospitals' requests")
-        reader.follow(HOSPITAL, "Join")
+        reader.follow(HOSPITAL, "Join the alliance")
         kits.until_more_saved("hospital-0", 40)
         reader.type("splitledger pause alliance")
         reader.follow(HOSPITAL, "Check your part of the run")
-        reader.follow(MACHINES, "Renew")
+        reader.follow(MACHINES, "Renew a certificate")
         assert "Pruned" in reader.follow(RUNBOOK, "Prune history")
 
         assert "The ledger " in reader.follow(RUNBOOK, "Recover the ledger")
@@ -93,7 +93,7 @@ def test_the_guides_to_running_an_alliance(tmp_path: Path) -> None:
         kits.hosts["trunk-2"] = kits.hosts["trunk-0"] + "00"
         kits.provision(admitted=(4,))
         reader.follow(RUNBOOK, "Admit a hospital", "Add a trunk server")
-        reader.follow(MACHINES, "Revoke")
+        reader.follow(MACHINES, "Revoke a certificate")
         wait_until(lambda: "has revoked" in kits.waiting("hospital-0"))
 
         reader.instead["--dir alliance"] = "--dir another"
