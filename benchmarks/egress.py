@@ -1,4 +1,4 @@
-"""What the egress record costs a step, by which of its lines are synced.
+"""What the egress record costs a step, on this disk and if every sync took 5 ms longer.
 
 python -m benchmarks.egress
 """
@@ -9,6 +9,7 @@ import os
 import tempfile
 import time
 from pathlib import Path
+from unittest import mock
 
 from splitledger.concurrency import Waits
 from splitledger.hospital.boundary import Outlet, Parcel
@@ -20,27 +21,20 @@ STEPS = 300
 
 
 class Nowhere:
-    """A channel that goes nowhere, and a record that syncs as it is told to."""
+    """A channel that goes nowhere."""
 
     peer = "trunk-0"
-
-    def __init__(self, record: EgressFile, synced: str) -> None:
-        self._record, self._synced = record, synced
 
     async def send(self, *_) -> None:
         pass
 
-    async def note(self, departure, durable: bool) -> None:
-        choices = {"none": False, "payloads": durable, "all": True}
-        await self._record.note(departure, choices[self._synced])
 
-
-async def send_steps(nowhere: Nowhere) -> None:
+async def send_steps(record: EgressFile) -> None:
     activations, gradient = Parcel.of(bytes(16 << 20)), bytes(16 << 10)
     for number in range(STEPS):
         step = Step(StepId("hospital-0", 1, number), number)
         sizes = {Activations: len(activations.data), FeatureGradient: len(gradient)}
-        outlet = Outlet("hospital-0", nowhere, nowhere, sizes)
+        outlet = Outlet("hospital-0", Nowhere(), record, sizes)
         await outlet.send(Ask(step, number))
         await outlet.send(Activations(), activations)
         await outlet.send(FeatureGradient(), Parcel.of(gradient))
@@ -48,16 +42,22 @@ async def send_steps(nowhere: Nowhere) -> None:
         await outlet.send(Follow(0, 0, bytes(16)))
 
 
+def slower_syncs(added_s: float) -> contextlib.AbstractContextManager:
+    sync = os.fdatasync
+    return mock.patch.object(os, "fdatasync", lambda file: (sync(file), time.sleep(added_s)))
+
+
 def main() -> None:
-    for synced in ("none", "payloads", "all"):
-        with tempfile.TemporaryDirectory() as folder:
+    for added_s in (0, 0.005):
+        with tempfile.TemporaryDirectory(dir=".") as folder, slower_syncs(added_s):
             path = Path(folder, "egress.log")
             with contextlib.closing(EgressFile(path, b"secret", Waits())) as record:
                 cpu_s, wall_s = time.process_time(), time.monotonic()
-                asyncio.run(send_steps(Nowhere(record, synced)))
+                asyncio.run(send_steps(record))
                 cpu_s, wall_s = time.process_time() - cpu_s, time.monotonic() - wall_s
             cost = f"{cpu_s / STEPS * 1e3:.2f} CPU-ms, {wall_s / STEPS * 1e3:.1f} ms"
-            print(f"{synced} synced: {cost} and {path.stat().st_size // STEPS} bytes a step")
+            size = f"{path.stat().st_size // STEPS} bytes"
+            print(f"with {added_s * 1e3:g} ms added to a sync: {cost} and {size} a step")
     payloads = [os.urandom(16 << 20) for _ in range(8)]
     cpu_s = time.process_time()
     for payload in payloads:

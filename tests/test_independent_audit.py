@@ -163,10 +163,8 @@ def share_a_score(evidence: Evidence) -> None:
     lines(evidence, "hospital", "sent", "Propose")[0]["message"][1] = score
 
 
-def lose_power_and_a_vote(evidence: Evidence) -> None:
-    leave_out_a_vote(evidence)
-    for life in evidence.lives_of("hospital"):
-        life.lines.append({"what": "lost power", "at_s": 0})
+def vote_before_the_sync(evidence: Evidence) -> None:
+    lines(evidence, "hospital", "sent", "Vote")[0]["began_s"] = 0
 
 
 def read_another_log(evidence: Evidence) -> None:
@@ -274,7 +272,7 @@ FORGERIES = [
     ("shut_out", revoke_unheeded),
     ("absences", retire_one_that_is_there),
     ("boundary", share_a_score),
-    ("recorded", lose_power_and_a_vote),
+    ("recorded", vote_before_the_sync),
     ("kept", drop_gradients_at_once),
     ("kept", write_over_gradients_at_once),
     ("sealed", leave_out_a_vote),

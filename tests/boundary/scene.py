@@ -49,7 +49,7 @@ class Record(Desk):
         self.lines += [(line.event, line.step_id) for line in lines]
         self._open = open_steps
 
-    async def note(self, departure, durable: bool) -> None:
+    async def note(self, departure) -> None:
         self.sent.append(departure.kind)
 
     def steps(self, event: str) -> list[str]:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import threading
 from pathlib import Path
 
 import pytest
@@ -50,8 +51,8 @@ class Witness:
     async def receive(self, expected) -> None:
         await asyncio.Future()
 
-    async def note(self, departure: Departure, durable: bool) -> None:
-        self.events.append((departure, durable))
+    async def note(self, departure: Departure) -> None:
+        self.events.append(departure)
 
 
 def outlet(witness: Witness) -> Outlet:
@@ -92,7 +93,7 @@ def test_a_payload_is_durably_recorded_first_and_leaves_only_once() -> None:
     with pytest.raises(FatalError):
         asyncio.run(own.send(Activations(), parcel))
     departure = Departure("trunk-0", "Activations", "hospital-0/1/2", 8, digest(bytes(8)))
-    assert witness.events[2:] == [(departure, True), Activations()]
+    assert witness.events[2:] == [departure, Activations()]
 
 
 def test_a_score_stays_unless_the_policy_lets_it_go() -> None:
@@ -131,7 +132,7 @@ def record(path: Path, sizes: range, secret: bytes = SECRET) -> None:
     async def write() -> None:
         with contextlib.closing(EgressFile(path, secret, Waits())) as file:
             departures = (Departure("trunk-0", "Vote", "-", size, bytes(16)) for size in sizes)
-            await asyncio.gather(*(file.note(each, durable=True) for each in departures))
+            await asyncio.gather(*(file.note(each) for each in departures))
 
     asyncio.run(write())
 
@@ -195,6 +196,26 @@ def test_a_line_waits_for_a_failing_disk(tmp_path: Path, monkeypatch: pytest.Mon
     monkeypatch.setattr(os, "fdatasync", forgetful_sync)
     record(path := tmp_path / "egress.log", range(3))
     assert (sizes_in(path), failures) == ([0, 1, 2], [])
+
+
+def test_every_line_waits_for_its_sync_and_waiting_lines_share_one(tmp_path, monkeypatch) -> None:
+    path, synced = tmp_path / "egress.log", [b""]
+
+    def sync_off_the_loop(descriptor: int) -> None:
+        assert threading.current_thread() is not threading.main_thread()
+        synced.append(path.read_bytes())
+
+    async def note(file: EgressFile, size: int) -> None:
+        await file.note(Departure("trunk-0", "Follow", "-", size, bytes(16)))
+        assert b" Follow - %d " % size in synced[-1]
+
+    async def write() -> None:
+        with contextlib.closing(EgressFile(path, SECRET, Waits())) as file:
+            await asyncio.gather(*(note(file, size) for size in range(20)))
+
+    monkeypatch.setattr(os, "fdatasync", sync_off_the_loop)
+    asyncio.run(write())
+    assert [each.count(b"\n") for each in synced] == [0, 1, 20]
 
 
 def test_two_processes_cannot_share_a_record(tmp_path: Path) -> None:

@@ -59,6 +59,15 @@ async def test_payloads_arrive_whole_and_the_peer_is_named(bench: Bench) -> None
             assert await echoed(network, payload) == CLIENT.encode() + payload
 
 
+@on_both
+async def test_a_caller_that_is_slow_to_open_does_not_blame_its_peer(bench: Bench) -> None:
+    """A hospital syncs its egress record between dialling and its first message."""
+    async with bench.served_by(echo) as network, network.dial(SERVER) as channel:
+        await asyncio.sleep(1.1 * timing().silence_s)
+        await channel.send(Content())
+        await channel.receive(Content)
+
+
 @pytest.fixture
 def _as_if_far(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr("splitledger.transport.tls.is_local", lambda _: False)

@@ -76,7 +76,7 @@ def egress(tmp_path: Path) -> Path:
     with contextlib.closing(EgressFile(path, SECRET, Waits())) as record:
         anchor = anchor_path(path).read_bytes()
         for size in range(3):
-            asyncio.run(record.note(Departure("trunk-0", "Vote", "-", size, bytes(16)), False))
+            asyncio.run(record.note(Departure("trunk-0", "Vote", "-", size, bytes(16))))
     anchor_path(path).write_bytes(anchor)
     return path
 

@@ -90,7 +90,7 @@ async def egress_records(folder: Path, chance: random.Random, count: int) -> Non
     path, mutator = folder / "egress.log", Mutator(chance)
     with contextlib.closing(EgressFile(path, b"secret", Waits())) as record:
         for size in range(6):
-            await record.note(Departure("trunk-0", "Vote", "-", size, bytes(16)), durable=False)
+            await record.note(Departure("trunk-0", "Vote", "-", size, bytes(16)))
     whole = {each: each.read_bytes() for each in (path, anchor_path(path))}
     lines = list(read_record(path, b"secret"))
     for _ in range(count):

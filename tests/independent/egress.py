@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from pathlib import PurePath
 from typing import NamedTuple
 
-from tests.independent.evidence import Evidence, Life, Note, keyed
+from tests.independent.evidence import Evidence, Life, keyed
 
 
 class Departure(NamedTuple):
@@ -56,32 +56,21 @@ def _departures(life: Life) -> Iterator[tuple[Departure, dict]]:
 
 
 def recorded(evidence: Evidence, *_):
-    """Each message has a line of its own, and a payload's was synced before its first byte left.
-
-    A loss of power may take the lines of the control messages since the last sync, and no others.
-    """
+    """Each message has a line of its own, which was synced before its first byte left."""
     for file in {_record_of(life) for life in evidence.lives_of("hospital")}:
-        ends, at_risk = _ends(evidence.egress.get(file, b"")), []
+        ends = _ends(evidence.egress.get(file, b""))
         spare = Counter(departure[:3] for departure, lines in ends.items() for _ in lines)
         for life in (life for life in evidence.lives_of("hospital") if _record_of(life) == file):
             flushes = [line for line in life.of("flushed") if line["file"] == file]
-            synced_s = flushes[-1]["began_s"] if flushes else 0
-            at_risk_s = synced_s if life.of("lost power") else math.inf
             flushes.append({"size": math.inf, "at_s": math.inf})
             sizes = list(itertools.accumulate((line["size"] for line in flushes), max))
             # In the order in which they left, or one would be held to the line of a later twin.
             for departure, frame in sorted(_departures(life), key=lambda each: each[1]["began_s"]):
-                if not frame["size"] and frame["began_s"] > at_risk_s:
-                    at_risk.append(departure)
-                    continue
                 end = ends[departure].pop(0) if ends[departure] else None
                 if end is None:
                     yield f"{life.node} sent {departure}, which is not in its record"
-                elif frame["size"] and flushes[bisect_left(sizes, end)]["at_s"] > frame["began_s"]:
+                elif flushes[bisect_left(sizes, end)]["at_s"] > frame["began_s"]:
                     yield f"{life.node} sent {departure} before its line was synced"
             peers = {line["line"]: line["peer"] for line in life.of("opened")}
             spare.subtract((peers[f["line"]], f["message"][0], f["size"]) for f in life.of("began"))
-        for departure in at_risk:
-            if not (ends[departure] and ends[departure].pop()):
-                yield Note("a loss of power took the line of a control message")
         yield from (f"{file} lacks a part of {what} that left" for what in -spare)

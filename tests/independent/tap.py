@@ -8,8 +8,6 @@ the frames for itself. It changes nothing that the node does.
 
 It also runs `serve`, and a site's commands, with a kit in place of the node file. Each process that
 `serve` starts is tapped in turn, in the folder `taps` of its job, beside TAPS or in `jobs/NAME`.
-
-Whoever cuts a node's power adds the line {"what": "lost power", "at_s": 0} to its file.
 """
 
 import itertools

@@ -253,7 +253,7 @@ class Machine:
             records=FakeRecords(process, self.disk),
             parts=FakeParts(process, self.disk),
             diary=FakeDiary(process, self, self._oracle),
-            egress=FakeEgress(self.disk, alliance.shape.sync_s),
+            egress=FakeEgress(self.disk),
             passes=workers,
             updates=workers,
             waits=self.disk.waits,
@@ -292,14 +292,13 @@ class FakeWorkers:
 class FakeEgress:
     """Keeps nothing, but takes as long."""
 
-    def __init__(self, disk: Disk, sync_s: float) -> None:
-        self._disk, self._world = disk, disk.world
-        self._sync_s = sync_s
+    def __init__(self, disk: Disk) -> None:
+        self._disk = disk
 
-    async def note(self, departure: Departure, durable: bool) -> None:
-        await self._disk.wait_out_errors("egress")
-        if durable:
-            await asyncio.sleep(self._world.about(self._sync_s))
+    async def note(self, departure: Departure) -> None:
+        with self._disk.writing():
+            await self._disk.wait_out_errors("egress")
+            await asyncio.sleep(self._disk.delay_s())
 
 
 class FakeDiary:

@@ -88,6 +88,8 @@ class End:
         if self._mid_send or not self.process.alive:
             raise LinkError("an earlier frame was cut short")
         self._wires.tap(self, message, bytes(payload))
+        if self.other.on_first_frame and not self._outbox:  # silence counts from the opening
+            self._quiet_since_s = self._world.now_s
         if len(payload) >= _BULK_BYTES:
             self._mid_send = True
             await asyncio.sleep(3 * self._delay_s())

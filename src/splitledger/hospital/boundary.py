@@ -3,8 +3,8 @@
 All that leaves goes through `Outlet.send`. That lets out only the messages in `Outgoing`, which
 hold small numbers, digests, signatures, reasons from a closed list and the hospital's own name and
 certificate, so there is no place in them for a text. Only two have a payload: once in a pass each,
-and of the size that the cut and its bitmaps give. Every message is in the egress record before it
-is on the wire.
+and of the size that the cut and its bitmaps give. Every message is in the egress record, and on
+the disk, before it is on the wire.
 """
 
 import asyncio
@@ -116,7 +116,7 @@ class Outlet:
         content = parcel or Parcel.of(encode(message))
         peer, name = self._channel.peer, kind.__name__
         departure = Departure(peer, name, self._step, len(content.data), content.digest)
-        await self._egress.note(departure, durable=parcel is not None)
+        await self._egress.note(departure)
         if turn:
             await turn()
         await self._channel.send(message, parcel.data if parcel else b"")

@@ -8,8 +8,8 @@ line and the seal before it, keyed by the hospital's secret, so no line can be c
 taken out unseen. Against cutting off the end, a second file holds the *anchor*: the length and the
 last seal of what is known to be on the disk.
 
-A line that stands for patient data is synced first. Any other outlasts a crash of the process, and
-is synced with the next that does. While the disk takes no line, nothing leaves.
+Every line is synced before its message leaves, and lines that wait together share one sync. While
+the disk takes no line, nothing leaves. Only a thread waits for the disk, so keepalives go on.
 """
 
 import asyncio
@@ -19,6 +19,7 @@ import logging
 import os
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
@@ -31,7 +32,7 @@ from splitledger.storage.files import insist, make_folder, write_durably
 log = logging.getLogger(__name__)
 
 _LINE_BYTES = 512  # no line is nearly as long
-_UNSYNCED_BYTES = 1 << 14
+_MOST_UNSYNCED_BYTES = 1 << 16  # a message that is given up on leaves its line waiting
 
 
 class End(NamedTuple):
@@ -68,38 +69,37 @@ class EgressFile:
             os.fsync(self._file.fileno())
             write_durably(anchor_path(path), _anchor(secret, self._end))
             self._anchor = files.enter_context(anchor_path(path).open("r+b", 0))
+            self._writer = files.enter_context(ThreadPoolExecutor(1, "egress"))
             self._files = files.pop_all()
 
-    async def note(self, departure: Departure, durable: bool) -> None:
+    async def note(self, departure: Departure) -> None:
+        while len(self._unsynced) > _MOST_UNSYNCED_BYTES:
+            await self._until_synced()
         peer, kind, step, size_bytes, content = departure
-        text = f"{time.time():.3f} {peer} {kind} {step} {size_bytes} {content.hex()}"
-
-        async def write() -> None:
-            self._append(text)
-
-        await insist(write, self._waits)
-        if durable or len(self._unsynced) > _UNSYNCED_BYTES:
-            async with self._syncing:
-                await insist(self._sync, self._waits)
-
-    def close(self) -> None:
-        with self._files, contextlib.suppress(OSError):
-            self._write_through(self._unsynced, self._end)
-
-    def _append(self, text: str) -> None:
-        seal = _seal(self._secret, self._end.seal, text.encode())
-        line = b"%s %s\n" % (text.encode(), seal)
-        self._write_at(self._end.size_bytes, line)
+        text = f"{time.time():.3f} {peer} {kind} {step} {size_bytes} {content.hex()}".encode()
+        seal = _seal(self._secret, self._end.seal, text)
+        line = b"%s %s\n" % (text, seal)
         self._end = End(self._end.size_bytes + len(line), seal)
         self._unsynced += line
+        await self._until_synced()
+
+    def close(self) -> None:
+        self._files.close()
+
+    async def _until_synced(self) -> None:
+        """As far as the record goes now. Whoever had the lock before may have seen to that."""
+        size_bytes = self._end.size_bytes
+        async with self._syncing:
+            if self._end.size_bytes - len(self._unsynced) < size_bytes:
+                await insist(self._sync, self._waits)
 
     async def _sync(self) -> None:
-        if lines := self._unsynced:
-            await asyncio.to_thread(self._write_through, lines, self._end)
-            self._unsynced = self._unsynced[len(lines) :]
+        lines = self._unsynced
+        await asyncio.wrap_future(self._writer.submit(self._write_through, lines, self._end))
+        self._unsynced = self._unsynced[len(lines) :]
 
     def _write_through(self, lines: bytes, end: End) -> None:
-        # Written again, because after a sync that failed the kernel takes their pages for clean.
+        # Written at each try, because after a failed sync the kernel takes their pages for clean.
         self._write_at(end.size_bytes - len(lines), lines)
         os.fdatasync(self._file.fileno())
         os.pwrite(self._anchor.fileno(), _anchor(self._secret, end), 0)

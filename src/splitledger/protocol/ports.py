@@ -215,8 +215,8 @@ class Departure(NamedTuple):
 
 
 class Egress(Protocol):
-    async def note(self, departure: Departure, durable: bool) -> None:
-        """Returns once it is recorded. It waits out a full or failing disk."""
+    async def note(self, departure: Departure) -> None:
+        """Durable on return. It waits out a full or failing disk."""
 
 
 class HistoryLine(msgspec.Struct):

@@ -67,6 +67,7 @@ class TlsChannel:
         self._unread_bytes = 0  # of the frame that is being received, with those in the inbox
         self._mid_send = False  # anything else sent now would land inside a frame
         self._is_conversing = False
+        self._is_opened = True
         self._is_keepalive_due = False  # one could not be sent, as a pump had the connection
         self._is_watched = False
         self._reader: asyncio.Future[None] | None = None
@@ -98,8 +99,12 @@ class TlsChannel:
         return self._carried_bytes >= WORN_BYTES
 
     @contextlib.contextmanager
-    def conversation(self) -> Iterator[None]:
-        """Keepalives are sent, and payload bytes counted, for as long as this block lasts."""
+    def conversation(self, is_opened: bool = True) -> Iterator[None]:
+        """Keepalives are sent, and payload bytes counted, for as long as this block lasts.
+
+        Whoever is dialled says nothing until our first message, so its silence counts from then.
+        """
+        self._is_opened = is_opened
         self._heard_s = self._spoke_s = self._loop.time()
         self.payload_bytes_sent = self.payload_bytes_received = 0
         self.pace(0)
@@ -213,6 +218,8 @@ class TlsChannel:
         body = encode(message)
         self._carried_bytes += _HEAD.size + len(body) + payload_bytes
         self._mid_send = True
+        if not self._is_opened:
+            self._is_opened, self._heard_s = True, self._loop.time()
         return _HEAD.pack(_FRAME, len(body), payload_bytes) + body
 
     def _end_frame(self, payload_bytes: int) -> None:

@@ -83,7 +83,7 @@ class TlsNetwork:
             raise LinkError(f"no address is known for {peer}")
         channel = self._reuse(peer) or await self._connect_once_open(peer)
         try:
-            with channel.conversation():
+            with channel.conversation(is_opened=False):
                 yield channel
         except BaseException as error:
             channel.close()
