@@ -41,6 +41,7 @@ log = logging.getLogger(__name__)
 @contextlib.contextmanager
 def prepared(job_file: Path, folder: RunFolder) -> Iterator[tuple[Job, Logbook]]:
     """Holds the folder against a second launcher."""
+    folder.require_this_release()
     job = _tried(load_job(job_file), job_file, folder)
     _check_folder(job, job_file, folder)
     _check_job(job, job_file)

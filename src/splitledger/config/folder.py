@@ -26,6 +26,7 @@ A *kit* is such a folder with one node's things in it, so kits copied over each 
 from dataclasses import dataclass
 from pathlib import Path
 
+from splitledger.config.first_release import refuse_its_run, refuse_its_state
 from splitledger.config.job import Job, load_job
 from splitledger.config.node import NodeConfig, load_node, role_of
 from splitledger.errors import BadInputError
@@ -81,6 +82,7 @@ class RunFolder:
     @property
     def authorities(self) -> Path:
         """A later job's are those of the folder that it lies in."""
+        refuse_its_run(self.job_file)
         root = self.root.resolve()
         is_later_job = root.parent.name == "jobs" and RunFolder(root.parent.parent).queue.exists()
         return (root.parent.parent if is_later_job else self.root) / "authorities"
@@ -100,6 +102,7 @@ class RunFolder:
         return self.root / "config" / f"{OPERATOR if role_of(name) == OPERATOR else name}.toml"
 
     def node_files(self) -> list[Path]:
+        refuse_its_run(self.job_file)
         return sorted((self.root / "config").glob("*.toml"))
 
     def credentials(self, name: str) -> Path:
@@ -125,7 +128,13 @@ class RunFolder:
 
     def job(self) -> Job:
         self._require_run()
+        self.require_this_release()
         return load_job(self.job_file)
+
+    def require_this_release(self) -> None:
+        refuse_its_run(self.job_file)
+        for state in (self.root / "nodes").glob("*"):
+            refuse_its_state(state)
 
     def node(self, name: str) -> NodeConfig:
         """A node's file, with its paths made absolute."""
@@ -141,6 +150,7 @@ class RunFolder:
         return self.node(OPERATOR).run
 
     def _require_run(self) -> None:
+        refuse_its_run(self.job_file)
         if not self.job_file.is_file():
             raise BadInputError(
                 f"{self.root}: holds no run, as it has no job.toml. "

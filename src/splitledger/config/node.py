@@ -9,6 +9,7 @@ import msgspec
 from msgspec import Meta
 
 from splitledger.config.files import Section, read_toml
+from splitledger.config.first_release import refuse_its_run, refuse_its_state
 from splitledger.config.job import Job, check_members, load_job
 from splitledger.config.names import Sites, check_names, is_hospital, name_problem
 from splitledger.config.policy import Policy
@@ -104,6 +105,8 @@ def load_node(path: Path) -> NodeConfig:
         for field in ("job", "credentials", "state", "history", "egress", "mirror")
         if (value := getattr(node, field)) is not None
     }
+    refuse_its_run(Path(paths["job"]))
+    refuse_its_state(Path(paths["state"]))
     for field, what in ("history", "file"), ("mirror", "folder"):
         if field in paths and Path(paths[field]).is_relative_to(paths["state"]):
             raise BadInputError(

@@ -39,6 +39,7 @@ _PLACES = ("credentials", "state", "history", "egress", "mirror")  # which a sit
 
 def provision(alliance_file: Path, folder: RunFolder, is_trial: bool) -> list[str]:
     """Returns the names of the new kits. For a trial, all keys and secrets are made here."""
+    folder.require_this_release()
     alliance, job = load_alliance(alliance_file)
     _check_folder(folder, job, alliance)
     if not is_trial:
