@@ -27,7 +27,7 @@ from splitledger.hospital.home import FencedError, HomeServer, PrunedError
 from splitledger.hospital.link import Link
 from splitledger.hospital.mirror import Mirror
 from splitledger.hospital.overruns import Overruns
-from splitledger.hospital.rebuilding import Rebuilder
+from splitledger.hospital.rebuilding import Rebuilder, Recomputer
 from splitledger.hospital.refusals import Refusals
 from splitledger.hospital.scoring import Scorer
 from splitledger.hospital.servers import Servers
@@ -114,10 +114,11 @@ class Hospital:
         self._attempts = Attempts(
             job, model, workers, store, boundary, link, servers, home, changed, waits
         )
-        self._rebuilder = Rebuilder(job, model, workers, state, boundary, home, waits)
+        recomputer = Recomputer(name, job, model, workers, boundary, home)
+        self._rebuilder = Rebuilder(job, state, recomputer, waits)
         self._refusals = Refusals(changed, waits, lambda: self._attempts.head_s, bool(job.lease_s))
         self._gauge = LeaseGauge(job.lease_s)
-        self._overruns = Overruns(job, model, workers, state, boundary, home, waits)
+        self._overruns = Overruns(job, state, recomputer, waits)
         self._parts = OwnParts(name, ports.parts, store, home, changed, waits)
         self._mirror = Mirror(
             name, run, job, ports.mirror, ports.records, ports.parts, store, home, changed, waits
@@ -226,7 +227,7 @@ class Hospital:
             await self._changed.until(self._may_submit)
             if self._overruns.calls_for_a_trial:
                 await self._history.sync()  # as it may stop
-                await self._overruns.run_trial(self._name, self._next_batch(), self._trunk_version)
+                await self._overruns.run_trial(self._next_batch(), self._trunk_version)
                 await self._changed.until(self._may_submit)
             step = Step(StepId(self._name, state.incarnation, sequence), self._next_batch())
             attempt = Attempt(step, state.states[-1], state.applied, self._gauge.lease_s)
@@ -388,7 +389,7 @@ class Hospital:
         if not (self._rebuilder.is_under_way or self._has_joined):
             await self._report_ahead()  # a rebuild is long, and may turn out to be impossible
         try:
-            gradient, _ = await self._rebuilder.recompute(save, lost)
+            gradient = await self._rebuilder.recompute(save, lost)
         except PrunedError:
             await self._mirror.consult()
             raise

@@ -13,13 +13,11 @@ from splitledger.concurrency import Waits, now_s
 from splitledger.config.job import Job
 from splitledger.config.timing import LONGEST_LEASE_S, TOO_SLOW_AT_FIRST_S, TOO_SLOW_LATER_S
 from splitledger.errors import FatalError
-from splitledger.hospital.boundary import Boundary, begin_pass
-from splitledger.hospital.home import HomeServer, PrunedError
+from splitledger.hospital.home import PrunedError
+from splitledger.hospital.rebuilding import Recomputer
 from splitledger.hospital.state import HospitalState
 from splitledger.protocol.lease import is_tight, lease_for
-from splitledger.protocol.messages import Recompute
-from splitledger.protocol.models import HospitalModel, NonFiniteError
-from splitledger.protocol.ports import Workers
+from splitledger.protocol.models import NonFiniteError
 
 _TRIALS = 3  # in a row, before it stops
 
@@ -27,11 +25,8 @@ _TRIALS = 3  # in a row, before it stops
 @dataclass
 class Overruns(contextlib.AbstractContextManager["Overruns"]):
     _job: Job
-    _model: HospitalModel
-    _workers: Workers
     _state: HospitalState
-    _boundary: Boundary
-    _home: HomeServer
+    _recomputer: Recomputer
     _waits: Waits
 
     def __post_init__(self) -> None:
@@ -57,10 +52,12 @@ class Overruns(contextlib.AbstractContextManager["Overruns"]):
     def calls_for_a_trial(self) -> bool:
         return self._in_a_row > 1
 
-    async def run_trial(self, hospital: str, batch: int, version: int) -> None:
+    async def run_trial(self, batch: int, version: int) -> None:
         """Raises `FatalError` if the lease is too short for this batch."""
         with contextlib.suppress(NonFiniteError, PrunedError):
-            self._judge(await self._time_pass(hospital, batch, version))
+            state = self._state.states[-1]
+            trial = await self._recomputer.compute(batch, state, version, "time a pass")
+            self._judge(trial.took_s)
 
     def _judge(self, pass_s: float) -> None:
         lease_s, slow_s = self._longest_s, self._slow_passes_s
@@ -95,20 +92,3 @@ class Overruns(contextlib.AbstractContextManager["Overruns"]):
             if advice:
                 what = f"a step that is not refused (lease-expired: {advice})"
                 self._wait.enter_context(self._waits.on(what))
-
-    async def _time_pass(self, hospital: str, batch: int, version: int) -> float:
-        """From its grant on, as a lease is timed."""
-        run, studies = self._workers.run, self._job.batch_studies(hospital, batch)
-
-        async def through(server: str) -> float:
-            own, activations = await run(begin_pass, self._model, self._state.states[-1], batch)
-            async with self._boundary.exchange(server, studies) as exchange:
-                await exchange.ask(Recompute(version, studies, backward=True))
-                granted_s = now_s()
-                await exchange.upload(activations)
-                feature_gradient = await run(own.turn, await exchange.features())
-                activation_gradient = await exchange.turn_back(feature_gradient)
-            await run(own.finish, activation_gradient)
-            return now_s() - granted_s
-
-        return await self._home.insist("the trunk, to time a pass", through)

@@ -30,32 +30,74 @@ _REBUILT = "its weights to be rebuilt from the log"
 
 
 class Recomputed(NamedTuple):
-    gradient: bytes
-    said: ActivationGradient  # of the trunk's gradient
+    gradient: bytes = b""
+    said: ActivationGradient = ActivationGradient(0, b"")  # of the trunk's gradient
+    took_s: float = 0.0  # from its grant on, as a lease is timed
+
+
+@dataclass
+class Recomputer:
+    """Takes a batch through the trunk without a step, so it has no lease and changes nothing."""
+
+    _hospital: str
+    _job: Job
+    _model: HospitalModel
+    _workers: Workers
+    _boundary: Boundary
+    _home: HomeServer
+
+    def __post_init__(self) -> None:
+        self._uplink = asyncio.Lock()
+
+    async def saved_step(self, save: Save, state: bytes) -> Recomputed:
+        """On the hospital's `state` and the trunk's version that the step read at the time."""
+        try:
+            return await self.compute(save.step.batch, state, save.version, "rebuild its weights")
+        except NonFiniteError:
+            return Recomputed()  # it was finite at the time, so this matches no digest
+
+    async def compute(self, batch: int, state: bytes, version: int, purpose: str) -> Recomputed:
+        run, studies = self._workers.run, self._job.batch_studies(self._hospital, batch)
+
+        async def through(server: str) -> Recomputed:
+            own, activations = await run(begin_pass, self._model, state, batch)
+            async with self._boundary.exchange(server, studies) as exchange:
+                await exchange.ask(Recompute(version, studies, backward=True))
+                granted_s = now_s()
+                await self._upload(exchange, activations)
+                feature_gradient = await run(own.turn, await exchange.features())
+                activation_gradient = await exchange.turn_back(feature_gradient)
+            gradient = await run(own.finish, activation_gradient)
+            return Recomputed(gradient, exchange.said, now_s() - granted_s)
+
+        turn = version // CHECKPOINT_ROUNDS
+        return await self._home.insist(f"the trunk, to {purpose}", through, turn)
+
+    async def _upload(self, exchange: Exchange, activations: Parcel) -> None:
+        async with contextlib.AsyncExitStack() as uplink:
+            await exchange.upload(
+                activations, turn=lambda: uplink.enter_async_context(self._uplink)
+            )
 
 
 @dataclass
 class Rebuilder(contextlib.AbstractAsyncContextManager["Rebuilder"]):
     _job: Job
-    _model: HospitalModel
-    _workers: Workers
     _state: HospitalState
-    _boundary: Boundary
-    _home: HomeServer
+    _recomputer: Recomputer
     _waits: Waits
 
     def __post_init__(self) -> None:
         self._begun: dict[Save, asyncio.Task[Recomputed]] = {}
         self._wait = contextlib.ExitStack()
-        self._uplink = asyncio.Lock()
         self.is_under_way = False
         self.facts = 0  # in its whole feed, nearly all of which are its steps
         self._progress = _REBUILT
         self._began_s = self._told_s = 0.0
         self._first_heard = 0
 
-    async def recompute(self, save: Save, later: Iterable[Save]) -> Recomputed:
-        """`save` is the next to be applied, and `later` are those to be asked for after it."""
+    async def recompute(self, save: Save, later: Iterable[Save]) -> bytes:
+        """The gradient of `save`, the next to be applied. `later` will be asked for after it."""
         if not self.is_under_way:  # one wait for all steps, as each is too short to be reported
             self._wait.enter_context(self._waits.on(lambda: self._progress))
             self.is_under_way, self._progress = True, _REBUILT
@@ -66,7 +108,7 @@ class Rebuilder(contextlib.AbstractAsyncContextManager["Rebuilder"]):
             if len(self._begun) >= self._job.in_flight or not self._state.can_compute(each):
                 break
             self._begin(each)
-        return await self._begun.pop(save)
+        return (await self._begun.pop(save)).gradient
 
     def end(self) -> None:
         self._wait.close()
@@ -91,31 +133,4 @@ class Rebuilder(contextlib.AbstractAsyncContextManager["Rebuilder"]):
     def _begin(self, save: Save) -> None:
         if save not in self._begun:
             state = self._state.state_after(save.private_version)
-            self._begun[save] = asyncio.create_task(self._compute(save, state))
-
-    async def _compute(self, save: Save, state: bytes) -> Recomputed:
-        """On the hospital's state and the trunk's version that the step read at the time."""
-        run, step = self._workers.run, save.step
-        studies = self._job.batch_studies(step.id.hospital, step.batch)
-
-        async def through(server: str) -> Recomputed:
-            own, activations = await run(begin_pass, self._model, state, step.batch)
-            async with self._boundary.exchange(server, studies) as exchange:
-                await exchange.ask(Recompute(save.version, studies, backward=True))
-                await self._upload(exchange, activations)
-                feature_gradient = await run(own.turn, await exchange.features())
-                activation_gradient = await exchange.turn_back(feature_gradient)
-            return Recomputed(await run(own.finish, activation_gradient), exchange.said)
-
-        try:
-            turn = save.version // CHECKPOINT_ROUNDS
-            return await self._home.insist("the trunk, to rebuild its weights", through, turn)
-        except NonFiniteError:
-            # It was finite at the time, so this matches no digest.
-            return Recomputed(b"", ActivationGradient(0, b""))
-
-    async def _upload(self, exchange: Exchange, activations: Parcel) -> None:
-        async with contextlib.AsyncExitStack() as uplink:
-            await exchange.upload(
-                activations, turn=lambda: uplink.enter_async_context(self._uplink)
-            )
+            self._begun[save] = asyncio.create_task(self._recomputer.saved_step(save, state))

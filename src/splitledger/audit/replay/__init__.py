@@ -2,9 +2,9 @@
 
 It trusts nothing that the run computed, and compares all of that with its own results.
 
-    tasks.py            turns the log into small pure tasks, each of which makes some named values
-    workers.py          runs those on all cores
-    through_servers.py  makes a hospital's values where the trunk is not at hand
-    claims.py           lists the digest that the log or a disk claims for each value
-    command.py          joins them, and names the claims that are false, earliest first
+    tasks.py     turns the log into small pure tasks, each of which makes some named values
+    workers.py   runs those on all cores
+    fetching.py  does those that need a disk or a trunk server
+    claims.py    lists the digest that the log or a disk claims for each value
+    command.py   joins them, and names the claims that are false, earliest first
 """

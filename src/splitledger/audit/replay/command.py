@@ -4,26 +4,33 @@ A folder has everything. An operator has no hospital's studies, so it takes each
 servers have kept it. A hospital has no trunk, so its steps go through the servers.
 """
 
+import asyncio
 import collections
-from collections.abc import Iterator
+import contextlib
+import itertools
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
+from splitledger.audit.disks import read_markers
 from splitledger.audit.log import Log
 from splitledger.audit.models import open_hospital, open_trunk
-from splitledger.audit.replay import claims, tasks, through_servers
+from splitledger.audit.replay import claims, tasks
 from splitledger.audit.replay.claims import Claim
-from splitledger.audit.replay.through_servers import OnStep, Recomputed
-from splitledger.audit.replay.workers import run_tasks
+from splitledger.audit.replay.fetching import Fetcher
+from splitledger.audit.replay.workers import forked, run_tasks
 from splitledger.audit.sources.source import Source, open_source
 from splitledger.config.folder import RunFolder
 from splitledger.errors import BadInputError, FatalError
+from splitledger.hospital.home import PrunedError
+from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.terms import own_terms
-from splitledger.protocol.entries import Closed, Saved
-from splitledger.protocol.models import HospitalModel
+from splitledger.protocol.entries import TRUNK, Closed, Saved
+from splitledger.protocol.models import HospitalModel, TrunkModel
 from splitledger.protocol.rounds import checkpoint_of
-from splitledger.protocol.steps import digest
+
+OnStep = Callable[[int, int], None]  # is told the steps done, and their total
 
 
 @dataclass
@@ -40,12 +47,7 @@ def replay(folder: RunFolder, workers: int, on_step: OnStep) -> Replayed:
     with open_source(folder) as source:
         log, notes = source.log, source.findings.notes
         held = {node: list(claims.on_disk(source, node)) for node in source.nodes}
-        if source.feed:
-            if log.state.terms:
-                log.state.terms.require(own_terms(log.job))
-            steps, digests = through_servers.recompute(folder, log, source.feed, notes, on_step)
-        else:
-            steps, digests = _recompute(source, workers, on_step)
+        steps, digests = _recompute(source, workers, on_step)
 
     digests |= claims.counted(log)
     result = Replayed(steps, differences=source.findings.problems, notes=notes)
@@ -68,17 +70,78 @@ def replay(folder: RunFolder, workers: int, on_step: OnStep) -> Replayed:
     return result
 
 
-def _plan(source: Source, gone: set[str]) -> Iterator[tasks.Task]:
-    """From the seed. An operator begins at the oldest checkpoint that is not pruned."""
+def _recompute(source: Source, workers: int, on_step: OnStep) -> tuple[int, dict[str, bytes]]:
+    """How many steps it has computed, and the digest of every value."""
+    done, total, digests = 0, 0, dict[str, bytes]()
+
+    def steps_in(task: tasks.Task) -> int:
+        if source.servers and isinstance(task, tasks.Advance):
+            return task.facts.steps
+        return isinstance(task, tasks.Pass | tasks.RemotePass)
+
+    def note_done(task: tasks.Task, made: list[bytes]) -> None:
+        nonlocal done
+        digests.update(zip(task.makes, made, strict=True))
+        if steps := steps_in(task):
+            on_step(done := done + steps, total)
+
+    log, (models, secrets) = source.log, _open_hospitals(source)
+    gone = {*log.job.hospitals, *([TRUNK] if source.feed else [])} - models.keys()
+    performer = tasks.Performer(_open_trunk(source), models, secrets)
+    run = source.feed.run if source.feed else asyncio.run
+    with forked(performer.perform, _workers_for(source, workers)) as ready:
+        for first, own in _starts(source, gone):
+            plan = list(tasks.plan(log, gone, first))
+            done, total, digests = 0, sum(map(steps_in, plan)), _parts_in(source, own)
+            with contextlib.suppress(PrunedError):
+                run(run_tasks(plan, ready, Fetcher(source, own).fetch, note_done))
+                if first:
+                    what = f"its weights after {first} steps are" if own else f"version {first} is"
+                    source.findings.notes.append(f"history is pruned: {what} taken on trust")
+                return done, digests
+    raise FatalError("History is pruned beyond all that is on this hospital's disk.")
+
+
+def _starts(source: Source, gone: set[str]) -> Iterator[tuple[int, HospitalState | None]]:
+    """After how many rounds or steps it may begin, earliest first, and a hospital's state there.
+
+    A hospital is not told what is pruned, so it tries one after another.
+    """
     log, notes = source.log, source.findings.notes
-    if not source.servers:
+    if source.servers:
+        notes.append("each round is taken from its stored sum: hospitals replay the steps")
+        yield checkpoint_of(log.state.pruned), None
+    elif source.feed:
+        yield 0, None
+        [(name, disk)] = source.hospitals.items()
+        kept = itertools.chain(read_markers(source.folder.state(name)), [disk.checkpoint])
+        yield from ((own.applied, own) for own in kept if isinstance(own, HospitalState))
+    else:
         _require_sums(log, gone)
         notes += _recalled(log, gone)
-        return tasks.plan(log, gone)
-    notes.append("each round is taken from its stored sum: hospitals replay the steps")
-    if first := checkpoint_of(log.state.pruned):
-        notes.append(f"history is pruned: version {first} is taken on trust")
-    return tasks.plan(log, gone, first)
+        yield 0, None
+
+
+def _parts_in(source: Source, own: HospitalState | None) -> dict[str, bytes]:
+    """The digests of a hospital's earlier parts, which are trusted along with its weights."""
+    parts = own.parts.items() if own else ()
+    return {claims.part_of(source.log, number, source.nodes[0]): each for number, each in parts}
+
+
+def _workers_for(source: Source, cores: int) -> int:
+    """A kit waits for the network: one worker computes, and the rest are idle while it fetches."""
+    job = source.log.job
+    if source.is_kit:
+        return 1 + (job.in_flight if source.feed else 1)
+    return min(job.numerics.passes_at_once(cores), source.log.state.saved + 1)
+
+
+def _open_trunk(source: Source) -> TrunkModel | None:
+    if not source.feed:
+        return open_trunk(source.folder, source.log)
+    if terms := source.log.state.terms:
+        terms.require(own_terms(source.log.job))
+    return None
 
 
 def _require_sums(log: Log, gone: set[str]) -> None:
@@ -92,34 +155,10 @@ def _require_sums(log: Log, gone: set[str]) -> None:
         )
 
 
-def _recompute(source: Source, workers: int, on_step: OnStep) -> Recomputed:
-    def steps_in(task: tasks.Task) -> int:
-        if source.servers and isinstance(task, tasks.Advance):
-            return task.facts.steps
-        return isinstance(task, tasks.Pass)
-
-    def recall(task: tasks.Task) -> bytes | None:
-        if not isinstance(task, tasks.Recall):
-            return None
-        digests[task.makes[0]] = digest(value := source.fetch(task.blob))
-        return value
-
-    trunk = open_trunk(source.folder, source.log)
-    models, secrets = _open_hospitals(source)
-    plan = list(_plan(source, gone=set(source.log.job.hospitals) - models.keys()))
-    performer, digests = tasks.Performer(trunk, models, secrets), dict[str, bytes]()
-    done, total = 0, sum(map(steps_in, plan))
-    workers = source.log.job.numerics.passes_at_once(workers)
-    workers = 2 if source.servers else min(workers, total + 1)  # one is idle while it fetches
-    for task, reply in run_tasks(plan, recall, performer.perform, workers):
-        digests.update(zip(task.makes, tasks.decode_digests(reply), strict=True))
-        if steps := steps_in(task):
-            on_step(done := done + steps, total)
-    return done, digests
-
-
 def _open_hospitals(source: Source) -> tuple[dict[str, HospitalModel], dict[str, bytes]]:
     """A retired hospital may have taken its secret and its studies with it."""
+    if feed := source.feed:
+        return {feed.config.name: feed.model}, {feed.config.name: feed.secret}
     models: dict[str, HospitalModel] = {}
     log, secrets = source.log, {}
     for name in source.hospitals:

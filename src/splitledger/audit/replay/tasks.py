@@ -1,8 +1,12 @@
 """The whole of a run as a list of tasks: every pass, every hospital's update and every round.
 
 The log says which versions each step read, so a step need wait for nothing else. Only the rounds
-and each hospital's updates form chains. No task reads anything that the run computed, except
-`Recall`, which stands in for the steps of a hospital that is gone, or for pruned history.
+and each hospital's updates form chains.
+
+A party that is *gone* is one that cannot be computed here: at a hospital the trunk, at an operator
+every hospital, and in a run's folder a retired hospital that has taken its studies with it. Only
+two tasks trust anything that was computed elsewhere, and they stand in for such a party or for
+pruned history: `Recall` and `RemotePass`.
 
 A step's weight is the log's. It follows from the norms of the steps so far and from how stale the
 step was, and `claims.py` holds the log to both.
@@ -18,7 +22,7 @@ import msgspec
 
 from splitledger.audit.log import Log
 from splitledger.audit.models import measured_step
-from splitledger.protocol.entries import TRUNK, Closed, Saved, Tagged, encode
+from splitledger.protocol.entries import TRUNK, Closed, Save, Saved, Tagged, encode
 from splitledger.protocol.models import HospitalModel, NonFiniteError, RoundFacts, TrunkModel
 from splitledger.protocol.rounds import by_partial_aggregator
 from splitledger.protocol.steps import Blob, digest, private_digest
@@ -75,9 +79,15 @@ class Add(_Task, frozen=True):
 
 
 class Recall(_Task, frozen=True):
-    """Takes a round's sum or checkpoint from a server. No worker does this."""
+    """Takes a sum or a checkpoint from a server, or a hospital's weights from its own disk."""
 
-    blob: Blob
+    blob: Blob | None = None
+
+
+class RemotePass(_Task, frozen=True):
+    """A `Pass` whose trunk is a server's."""
+
+    save: Save
 
 
 class Advance(_Task, frozen=True):
@@ -87,9 +97,10 @@ class Advance(_Task, frozen=True):
 
 
 _Computing = Start | Pass | Update | Add | Advance
-Task = _Computing | Recall
+Fetching = Recall | RemotePass  # no worker does these, as the connections are not theirs
+Task = _Computing | Fetching
+Made = tuple[list[bytes], list[bytes]]  # a task's digests, and its values
 _decode_task = msgspec.msgpack.Decoder(_Computing).decode
-decode_digests = msgspec.msgpack.Decoder(list[bytes]).decode
 
 
 def rounds_with_steps(log: Log) -> Iterator[tuple[Closed | None, list[Saved]]]:
@@ -102,20 +113,16 @@ def rounds_with_steps(log: Log) -> Iterator[tuple[Closed | None, list[Saved]]]:
 
 
 def plan(log: Log, gone: set[str], first: int = 0) -> Iterator[Task]:
-    """It can begin at a `first` version other than 0 only if all the hospitals are `gone`."""
-    if kept := first and log.facts(Closed)[first - 1].round.state_blob:
-        yield Recall(TRUNK, (), (state_of(TRUNK, first),), kept)
-    else:
-        yield Start(TRUNK, (), (state_of(TRUNK, 0), served_at(0)))
-    yield from (
-        Start(name, (), (state_of(name, 0),)) for name in log.job.hospitals if name not in gone
-    )
+    """If only one party is not `gone`, it may begin after its `first` steps or rounds."""
+    parties = [party for party in (TRUNK, *log.job.hospitals) if party not in gone]
+    yield from (_start(log, party, first) for party in parties)
     applied: collections.Counter[str] = collections.Counter()
     for closed, steps in rounds_with_steps(log):
         for saved in steps:
-            if (hospital := saved.save.step.id.hospital) not in gone:
-                yield from _step(saved, applied[hospital])
-                applied[hospital] += 1
+            hospital = saved.save.step.id.hospital
+            if hospital not in gone and applied[hospital] >= first:
+                yield from _step(saved, applied[hospital], is_remote=TRUNK in gone)
+            applied[hospital] += 1
         if closed and closed.round.version > first:
             version, total = closed.round.version, sum_through(steps[-1].index)
             if any(saved.save.step.id.hospital in gone for saved in steps):
@@ -126,11 +133,24 @@ def plan(log: Log, gone: set[str], first: int = 0) -> Iterator[Task]:
             yield Advance(TRUNK, (state_of(TRUNK, version - 1), total), makes, closed.facts)
 
 
-def _step(saved: Saved, applied: int) -> Iterator[Task]:
+def _start(log: Log, party: str, first: int) -> Task:
+    own = (state_of(party, first),)
+    if not first:
+        return Start(party, (), (*own, served_at(0)) if party == TRUNK else own)
+    if party == TRUNK:
+        return Recall(party, (), own, log.facts(Closed)[first - 1].round.state_blob)
+    read = range(max(0, first + 1 - log.job.in_flight), first + 1)  # by the steps in flight
+    return Recall(party, (), tuple(state_of(party, applied) for applied in read))
+
+
+def _step(saved: Saved, applied: int, is_remote: bool) -> Iterator[Task]:
     save, gradients = saved.save, gradients_of(saved.index)
     name = save.step.id.hospital
-    read = state_of(name, save.private_version), served_at(save.version)
-    yield Pass(name, read, gradients, save.step.batch)
+    read = state_of(name, save.private_version)
+    if is_remote:
+        yield RemotePass(name, (read,), gradients, save)
+    else:
+        yield Pass(name, (read, served_at(save.version)), gradients, save.step.batch)
     before, after = state_of(name, applied), state_of(name, applied + 1)
     yield Update(name, (before, gradients[0]), (after,), saved.progress)
 
@@ -156,13 +176,13 @@ def _additions(weights: dict[str, float], result: str) -> Iterator[Add]:
 
 @dataclass
 class Performer:
-    """Does tasks in a worker, and replies with the digest of each value made, as the log has it."""
+    """Does tasks in a worker, and gives each value made and its digest, as the log has that."""
 
-    _trunk: TrunkModel
+    _trunk: TrunkModel | None  # None if it is gone
     _hospitals: dict[str, HospitalModel]
     _secrets: dict[str, bytes]
 
-    def perform(self, encoded: bytes, needed: list[bytes]) -> tuple[bytes, list[bytes]]:
+    def perform(self, encoded: bytes, needed: list[bytes]) -> Made:
         task: _Computing = _decode_task(encoded)
         # An empty value stands for one that could not be made, as does all that follows from it.
         made = [b""] * len(task.makes)
@@ -172,21 +192,23 @@ class Performer:
         digests = [digest(value) for value in made]
         if task.party != TRUNK:  # the first value stays in the hospital, so its digest is keyed
             digests[0] = private_digest(self._secrets[task.party], made[0])
-        return encode(digests), made
+        return digests, made
 
     def _make(self, task: _Computing, needed: list[bytes]) -> list[bytes]:
-        trunk = self._trunk
         match task:
-            case Start() if task.party == TRUNK:
-                return [state := trunk.initial_state(), trunk.served(state)]
-            case Start():
+            case Start() if task.party != TRUNK:
                 return [self._hospitals[task.party].initial_state()]
+            case Update():
+                return [self._hospitals[task.party].apply(needed[0], needed[1], task.progress)]
+        trunk = self._trunk
+        assert trunk
+        match task:
+            case Start():
+                return [state := trunk.initial_state(), trunk.served(state)]
             case Pass():
                 model, (state, served) = self._hospitals[task.party], needed
                 *gradients, norm = measured_step(model, state, task.batch, trunk, served)
                 return [*gradients, encode(norm)]
-            case Update():
-                return [self._hospitals[task.party].apply(needed[0], needed[1], task.progress)]
             case Add():
                 total = needed[0] if len(needed) > len(task.weights) else None
                 gradients = needed[-len(task.weights) :]

@@ -8,6 +8,7 @@ Workers are processes, since threads would queue for the GIL, and are forked, so
 nothing again. A value is a file in memory: only its descriptor passes through this process.
 """
 
+import asyncio
 import collections
 import contextlib
 import gc
@@ -15,55 +16,74 @@ import heapq
 import multiprocessing
 import os
 import resource
-import selectors
 import signal
 import socket
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 
-from splitledger.audit.replay.tasks import Task
+import msgspec
+
+from splitledger.audit.replay.tasks import Fetching, Made, Task
+from splitledger.concurrency import stop
 from splitledger.errors import FatalError
 from splitledger.protocol.entries import encode
 
 _AHEAD_TASKS = 24  # for each worker
 _MESSAGE_BYTES = 1 << 16
 _MOST_VALUES = 64  # that one task may need or make
+_decode_digests = msgspec.msgpack.Decoder(list[bytes]).decode
+
+Perform = Callable[[bytes, list[bytes]], Made]  # of an encoded task and the values that it needs
+Fetch = Callable[[Fetching, list[bytes]], Awaitable[Made]]
 
 
-# In a worker: from an encoded task and the values that it needs, to a reply and those it makes.
-Perform = Callable[[bytes, list[bytes]], tuple[bytes, list[bytes]]]
+async def run_tasks(
+    tasks: Sequence[Task],
+    workers: list[socket.socket],
+    fetch: Fetch,
+    on_done: Callable[[Task, list[bytes]], None],
+) -> None:
+    """`on_done` is told each task's digests. A worker is idle while this process fetches for it."""
+
+    async def do(number: int, worker: socket.socket) -> None:
+        task, needed = tasks[number], schedule.needed_by(number)
+        if isinstance(task, Fetching):
+            digests, values = await fetch(task, list(map(_read, needed)))
+            made = list(map(_in_memory, values))
+        else:
+            digests, made = await _hand_to(worker, task, needed)
+        schedule.finish(number, made)
+        on_done(task, digests)
+        idle.append(worker)
+
+    idle, running = list(workers), set[asyncio.Task[None]]()
+    with contextlib.closing(_Schedule(tasks, _AHEAD_TASKS * len(workers))) as schedule:
+        try:
+            while True:
+                while idle and (number := schedule.take()) is not None:
+                    running.add(asyncio.create_task(do(number, idle.pop())))
+                if not running:
+                    return
+                for done in (await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED))[0]:
+                    running.remove(done)
+                    done.result()
+        finally:
+            await stop(*running)
 
 
-def run_tasks(
-    tasks: Sequence[Task], recall: Callable[[Task], bytes | None], perform: Perform, workers: int
-) -> Iterator[tuple[Task, bytes]]:
-    """Yields each task that a worker finishes, with its reply.
-
-    A task for which `recall` has the value needs no worker: this process has the connections.
-    """
-    with (
-        _forked(perform, workers) as idle,
-        selectors.DefaultSelector() as selector,
-        contextlib.closing(_Schedule(tasks, _AHEAD_TASKS * workers)) as schedule,
-    ):
-        running: dict[socket.socket, int] = {}
-        for worker in idle:
-            selector.register(worker, selectors.EVENT_READ, worker)
-        while True:
-            while idle and (number := schedule.take()) is not None:
-                if (value := recall(tasks[number])) is not None:
-                    schedule.finish(number, [_in_memory(value)])
-                    continue
-                running[worker := idle.pop()] = number
-                socket.send_fds(worker, [encode(tasks[number])], schedule.needed_by(number))
-            if not running:
-                return
-            for key, _ in selector.select():
-                reply, made, _, _ = socket.recv_fds(key.data, _MESSAGE_BYTES, _MOST_VALUES)
-                if not reply:
-                    raise FatalError("A worker has died. If memory ran out, use fewer `--workers`.")
-                idle.append(key.data)
-                schedule.finish(number := running.pop(key.data), made)
-                yield tasks[number], reply
+async def _hand_to(
+    worker: socket.socket, task: Task, needed: list[int]
+) -> tuple[list[bytes], list[int]]:
+    loop, has_replied = asyncio.get_running_loop(), asyncio.Event()
+    socket.send_fds(worker, [encode(task)], needed)
+    loop.add_reader(worker, has_replied.set)
+    try:
+        await has_replied.wait()
+    finally:
+        loop.remove_reader(worker)
+    reply, made, _, _ = socket.recv_fds(worker, _MESSAGE_BYTES, _MOST_VALUES)
+    if not reply:
+        raise FatalError("A worker has died. If memory ran out, use fewer `--workers`.")
+    return _decode_digests(reply), made
 
 
 class _Schedule:
@@ -117,7 +137,7 @@ class _Schedule:
 
 
 @contextlib.contextmanager
-def _forked(perform: Perform, count: int) -> Iterator[list[socket.socket]]:
+def forked(perform: Perform, count: int) -> Iterator[list[socket.socket]]:
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     gc.freeze()  # or a worker's collector would write to, and so copy, every page that it shares
@@ -131,7 +151,7 @@ def _forked(perform: Perform, count: int) -> Iterator[list[socket.socket]]:
                 fork = multiprocessing.get_context("fork")
                 processes.append(fork.Process(target=_work, args=(theirs, ends, perform)))
                 processes[-1].start()
-        yield list(ends)
+        yield ends
     finally:
         for end in ends:
             end.close()
@@ -147,10 +167,10 @@ def _work(own: socket.socket, inherited: list[socket.socket], perform: Perform) 
         end.close()
     with contextlib.suppress(ConnectionError):
         while (received := socket.recv_fds(own, _MESSAGE_BYTES, _MOST_VALUES))[0]:
-            reply, values = perform(received[0], [_read_and_close(each) for each in received[1]])
+            digests, values = perform(received[0], list(map(_read, received[1])))
             made = [_in_memory(value) for value in values]
-            socket.send_fds(own, [reply], made)
-            for descriptor in made:
+            socket.send_fds(own, [encode(digests)], made)
+            for descriptor in *received[1], *made:
                 os.close(descriptor)
 
 
@@ -160,7 +180,5 @@ def _in_memory(value: bytes) -> int:
     return descriptor
 
 
-def _read_and_close(descriptor: int) -> bytes:
-    value = os.pread(descriptor, os.fstat(descriptor).st_size, 0)
-    os.close(descriptor)
-    return value
+def _read(descriptor: int) -> bytes:
+    return os.pread(descriptor, os.fstat(descriptor).st_size, 0)

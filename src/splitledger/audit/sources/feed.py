@@ -11,15 +11,20 @@ from pathlib import Path
 from splitledger.audit.findings import Findings
 from splitledger.audit.log import Log
 from splitledger.audit.models import open_hospital
-from splitledger.concurrency import Waits
+from splitledger.concurrency import Signal, Waits
+from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy
 from splitledger.errors import FatalError
 from splitledger.hospital.boundary import Boundary
 from splitledger.hospital.egress import EgressFile
+from splitledger.hospital.home import HomeServer
+from splitledger.hospital.rebuilding import Recomputer
+from splitledger.hospital.servers import Servers
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.user_code import code_digest
+from splitledger.process import ThreadWorkers
 from splitledger.protocol.accounts import Account, Batches
 from splitledger.protocol.entries import (
     Admitted,
@@ -56,6 +61,12 @@ class Feed(contextlib.ExitStack):
         self.callback(egress.close)
         self.callback(network.close)
         self.boundary = Boundary(config.name, network, egress, model.cut, job.usual_lease_s, policy)
+
+    def recomputer(self, job: Job) -> Recomputer:
+        """`job` is the log's, which has this hospital's own count of studies."""
+        home = HomeServer(self.boundary, Servers(self.network, random.Random()), Signal(), Waits())
+        passes = ThreadWorkers(self.config.threads, "passes")
+        return Recomputer(self.config.name, job, self.model, passes, self.boundary, home)
 
     def read_log(self, findings: Findings, is_done: bool) -> Log:
         """As far as the feed shows it. `is_done` is whether the hospital has finished its work."""

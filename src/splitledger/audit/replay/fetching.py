@@ -1,0 +1,39 @@
+"""Does the tasks whose values come from elsewhere: from a disk, or from the trunk servers."""
+
+from splitledger.audit.replay.tasks import Fetching, Made, RemotePass
+from splitledger.audit.sources.source import Source
+from splitledger.hospital.state import HospitalState
+from splitledger.process import ThreadWorkers
+from splitledger.protocol.entries import Save, encode
+from splitledger.protocol.steps import digest, private_digest
+
+
+class Fetcher:
+    def __init__(self, source: Source, start: HospitalState | None) -> None:
+        """`start` is where a hospital begins whose history is pruned."""
+        self._source, self._start = source, start
+        self._thread = ThreadWorkers(1, "fetching")
+        self._has_differed = False
+        self._recomputer = source.feed.recomputer(source.log.job) if source.feed else None
+
+    async def fetch(self, task: Fetching, needed: list[bytes]) -> Made:
+        if isinstance(task, RemotePass):
+            return await self._through_a_server(task.save, *needed)
+        if task.blob:
+            value = await self._thread.run(self._source.fetch, task.blob)
+            return [digest(value)], [value]
+        assert self._start and self._source.feed
+        secret, states = self._source.feed.secret, self._start.states
+        return [private_digest(secret, state) for state in states], states
+
+    async def _through_a_server(self, save: Save, state: bytes) -> Made:
+        """Once a step differs, nothing more is sent: it might be what never left in the run."""
+        feed = self._source.feed
+        assert feed and self._recomputer
+        if self._has_differed:
+            return [b""] * 3, [b""] * 3
+        gradient, said, _ = await self._recomputer.saved_step(save, state)
+        own = private_digest(feed.secret, gradient)
+        digests = [own, said.trunk_digest, digest(encode(said.gradient_norm))]
+        self._has_differed |= own != save.private_digest
+        return digests, [gradient, b"", b""]
