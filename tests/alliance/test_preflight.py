@@ -76,6 +76,8 @@ def test_preflight_names_each_fix(tmp_path: Path) -> None:
         assert all(words.startswith("ok") for check, words in found.items() if check != "disk")
         assert "`in_flight` is 4" in found["in_flight"]
         assert "as at the servers" in found["numerics"]
+        recorded = load_kit(kits.kit(SITE)).checks_egress_path.read_text()
+        assert " trunk-0 Probe " in recorded and " trunk-0 Content " in recorded
         assert "in use by another process" in preflight(kits, "trunk-0")["disk"]
 
         job_file = kits.kit(SITE) / "job.toml"

@@ -1,6 +1,7 @@
 """Finds out from a node's machine which trunk servers answer, and how fast its link is.
 
-Nothing is sent but zeros, and no study is read while a connection is open.
+Nothing is sent but zeros, and no study is read while a connection is open. A hospital's
+messages are in the egress record of its checks, like those of every other command.
 """
 
 import asyncio
@@ -8,12 +9,14 @@ import contextlib
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from splitledger.concurrency import now_s
+from splitledger.concurrency import Waits, every, now_s
 from splitledger.config.node import NodeConfig, role_of
+from splitledger.hospital.egress import EgressFile
 from splitledger.identity.credentials import Credentials
-from splitledger.protocol.entries import Begin
+from splitledger.protocol.entries import Begin, encode
 from splitledger.protocol.messages import MAX_PROBE_PIECES, PROBE_PIECE_BYTES, Content, Probe, Terms
-from splitledger.protocol.ports import LinkError
+from splitledger.protocol.ports import Departure, Egress, LinkError
+from splitledger.protocol.steps import digest
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.routes import Routes
 
@@ -33,7 +36,7 @@ async def probe(config: NodeConfig) -> Probed:
 
     async def ask(server: str) -> None:
         try:
-            found.terms[server], _ = await _echo(network, server, pieces=0)
+            found.terms[server], _ = await _echo(network, egress, server, pieces=0)
             found.reached.append(server)
         except LinkError as error:
             found.failures[server] = str(error)
@@ -48,29 +51,40 @@ async def probe(config: NodeConfig) -> Probed:
     # Only its port for peers is open while a member waits, but a trunk server never dials that.
     is_member = role_of(config.name) == "ledger"
     members = {name: at.peer if is_member else at.client for name, at in config.members.items()}
-    with contextlib.closing(TlsNetwork(credentials, config.servers, proxy=config.proxy)) as network:
+    with contextlib.ExitStack() as stack:
+        network, egress = TlsNetwork(credentials, config.servers, proxy=config.proxy), None
+        stack.callback(network.close)
+        if role_of(config.name) == "hospital":
+            egress = EgressFile(config.checks_egress_path, credentials.secret(), Waits())
+            stack.callback(egress.close)
         await asyncio.gather(
             *(ask(server) for server in config.servers if server != config.name),
             *(knock(name, address) for name, address in members.items() if name != config.name),
         )
-        if role_of(config.name) == "hospital" and found.terms:
+        if egress and found.terms:
             with contextlib.suppress(LinkError):
-                found.bytes_per_s = await _time_link(network, next(iter(found.terms)))
+                found.bytes_per_s = await _time_link(network, egress, next(iter(found.terms)))
     return found
 
 
-async def _time_link(network: TlsNetwork, server: str) -> float:
+async def _time_link(network: TlsNetwork, egress: Egress, server: str) -> float:
     pieces = 1
     while True:
-        _, took_s = await _echo(network, server, pieces)
+        _, took_s = await _echo(network, egress, server, pieces)
         if took_s >= _ENOUGH_S or pieces == MAX_PROBE_PIECES:
             return pieces * PROBE_PIECE_BYTES / took_s
         pieces = min(4 * pieces, MAX_PROBE_PIECES)
 
 
-async def _echo(network: TlsNetwork, server: str, pieces: int) -> tuple[Begin, float]:
+async def _echo(
+    network: TlsNetwork, egress: Egress | None, server: str, pieces: int
+) -> tuple[Begin, float]:
     zeros = bytes(PROBE_PIECE_BYTES)
     async with network.dial(server) as channel:
+        if egress:  # all at once and beforehand, so that the disk is not timed with the link
+            sent = [("Probe", encode(Probe(pieces))), *[("Content", zeros)] * pieces]
+            lines = (Departure(server, kind, "-", len(data), digest(data)) for kind, data in sent)
+            await every(map(egress.note, lines))
         await channel.send(Probe(pieces))
         terms, began_s = await channel.receive(Terms), now_s()
         for _ in range(pieces):
