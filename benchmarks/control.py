@@ -31,8 +31,9 @@ from splitledger.config.files import write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import USUAL_BATCH_SIZE, Job
 from splitledger.config.policy import Policy
-from splitledger.hospital.diary import DiaryFiles
 from splitledger.hospital.egress import EgressFile
+from splitledger.hospital.history_file import HistoryWriter
+from splitledger.hospital.metrics import MetricsFiles
 from splitledger.hospital.node import Hospital, HospitalPorts
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import Credentials
@@ -107,7 +108,8 @@ async def train(folder: RunFolder, name: str, rate: float) -> None:
         network=TlsNetwork(credentials, config.servers),
         records=SqliteRecords(state, waits),
         parts=PartFiles(state, waits),
-        diary=DiaryFiles(state, folder.history(name), waits),
+        history=HistoryWriter(folder.history(name), waits),
+        metrics=MetricsFiles(state, waits),
         egress=EgressFile(config.egress_path, credentials.secret(), waits),
         passes=workers,
         updates=workers,

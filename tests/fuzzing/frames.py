@@ -157,7 +157,7 @@ class Storm:
         with contextlib.closing(self._network(name)) as network:
             while True:
                 ports = HospitalPorts(
-                    network, desk, parts, desk, desk, desk, desk, Waits(), self._chance
+                    network, desk, parts, desk, desk, desk, desk, desk, Waits(), self._chance
                 )
                 own = secret_of(name), voucher_of(name, RUN)
                 hospital = Hospital(name, RUN, JOB, _TERMS, model, *own, ports, policy)

@@ -14,7 +14,7 @@ from msgspec import inspect
 
 from splitledger.concurrency import Waits
 from splitledger.hospital.egress import EgressFile, anchor_path, read_record
-from splitledger.hospital.progress import HistoryFile, progress_path
+from splitledger.hospital.history_file import HistoryFile, progress_path
 from splitledger.protocol.entries import Entry, Fact, Mark, Part, Retire, concerned, encode
 from splitledger.protocol.ports import DamagedError, Departure
 from splitledger.protocol.state import State

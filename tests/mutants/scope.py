@@ -12,7 +12,7 @@ SERVER = [
 BLOBS = [f"tests/contracts/test_{name}.py" for name in ("stores", "passing_errors")]
 HOSPITAL = [
     "tests/hospital",
-    *(f"tests/contracts/test_{it}.py" for it in ("hospital_store", "diary")),
+    *(f"tests/contracts/test_{it}.py" for it in ("hospital_store", "history_file")),
 ]
 
 

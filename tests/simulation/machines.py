@@ -252,7 +252,8 @@ class Machine:
             network=self._connect(process),
             records=FakeRecords(process, self.disk),
             parts=FakeParts(process, self.disk),
-            diary=FakeDiary(process, self, self._oracle),
+            history=FakeHistory(process, self, self._oracle),
+            metrics=FakeMetrics(process, self._oracle),
             egress=FakeEgress(self.disk),
             passes=workers,
             updates=workers,
@@ -301,7 +302,7 @@ class FakeEgress:
             await asyncio.sleep(self._disk.delay_s())
 
 
-class FakeDiary:
+class FakeHistory:
     """A write is lost whole if the process ends in its first half, and kept whole after that."""
 
     def __init__(self, process: Process, machine: Machine, oracle: Oracle) -> None:
@@ -315,13 +316,18 @@ class FakeDiary:
     async def tell(self, lines: Sequence[HistoryLine], open_steps: bytes) -> None:
         machine = self._machine
         with machine.disk.writing():
-            await machine.disk.wait_out_errors("diary")
+            await machine.disk.wait_out_errors("history")
             await asyncio.sleep(machine.disk.delay_s() / 2)
             if self._process.alive:
                 machine.open_steps = open_steps
                 for line in lines:
                     self._oracle.reported(machine.name, machine.host, line.step_id, line.event)
             await asyncio.sleep(machine.disk.delay_s() / 2)
+
+
+class FakeMetrics:
+    def __init__(self, process: Process, oracle: Oracle) -> None:
+        self._process, self._oracle = process, oracle
 
     def note_loss(self, index: int, loss: float) -> None:
         pass

@@ -3,13 +3,14 @@
 import asyncio
 import logging
 import time
+from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
 from splitledger.concurrency import Waits
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import METRICS_EVERY_S
-from splitledger.hospital.diary import DiaryFiles
+from splitledger.hospital.metrics import MetricsFiles
 from splitledger.hospital.state import HospitalState
 from splitledger.monitoring.metrics import Metrics
 from splitledger.storage.files import write_durably
@@ -23,7 +24,8 @@ class Gauges:
     _path: Path
     _config: NodeConfig
     _state: HospitalState
-    _diary: DiaryFiles
+    _told: Mapping[str, int]  # the history's events since the start
+    _latest: MetricsFiles
     _trust: Trust
     _waits: Waits
 
@@ -44,7 +46,7 @@ class Gauges:
 
     def _exposition(self) -> bytes:
         metrics = Metrics("splitledger_site", run=self._config.run, hospital=self._config.name)
-        state, diary, expires = self._state, self._diary, self._trust.own.expires.timestamp()
+        state, latest, expires = self._state, self._latest, self._trust.own.expires.timestamp()
         metrics.gauge("written_timestamp_seconds", "When this file was written", time.time())
         metrics.gauge("job_steps", "Its steps in the job", state.batches.total)
         metrics.gauge("saved_steps", "Saved steps that its weights hold", state.batches.saved)
@@ -53,10 +55,10 @@ class Gauges:
         metrics.gauge("waiting", "1 if it is held up", bool(self._waits.describe()))
         metrics.gauge("certificate_expiry_timestamp_seconds", "When that expires", expires)
         for event in ("submitted", "saved", "refused"):
-            metrics.counter("steps", "Since it started", diary.told[event], event=event)
-        if diary.loss is not None:
-            metrics.gauge("loss", "Of its last saved step", diary.loss)
-        if diary.scores and diary.scores.mean is not None:
+            metrics.counter("steps", "Since it started", self._told[event], event=event)
+        if latest.loss is not None:
+            metrics.gauge("loss", "Of its last saved step", latest.loss)
+        if latest.scores and latest.scores.mean is not None:
             words = "The last held-out mean: its log says over what"
-            metrics.gauge(diary.scores.metric.lower(), words, diary.scores.mean)
+            metrics.gauge(latest.scores.metric.lower(), words, latest.scores.mean)
         return metrics.exposition()

@@ -1,6 +1,6 @@
 """A hospital's history: which steps it submitted, and the one outcome of each.
 
-An outcome is told only of a step that is *open*, and closes it. The diary keeps the open steps and
+An outcome is told only of a step that is *open*, and closes it. The store keeps the open steps and
 the lines together, all or nothing, and apart from the state folder. So the feed may be heard again
 from any point, after any loss of that folder, and nothing is told twice. Nothing is left out, as
 the hospital waits for `sync` before a step leaves, and before a checkpoint passes over a fact.
@@ -18,7 +18,7 @@ import msgspec
 from splitledger.concurrency import Signal
 from splitledger.protocol.entries import Fact, Joined, Refused, Retired, Save, Saved, encode
 from splitledger.protocol.messages import Follow, Item
-from splitledger.protocol.ports import Diary, HistoryLine
+from splitledger.protocol.ports import HistoryLine, HistoryStore
 from splitledger.protocol.steps import Reason, Step, StepId
 
 log = logging.getLogger(__name__)
@@ -27,9 +27,9 @@ _decode = msgspec.msgpack.Decoder(tuple[str, list[Step], tuple[int, bytes]]).dec
 
 
 class History:
-    def __init__(self, run: str, diary: Diary) -> None:
+    def __init__(self, run: str, store: HistoryStore) -> None:
         self._run = run
-        self._diary = diary
+        self._store = store
         self.open: list[Step] = []  # submitted, and with no outcome yet
         self._seen = 0, b""  # a position in the log, and its chain hash
         self._unwritten: list[HistoryLine] = []
@@ -38,7 +38,7 @@ class History:
 
     async def resume(self, cursor: StepId) -> None:
         """`cursor` is that of the checkpoint, from which the feed is about to be heard."""
-        stored = await self._diary.resume()
+        stored = await self._store.resume()
         run, steps, seen = _decode(stored) if stored else (self._run, [], self._seen)
         self._seen = seen if run == self._run else self._seen
         own = [step for step in steps if (run, step.id.hospital) == (self._run, cursor.hospital)]
@@ -84,7 +84,7 @@ class History:
         while True:
             await self._changed.until(lambda: self._wanted > self._written)
             lines = list(self._unwritten)
-            await self._diary.tell(lines, encode((self._run, self.open, self._seen)))
+            await self._store.tell(lines, encode((self._run, self.open, self._seen)))
             del self._unwritten[: len(lines)]
             self._written += len(lines)
             self._changed.notify()

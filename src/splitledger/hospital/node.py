@@ -54,7 +54,16 @@ from splitledger.protocol.lease import LeaseGauge
 from splitledger.protocol.messages import Follow, Item
 from splitledger.protocol.models import HospitalModel
 from splitledger.protocol.points import reach
-from splitledger.protocol.ports import Diary, Egress, MirrorFiles, Network, Parts, Records, Workers
+from splitledger.protocol.ports import (
+    Egress,
+    HistoryStore,
+    MetricsLog,
+    MirrorFiles,
+    Network,
+    Parts,
+    Records,
+    Workers,
+)
 from splitledger.protocol.steps import Step, StepId
 
 log = logging.getLogger(__name__)
@@ -65,7 +74,8 @@ class HospitalPorts:
     network: Network
     records: Records
     parts: Parts
-    diary: Diary
+    history: HistoryStore
+    metrics: MetricsLog
     egress: Egress
     passes: Workers
     updates: Workers  # apart from `passes`, so that an outcome never queues behind a step
@@ -102,7 +112,7 @@ class Hospital:
 
         self._store = store = Store(name, run, job, model, secret, ports.records)
         self.state = state = store.state
-        self._history = History(run, ports.diary)
+        self._history = History(run, ports.history)
         network, workers, waits = ports.network, ports.passes, ports.waits
         network.learn(state.addresses)
         self._servers = servers = Servers(network, ports.chance)
@@ -124,7 +134,7 @@ class Hospital:
             name, run, job, ports.mirror, ports.records, ports.parts, store, home, changed, waits
         )
         self._scorer = Scorer(
-            name, job, policy, model, workers, store, self._parts, home, ports.diary, changed
+            name, job, policy, model, workers, store, self._parts, home, ports.metrics, changed
         )
 
     async def run(self) -> None:
@@ -353,7 +363,7 @@ class Hospital:
         state.add_step(save.step.batch, weights, self._job.in_flight)
         reach("hospital.applied")
         if attempt := self._close(save.step, cancel=False):
-            self._ports.diary.note_loss(saved.index, attempt.loss)
+            self._ports.metrics.note_loss(saved.index, attempt.loss)
             self._refusals.note_saved()
             self._gauge.note_saved(took_s := now_s() - attempt.granted_s)
             self._link.note_saved(took_s, attempt.longest_stage_s, self._gauge.lease_s)

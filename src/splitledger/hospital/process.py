@@ -12,8 +12,9 @@ from splitledger.config.policy import Policy
 from splitledger.crashes import check_in_child
 from splitledger.data.opening import counted, findings_of, open_held, warnings_of
 from splitledger.errors import FatalError
-from splitledger.hospital.diary import DiaryFiles
 from splitledger.hospital.egress import EgressFile
+from splitledger.hospital.history_file import HistoryWriter
+from splitledger.hospital.metrics import MetricsFiles
 from splitledger.hospital.node import Hospital, HospitalPorts
 from splitledger.hospital.refusals import UntrainableError
 from splitledger.hospital.store import TABLES
@@ -74,12 +75,13 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
         updates = ThreadWorkers(1, "updates")
         with (
             closing(TlsNetwork(credentials, config.servers, proxy=config.proxy)) as network,
-            closing(DiaryFiles(state, config.history_path, waits)) as diary,
+            closing(HistoryWriter(config.history_path, waits)) as history,
+            closing(MetricsFiles(state, waits)) as metrics,
             closing(EgressFile(config.egress_path, secret, waits)) as egress,
         ):
             parts, chance = PartFiles(state, waits), random.Random()
             ports = HospitalPorts(
-                network, records, parts, diary, egress, passes, updates, waits, chance
+                network, records, parts, history, metrics, egress, passes, updates, waits, chance
             )
             if config.mirror:
                 mirror = MirrorFolder(Path(config.mirror), config.run, config.name)
@@ -95,7 +97,15 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
             if metrics_file:
                 from splitledger.hospital.gauges import Gauges  # Prometheus is slow to import
 
-                gauges = Gauges(metrics_file, config, hospital.state, diary, network.trust, waits)
+                gauges = Gauges(
+                    metrics_file,
+                    config,
+                    hospital.state,
+                    history.told,
+                    metrics,
+                    network.trust,
+                    waits,
+                )
                 work.append(gauges.keep_writing())
             await race(*work)
             log.info("its work is done, and its part of the final snapshot is filed")

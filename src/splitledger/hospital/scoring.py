@@ -19,7 +19,7 @@ from splitledger.hospital.snapshots import OwnParts
 from splitledger.hospital.store import Store
 from splitledger.protocol.entries import Score
 from splitledger.protocol.models import HospitalModel, NonFiniteError
-from splitledger.protocol.ports import Diary, Workers
+from splitledger.protocol.ports import MetricsLog, Workers
 
 log = logging.getLogger(__name__)
 
@@ -36,7 +36,7 @@ class Scorer:
     _store: Store
     _parts: OwnParts
     _home: HomeServer
-    _diary: Diary
+    _metrics: MetricsLog
     _changed: Signal
 
     def __post_init__(self) -> None:
@@ -85,7 +85,7 @@ class Scorer:
             batches = range(self._model.held_out_batches)
             results = [await self._results(version, state, batch) for batch in batches]
             scores = await self._workers.run(self._model.score, state, results)
-            await self._diary.note_scores(epochs, version, final, scores)
+            await self._metrics.note_scores(epochs, version, final, scores)
             if self._policy.share_scores and scores.mean is not None:
                 score = Score.of(self._hospital, epochs, scores.mean)
                 await self._home.share(self._signer.signed(score))

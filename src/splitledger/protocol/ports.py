@@ -225,14 +225,16 @@ class HistoryLine(msgspec.Struct):
     event: Literal["submitted", "saved", "refused"]
 
 
-class Diary(Protocol):
-    """What a hospital tells its own people. None of it crosses the boundary."""
-
+class HistoryStore(Protocol):
     async def resume(self) -> bytes:
         """Before any `tell`. The `open_steps` that go with the history's last line, or nothing."""
 
     async def tell(self, lines: Sequence[HistoryLine], open_steps: bytes) -> None:
         """Durable on return, and both or neither. It waits out a full or failing disk."""
+
+
+class MetricsLog(Protocol):
+    """A hospital's losses and scores. They stay in the hospital."""
 
     def note_loss(self, index: int, loss: float) -> None:
         """`index` is the step's place among all saved steps of the job."""

@@ -9,7 +9,7 @@ import numpy
 
 from splitledger.audit.disks import read_lines
 from splitledger.config.folder import RunFolder
-from splitledger.hospital.diary import metrics_path
+from splitledger.hospital.metrics import metrics_path
 from splitledger.learning.scores import summarise
 from splitledger.protocol.models import Scores
 

@@ -16,7 +16,7 @@ import msgspec
 from splitledger.config.folder import RunFolder
 from splitledger.console.report.scores import Note
 from splitledger.console.web.overview import Overview, by_epoch
-from splitledger.hospital.diary import metrics_path
+from splitledger.hospital.metrics import metrics_path
 
 _CURVE_POINTS = 100  # over the steps that the job has planned
 _FEWEST_STEPS_A_POINT = 8  # as one batch's loss is mostly noise

@@ -1,57 +1,38 @@
-"""The files in which a hospital tells its own people how it is doing: history, metrics and curves.
+"""A hospital's losses and scores, for its own people: metrics.jsonl, and TensorBoard's curves.
 
-The history must have every line, so `tell` waits until the disk has taken them: see `progress.py`.
-So does a score, as the report would leave the hospital out. A loss is dropped, with a warning.
+A score waits until the disk has taken it, as the report would otherwise leave the hospital out.
+A loss that the disk does not take is dropped, with a warning.
 """
 
-import collections
 import contextlib
 import errno
 import logging
 import os
-from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import TypeVar
 
 import msgspec
 
-from splitledger.concurrency import Waits, to_the_end
-from splitledger.hospital.progress import HistoryFile
+from splitledger.concurrency import Waits
 from splitledger.learning.scores import coverage
 from splitledger.monitoring.curves import Curves
 from splitledger.protocol.models import Scores
-from splitledger.protocol.ports import HistoryLine
 from splitledger.storage.files import insist
 
 log = logging.getLogger(__name__)
 
-T = TypeVar("T")
 
+class MetricsFiles:
+    """Implements `MetricsLog`."""
 
-class DiaryFiles:
-    """Implements `Diary`."""
-
-    def __init__(self, state: Path, history: Path, waits: Waits) -> None:
+    def __init__(self, state: Path, waits: Waits) -> None:
         self._waits = waits
         with contextlib.ExitStack() as files:
-            self._history = files.enter_context(contextlib.closing(HistoryFile(history)))
-            self._writer = files.enter_context(ThreadPoolExecutor(1, "history"))
             self._metrics = _open_lines(metrics_path(state))
             files.callback(os.close, self._metrics)
             self._curves = files.enter_context(contextlib.closing(Curves(state / "tensorboard")))
             self._files = files.pop_all()
-        self.told: collections.Counter[str] = collections.Counter()
         self.loss: float | None = None
         self.scores: Scores | None = None
-
-    async def resume(self) -> bytes:
-        return await self._insist(self._history.resume)
-
-    async def tell(self, lines: Sequence[HistoryLine], open_steps: bytes) -> None:
-        text = b"".join(map(_line, lines))
-        await self._insist(lambda: self._history.append(text, open_steps))
-        self.told.update(line.event for line in lines)
 
     def note_loss(self, index: int, loss: float) -> None:
         try:
@@ -81,9 +62,6 @@ class DiaryFiles:
     def close(self) -> None:
         self._files.close()
 
-    async def _insist(self, write: Callable[[], T]) -> T:
-        return await insist(lambda: to_the_end(self._writer.submit(write)), self._waits)
-
 
 def metrics_path(state: Path) -> Path:
     return state / "metrics.jsonl"
@@ -100,13 +78,9 @@ def _open_lines(path: Path) -> int:
     return descriptor
 
 
-def _line(fields: object) -> bytes:
-    return msgspec.json.encode(fields) + b"\n"
-
-
 def _append(descriptor: int, fields: dict[str, object]) -> None:
     """A disk that fills may take only a part of the line, which the next would run into."""
-    line = _line(fields)
+    line = msgspec.json.encode(fields) + b"\n"
     if (written_bytes := os.write(descriptor, line)) < len(line):
         os.ftruncate(descriptor, os.fstat(descriptor).st_size - written_bytes)
         raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))

@@ -1,27 +1,32 @@
 """Writes the history so that a loss of power neither takes a line nor repeats one.
 
-Lines go first into a *progress record* beside the history, with the offset at which they belong
-and the steps that are then open. Once that is synced, they are written into the history, which is
-synced only now and then. A hospital that starts writes the record's lines again at their offset:
+It is a write-ahead log. Lines go first into the `.progress` file, with the offset at which they
+belong and the steps that are then open. Once that record is synced, they go into the history, which
+is synced only now and then. A hospital that starts writes the record's lines again at their offset:
 that changes nothing if they are there, and repairs the history if they are missing or torn. So the
 history is never read, and a batch of lines costs one sync.
 
 The record's file has two slots, written in turn, so a torn write leaves the record before it.
-Every method blocks, and one that has raised `OSError` can be called again.
 """
 
+import collections
 import contextlib
 import fcntl
+import functools
 import logging
 import os
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
 
+from splitledger.concurrency import Waits, to_the_end
 from splitledger.errors import BadInputError
 from splitledger.protocol.entries import encode
+from splitledger.protocol.ports import HistoryLine
 from splitledger.protocol.steps import digest
-from splitledger.storage.files import make_folder, sync_folder
+from splitledger.storage.files import insist, make_folder, sync_folder
 
 log = logging.getLogger(__name__)
 
@@ -40,7 +45,31 @@ class _Record(msgspec.Struct, frozen=True, array_like=True):
         return self.offset + len(self.lines)
 
 
+class HistoryWriter:
+    """Implements `HistoryStore`, with a thread for the file."""
+
+    def __init__(self, path: Path, waits: Waits) -> None:
+        self._file, self._waits = HistoryFile(path), waits
+        self._thread = ThreadPoolExecutor(1, "history")
+        self.told: collections.Counter[str] = collections.Counter()
+
+    async def resume(self) -> bytes:
+        return await insist(lambda: to_the_end(self._thread.submit(self._file.resume)), self._waits)
+
+    async def tell(self, lines: Sequence[HistoryLine], open_steps: bytes) -> None:
+        text = b"".join(msgspec.json.encode(line) + b"\n" for line in lines)
+        append = functools.partial(self._thread.submit, self._file.append, text, open_steps)
+        await insist(lambda: to_the_end(append()), self._waits)
+        self.told.update(line.event for line in lines)
+
+    def close(self) -> None:
+        self._thread.shutdown()
+        self._file.close()
+
+
 class HistoryFile:
+    """Every method blocks, and one that has raised `OSError` can be called again."""
+
     def __init__(self, path: Path) -> None:
         make_folder(path.parent)
         self._path = path

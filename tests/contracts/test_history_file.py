@@ -15,9 +15,9 @@ import pytest
 from splitledger.concurrency import Waits, stop
 from splitledger.config.node import load_node
 from splitledger.errors import BadInputError
-from splitledger.hospital.diary import DiaryFiles, metrics_path
 from splitledger.hospital.history import History
-from splitledger.hospital.progress import HistoryFile
+from splitledger.hospital.history_file import HistoryFile, HistoryWriter
+from splitledger.hospital.metrics import MetricsFiles, metrics_path
 from splitledger.protocol.entries import Joined, Refused, Retired, Saved
 from splitledger.protocol.models import Measure, Scores
 from splitledger.protocol.steps import Step, StepId
@@ -42,7 +42,7 @@ class Disk:
         self._dirty: dict[Path, list[tuple[int, bytes]]] = collections.defaultdict(list)
         patch.setattr(os, "pwrite", self._write)
         patch.setattr(os, "fdatasync", self._sync)
-        patch.setattr("splitledger.hospital.progress.sync_folder", lambda _: None)
+        patch.setattr("splitledger.hospital.history_file.sync_folder", lambda _: None)
 
     def lose_power(self) -> None:
         """Any unsynced write is kept, lost, or torn."""
@@ -124,8 +124,8 @@ def test_every_line_is_there_once_wherever_the_power_goes(
 
 @contextlib.asynccontextmanager
 async def started(folder: Path, cursor: StepId = START, run: str = "run") -> AsyncIterator[History]:
-    with contextlib.closing(DiaryFiles(folder, folder / "history.jsonl", Waits())) as diary:
-        history = History(run, diary)
+    with contextlib.closing(HistoryWriter(folder / "history.jsonl", Waits())) as writer:
+        history = History(run, writer)
         await history.resume(cursor)
         writing = asyncio.create_task(history.keep_writing())
         yield history
@@ -238,10 +238,14 @@ def test_a_start_that_fails_does_not_lock_the_next_one_out(tmp_path, monkeypatch
             raise OSError(errno.EMFILE, "Too many open files")
         return real_open(path, *more)
 
+    def start() -> None:
+        with contextlib.closing(HistoryWriter(history, Waits())):
+            MetricsFiles(tmp_path, Waits()).close()
+
     with monkeypatch.context() as patch, pytest.raises(OSError, match="Too many"):
         patch.setattr(os, "open", short_of_descriptors)
-        DiaryFiles(tmp_path, history, Waits())
-    DiaryFiles(tmp_path, history, Waits()).close()
+        start()
+    start()
 
 
 def test_a_join_names_only_the_steps_of_the_self_that_it_fences(tmp_path: Path) -> None:
@@ -277,8 +281,8 @@ def test_a_score_waits_for_a_full_disk(tmp_path: Path, monkeypatch: pytest.Monke
             return write(descriptor, data[:room_bytes])
         raise OSError(errno.ENOSPC, "No space left on device")
 
-    with contextlib.closing(DiaryFiles(tmp_path, tmp_path / "history.jsonl", Waits())) as diary:
+    with contextlib.closing(MetricsFiles(tmp_path, Waits())) as files:
         monkeypatch.setattr(os, "write", filling)
-        diary.note_loss(0, 0.5)
-        asyncio.run(diary.note_scores(1, 2, True, Scores(0.5, "AUROC", {"a": Measure(0.9, {})})))
+        files.note_loss(0, 0.5)
+        asyncio.run(files.note_scores(1, 2, True, Scores(0.5, "AUROC", {"a": Measure(0.9, {})})))
     assert json.loads(metrics_path(tmp_path).read_text())["final"]
