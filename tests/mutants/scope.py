@@ -35,7 +35,7 @@ SCOPES = {
     "ledger/member/rules.py": Scope(["tests/ledger/test_rules.py"]),
     "ledger/member/seats.py": Scope(LEDGER),
     "operations/recovery.py": Scope(LEDGER),
-    "trunk/aggregation/aggregator.py": Scope(SERVER, only=("run", "_close_from", "_close")),
+    "trunk/aggregation/rounds.py": Scope(SERVER, only=("run", "_close_from", "_close")),
     "trunk/aggregation/snapshots.py": Scope(SERVER),
     "trunk/aggregation/sums.py": Scope(SERVER, only=("total", "_add_up", "_read", "_fetch")),
     "trunk/aggregation/versions.py": Scope(

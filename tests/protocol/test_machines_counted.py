@@ -1,13 +1,13 @@
-"""Servers that share a machine count as one, in the log's rules and in the duties."""
+"""Servers that share a machine count as one, in the log's rules and in the choice of shards."""
 
 import pytest
 
 from splitledger.config.job import Job
 from splitledger.errors import FatalError
-from splitledger.protocol.duties import partial_aggregator_of
 from splitledger.protocol.entries import Add, Begin, Drain, Enlist, Retire
 from splitledger.protocol.machines import Machines
 from splitledger.protocol.state import State
+from splitledger.trunk.replicas.placement import first_of_shard
 from tests.protocol.scripts import kinds, land
 
 
@@ -77,10 +77,12 @@ def test_a_server_may_move_to_a_new_host_but_not_in_with_another() -> None:
             roster.require_apart("trunk-2", on(hosts))
 
 
-def test_partial_aggregators_are_on_different_machines_and_serve_other_machines() -> None:
+@pytest.mark.parametrize("coordinator", ["trunk-0", "trunk-6", "trunk-15"])
+def test_shards_begin_on_different_machines_and_not_at_the_coordinator(coordinator: str) -> None:
     roster = begun("aaaabbbbccccdddd").roster
-    machines = roster.machines
-    chosen = {each: partial_aggregator_of(each, roster.ring, machines) for each in roster.places}
+    machines, ring = roster.machines, roster.ring
+    chosen = {each: first_of_shard(each, ring, coordinator, machines) for each in ring}
+    assert coordinator not in chosen.values()
     assert machines.count(chosen.values()) == 4
     assert all(one == other or machines.count([one, other]) == 2 for one, other in chosen.items())
     assert {[*chosen.values()].count(each) for each in chosen.values()} == {4}

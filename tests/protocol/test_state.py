@@ -66,7 +66,7 @@ def test_a_step_that_read_weights_from_the_future_is_refused(
     assert kinds(state, save(step(0), **read)) == ["Refused"]
 
 
-def test_of_two_aggregators_the_first_counts(state: State) -> None:
+def test_of_two_coordinators_the_first_counts(state: State) -> None:
     land(state, save(step(0)), save(step(1)), save(step(2)))
     (closed,) = land(state, close(1, 2), close(1, 3), close(2, 4))
     assert isinstance(closed, Closed)

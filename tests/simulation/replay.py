@@ -123,7 +123,7 @@ class Replay:
                 self._world.seen["Seal of a step that is fenced"] += 1
             case Join():
                 self._join(entry)
-            case Round() if entry.aggregator in self.retired:
+            case Round() if entry.server in self.retired:
                 pass
             case Round() if entry.version == len(self.versions):
                 self._close(entry)
@@ -368,13 +368,11 @@ class Replay:
         steps = self.steps[start : closing.steps]
         subtotals: dict[str, bytes] = {}
         for step in steps:
-            partial_aggregator, term = (
+            first, term = (
                 step.save.shard[0],
                 (step.weight, self._gradients[step.index]),
             )
-            subtotals[partial_aggregator] = self.trunk.add(
-                subtotals.get(partial_aggregator), [term]
-            )
+            subtotals[first] = self.trunk.add(subtotals.get(first), [term])
         self._world.seen["round of several subtotals"] += len(subtotals) > 1
         total = self.trunk.add(None, [(1.0, subtotal) for subtotal in subtotals.values()])
         facts = round_facts(closing.version, steps, self.job.staleness_steps)

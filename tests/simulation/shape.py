@@ -27,7 +27,7 @@ _CONSTANTS: dict[tuple[str, ...], list[float]] = {
     ("trunk.log.reader.MAX_UNWRITTEN",): [10, 5000],
     ("trunk.log.reader._PAGE_ENTRIES",): [3, 500],
     ("trunk.log.archive.CHECKPOINT_RECORDS",): [1, 10, 1000],
-    ("trunk.aggregation.aggregator.CHECKPOINT_ROUNDS", "protocol.rounds.CHECKPOINT_ROUNDS"): [
+    ("trunk.aggregation.rounds.CHECKPOINT_ROUNDS", "protocol.rounds.CHECKPOINT_ROUNDS"): [
         1,
         3,
         16,

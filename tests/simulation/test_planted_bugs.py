@@ -30,7 +30,7 @@ from splitledger.protocol.budget import Budget
 from splitledger.protocol.entries import Refuse, Refused, Saved
 from splitledger.protocol.lease import Lease
 from splitledger.protocol.machines import Machines
-from splitledger.protocol.rounds import by_partial_aggregator
+from splitledger.protocol.rounds import by_first_of_shard
 from splitledger.protocol.state import State
 from splitledger.storage.blobs import BlobStore
 from splitledger.trunk.aggregation import sums
@@ -328,7 +328,7 @@ def late_steps_summed_at_full_weight(patch: Patch) -> None:
 
 @breaks("replay")
 def subtotals_added_in_another_order(patch: Patch) -> None:
-    patch.setattr(sums, "by_partial_aggregator", lambda steps: by_partial_aggregator(steps)[::-1])
+    patch.setattr(sums, "by_first_of_shard", lambda steps: by_first_of_shard(steps)[::-1])
 
 
 @breaks("replay", "crash")

@@ -18,7 +18,7 @@ from splitledger.protocol.messages import AddUp, Content, Version
 from splitledger.protocol.ports import DeclinedError
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS, round_facts
 from splitledger.protocol.steps import Blob, digest
-from splitledger.trunk.aggregation.aggregator import Aggregator
+from splitledger.trunk.aggregation.rounds import Rounds
 from splitledger.trunk.aggregation.snapshots import Snapshots
 from splitledger.trunk.aggregation.sums import Sums
 from splitledger.trunk.aggregation.versions import Served, Versions
@@ -77,9 +77,9 @@ def noting_points() -> Iterator[list[str]]:
 # Sums.
 
 
-def saved_at(aggregator: str, sequence: int) -> tuple[Saved, bytes]:
+def saved_at(first: str, sequence: int) -> tuple[Saved, bytes]:
     gradient = b"gradient %d" % sequence
-    entry = replace(prepare(step(sequence)), shard=(aggregator, T1), trunk_digest=digest(gradient))
+    entry = replace(prepare(step(sequence)), shard=(first, T1), trunk_digest=digest(gradient))
     return Saved(entry, sequence, 1 / (1 + sequence), 0.0), gradient
 
 
@@ -110,13 +110,13 @@ async def test_no_sum_is_made_without_a_gradient_that_cannot_be_found(server: Lo
 
 
 async def closing(server: Lone, steps: int, round_steps: int = 1) -> mock.Mock:
-    """Returns the aggregator's `Versions`, to show what it was given."""
+    """Returns the coordinator's `Versions`, to show what it was given."""
     server.ledger.entries += encoded(*(save(step(at), private_version=at) for at in range(steps)))
     await server.follows_the_ledger()
     versions = mock.Mock(wraps=versions_of(server), weights_bytes=1)
     sums = mock.Mock(total=mock.AsyncMock(return_value=TOTAL))
     parts = server.archive, server.reader, server.peers, server.replicas
-    server.closing = asyncio.create_task(Aggregator(round_steps, *parts, versions, sums).run())
+    server.closing = asyncio.create_task(Rounds(round_steps, *parts, versions, sums).run())
     return versions
 
 
@@ -162,11 +162,11 @@ async def test_a_round_is_offered_proposed_until_it_lands_and_remembered(server:
 async def test_a_new_coordinator_is_not_blamed_for_a_round_that_was_overdue(server: Lone) -> None:
     server.reads(*OPENING, save(step(0)))
     parts = server.archive, server.reader, server.peers, server.replicas
-    aggregator = Aggregator(1, *parts, versions_of(server), sums_of(server))
-    await started(aggregator.watch(), 1000)
-    assert not aggregator.keeps_up
-    await started(aggregator.run())
-    assert aggregator.keeps_up
+    rounds = Rounds(1, *parts, versions_of(server), sums_of(server))
+    await started(rounds.watch(), 1000)
+    assert not rounds.keeps_up
+    await started(rounds.run())
+    assert rounds.keeps_up
 
 
 @alone
@@ -185,7 +185,7 @@ async def test_a_state_whose_round_has_lost_is_neither_remembered_nor_built_on(
 ) -> None:
     async def lose(entry: Round, **_: object) -> None:
         await asyncio.sleep(0.01)
-        server.reads(replace(entry, aggregator=T1, sum_digest=DIGEST))
+        server.reads(replace(entry, server=T1, sum_digest=DIGEST))
 
     versions = await closing(server, 2)
     server.reader.propose = mock.AsyncMock(side_effect=lose)

@@ -82,7 +82,7 @@ async def garble(server: Lone, spoilt: Blob) -> None:
 
 
 @alone
-async def test_a_gradient_goes_to_three_servers_and_its_partial_aggregator_is_named_first(
+async def test_a_gradient_goes_to_three_servers_and_the_one_that_adds_it_up_is_named_first(
     server: Lone,
 ) -> None:
     server.others[T4].delay_s = 0.5

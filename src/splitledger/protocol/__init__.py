@@ -21,6 +21,6 @@ The other files:
     the state     accounts.py (a hospital), roster.py and machines.py (the servers), snapshots.py,
                   generations.py (the ledger)
     many jobs     notices.py, queue.py
-    who may       signatures.py, rights.py; and who does what among the servers, duties.py
+    who may       signatures.py, rights.py
     the outside   ports.py (network and disks), models.py (arithmetic), points.py (for tests)
 """

@@ -138,7 +138,7 @@ class Save(Tagged, frozen=True):
 
     step: Step
     server: str
-    # The servers that hold the trunk gradient, its partial aggregator first.
+    # The servers that hold the trunk gradient. The first adds it up: see `rounds.py`.
     shard: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]
     version: Number  # of the trunk, as the step read it
     version_steps: Number  # how many saved steps that version contains
@@ -182,7 +182,7 @@ class Round(Tagged, frozen=True):
 
     version: int
     steps: int  # how many saved steps the version contains in all
-    aggregator: str
+    server: str  # that computed it, as the coordinator
     sum_digest: bytes
     served_digest: bytes
     state_digest: bytes | None  # set if the whole state was kept too, as a checkpoint
@@ -197,7 +197,7 @@ class Round(Tagged, frozen=True):
 
 
 class Elect(Tagged, frozen=True):
-    """This server is the coordinator from now on: see `duties.py`."""
+    """This server is the coordinator from now on: see `trunk/coordination/`."""
 
     server: str
     term: Number  # how many have been elected, this one included

@@ -35,11 +35,11 @@ def step_weight(staleness: int, bound: int) -> float:
     return ratio * ratio
 
 
-def by_partial_aggregator(steps: list[Saved]) -> list[list[Saved]]:
+def by_first_of_shard(steps: list[Saved]) -> list[list[Saved]]:
     """The order of a round's additions, on which the last bits of its sum depend.
 
-    Each partial aggregator's steps are added in log order, and then the subtotals in that of their
-    first steps.
+    Steps whose shards begin with the same server are added in log order. These subtotals are then
+    added in the order of their first steps.
     """
     shares: dict[tuple[str, ...], list[Saved]] = {}
     for step in steps:

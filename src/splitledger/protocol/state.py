@@ -314,7 +314,7 @@ class State(msgspec.Struct):
 
     def _close_round(self, entry: Round) -> list[Fact]:
         """A retired server's disk counts as lost, and its sum may be on just one other."""
-        if entry.version != self.version + 1 or entry.aggregator in self.retired:
+        if entry.version != self.version + 1 or entry.server in self.retired:
             return []
         if not self.applied < entry.steps <= min(self.saved, self.marker_after(self.applied)):
             return []

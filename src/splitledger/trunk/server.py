@@ -35,8 +35,8 @@ from splitledger.protocol.ports import (
 )
 from splitledger.protocol.rights import may_open, may_propose
 from splitledger.protocol.scheduler import Means, offer
-from splitledger.trunk.aggregation.aggregator import Aggregator
 from splitledger.trunk.aggregation.pruning import Pruning
+from splitledger.trunk.aggregation.rounds import Rounds
 from splitledger.trunk.aggregation.snapshots import Snapshots
 from splitledger.trunk.aggregation.sums import Sums
 from splitledger.trunk.aggregation.versions import Versions
@@ -89,7 +89,7 @@ class TrunkServer:
     ) -> None:
         """`credits` is how many steps its processors can usefully work on at once."""
         network, ledger, blobs, parts = ports.network, ports.ledger, ports.blobs, ports.parts
-        rounds, waits = ports.rounds, ports.waits
+        workers, waits = ports.rounds, ports.waits
         self._name, self._job, self._network, self._ledger = name, job, network, ledger
         self._tasks = asyncio.TaskGroup()
 
@@ -110,15 +110,13 @@ class TrunkServer:
 
         # Rounds.
         self._versions = versions = Versions(
-            model, archive, peers, replicas, network, rounds, waits, job.epochs > 1
+            model, archive, peers, replicas, network, workers, waits, job.epochs > 1
         )
         weights_bytes = versions.weights_bytes
         self._sums = sums = Sums(
-            model, weights_bytes, peers, replicas, blobs, network, rounds, waits
+            model, weights_bytes, peers, replicas, blobs, network, workers, waits
         )
-        self._aggregator = Aggregator(
-            job.round_steps, archive, reader, peers, replicas, versions, sums
-        )
+        self._rounds = Rounds(job.round_steps, archive, reader, peers, replicas, versions, sums)
         self._snapshots = Snapshots(archive, reader, replicas, versions, parts)
         self._pruning = Pruning(job.disks.history_mib, state, reader, versions, waits)
 
@@ -167,7 +165,7 @@ class TrunkServer:
                 self.archive.keep_writing(),
                 self._versions.run(renewed=self._attachment.report_credits),
                 self._admission.run(),
-                self._aggregator.watch(),
+                self._rounds.watch(),
                 self._snapshots.keep_holding(),
                 self._repair.run(),
                 self._lifecycle.run(),
@@ -230,7 +228,7 @@ class TrunkServer:
 
     async def _coordinate(self, term: int) -> None:
         """All that one server does for the rest, until the log names another."""
-        reader, attendance, aggregator = self._reader, self._attendance, self._aggregator
+        reader, attendance, rounds = self._reader, self._attendance, self._rounds
         coordinator = Coordinator(
             self._name,
             self.archive,
@@ -238,12 +236,12 @@ class TrunkServer:
             self._attachment,
             attendance,
             self._network,
-            lambda: aggregator.keeps_up,
+            lambda: rounds.keeps_up,
         )
         await race(
             self.archive.until(lambda: self._state.term != term),
             coordinator.run(),
-            aggregator.run(),
+            rounds.run(),
             self._snapshots.keep_filing(),
             self._pruning.run(),
             reader.keep_trimming(),
@@ -333,7 +331,7 @@ class TrunkServer:
             self._passes.computing_s,
             steps_behind=state.saved - self._versions.newest.steps,
             is_draining=peers.is_draining(self._name),
-            coordinates=len(peers.line) if peers.line[:1] == [self._name] else 0,
+            coordinates=len(peers.ready) if peers.coordinator == self._name else 0,
         )
         return offer(own, self._job.lease_s or LONGEST_LEASE_S, state.staleness_steps)
 

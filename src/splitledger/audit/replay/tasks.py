@@ -24,7 +24,7 @@ from splitledger.audit.log import Log
 from splitledger.audit.models import measured_step
 from splitledger.protocol.entries import TRUNK, Closed, Save, Saved, Tagged, encode
 from splitledger.protocol.models import HospitalModel, NonFiniteError, RoundFacts, TrunkModel
-from splitledger.protocol.rounds import by_partial_aggregator
+from splitledger.protocol.rounds import by_first_of_shard
 from splitledger.protocol.steps import Blob, digest, private_digest
 
 _ADDED_AT_ONCE = 16
@@ -157,7 +157,7 @@ def _step(saved: Saved, applied: int, is_remote: bool) -> Iterator[Task]:
 
 def _round_sum(steps: list[Saved], total: str) -> Iterator[Add]:
     """In the order in which the servers added, as the last bits depend on it."""
-    subtotals = {f"subtotal/{share[0].index}": share for share in by_partial_aggregator(steps)}
+    subtotals = {f"subtotal/{share[0].index}": share for share in by_first_of_shard(steps)}
     for name, share in subtotals.items():
         yield from _additions({gradients_of(each.index)[1]: each.weight for each in share}, name)
     yield from _additions(dict.fromkeys(subtotals, 1.0), total)

@@ -1,12 +1,11 @@
 """The sum of a round's gradients, made where they already lie.
 
-The first server of a step's shard is its *partial aggregator*, and a whole group of servers gives
-its gradients to the same one. The aggregator asks each partial aggregator for the *subtotal* of its
-steps, and adds those up. So no gradient moves again once it is durable, and the aggregator takes in
-one blob for each group, however many steps the round has.
+The shards of many servers begin with the same server (`first_of_shard`). The coordinator asks each
+such server for the subtotal of its steps, and adds the subtotals up. So no gradient moves again
+once it is durable, and the coordinator takes in only a few blobs, however many steps a round has.
 
 The log says which steps make a subtotal and in what order they are added (`protocol/rounds.py`).
-If a partial aggregator fails, the aggregator fetches the other replicas and comes to the same bits.
+If one of those servers fails, the coordinator fetches other replicas and comes to the same bits.
 """
 
 import asyncio
@@ -20,7 +19,7 @@ from splitledger.protocol.entries import Saved
 from splitledger.protocol.messages import AddUp, Content
 from splitledger.protocol.models import TrunkModel
 from splitledger.protocol.ports import Blobs, Channel, DeclinedError, LinkError, Network, Workers
-from splitledger.protocol.rounds import by_partial_aggregator
+from splitledger.protocol.rounds import by_first_of_shard
 from splitledger.trunk.membership.peers import Peers
 from splitledger.trunk.replicas.placement import Replicas, patience_s
 
@@ -42,7 +41,7 @@ class Sums:
     _waits: Waits
 
     async def total(self, steps: list[Saved]) -> bytes:
-        total, shares = None, by_partial_aggregator(steps)
+        total, shares = None, by_first_of_shard(steps)
         for start in range(0, len(shares), _SUBTOTALS_AT_ONCE):
             subtotals = await every(map(self._subtotal, shares[start : start + _SUBTOTALS_AT_ONCE]))
             terms = [(1.0, subtotal) for subtotal in subtotals]
@@ -54,9 +53,9 @@ class Sums:
         await channel.send(Content(), await self._add_up(request.steps, self._read))
 
     async def _subtotal(self, steps: list[Saved]) -> bytes:
-        """A slow partial aggregator is raced, not given up on: fetching its steps is slower."""
-        partial_aggregator, has_failed = steps[0].save.shard[0], asyncio.Event()
-        if partial_aggregator == self._peers.name or not self._peers.is_live(partial_aggregator):
+        """A slow server is raced, not given up on: fetching its steps is slower."""
+        first, has_failed = steps[0].save.shard[0], asyncio.Event()
+        if first == self._peers.name or not self._peers.is_live(first):
             return await self._add_up(steps, self._fetch)
 
         async def fetch_instead() -> bytes:
@@ -67,7 +66,7 @@ class Sums:
 
         async def ask() -> bytes:
             with contextlib.suppress(LinkError):
-                async with self._network.dial(partial_aggregator) as channel:
+                async with self._network.dial(first) as channel:
                     await channel.send(AddUp(steps))
                     await channel.receive(Content)
                     return bytes(await channel.receive_payload())

@@ -231,6 +231,6 @@ class Versions:
         if digest(served) != closed.round.served_digest:
             raise FatalError(
                 f"This server computes version {version} of the trunk differently from "
-                f"{closed.round.aggregator}. Check its memory and processor, and its PyTorch."
+                f"{closed.round.server}. Check its memory and processor, and its PyTorch."
             )
         return state

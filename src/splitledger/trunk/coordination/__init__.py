@@ -1,6 +1,7 @@
-"""The coordinator, and every server's link to it. `protocol/duties.py` says what it is for.
+"""The coordinator, and every server's link to it.
 
-It decides no step. With none, or with two, steps are only slower.
+The log names one server as the coordinator (`Elect`). That server schedules steps, commits entries
+in groups and closes rounds. It decides no step. With none, or with two, steps are only slower.
 
 coordinator.py  its end of the links: heartbeats, credits and group commits
 attachment.py   a server's end of its link

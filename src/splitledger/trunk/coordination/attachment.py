@@ -110,7 +110,7 @@ class Attachment:
 
     async def answer(self, channel: Channel, attach: Attach) -> None:
         async def hear() -> Message:
-            """Or a server that is heard but deaf would stay in everyone's line."""
+            """Or a server that is heard but deaf would go on counting as ready."""
             async with asyncio.timeout(timing().silence_s):
                 return await channel.receive_any()
 

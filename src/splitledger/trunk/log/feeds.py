@@ -45,7 +45,7 @@ class Feeds:
         return News(
             items=items,
             more=lengths[hospital] > follow.heard + len(items),
-            ready=self._peers.line,
+            ready=self._peers.ready,
             addresses=archive.state.roster.addresses,
             version=archive.state.version,
             together=archive.state.roster.machines.shared(),

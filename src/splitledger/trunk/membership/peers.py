@@ -13,7 +13,6 @@ from collections.abc import Iterable
 
 from splitledger.concurrency import now_s
 from splitledger.config.timing import ABSENT_S, SUSPECT_S
-from splitledger.protocol.duties import line_of
 from splitledger.protocol.messages import Health, Heartbeat
 from splitledger.protocol.ports import Network
 from splitledger.protocol.roster import Roster
@@ -25,7 +24,8 @@ class Peers:
     def __init__(self, name: str, roster: Roster, network: Network) -> None:
         self.name = name
         self.machines = roster.machines
-        self.line: list[str] = []  # see `protocol/duties.py`
+        self.coordinator = ""  # the sender of the last heartbeat
+        self.ready: list[str] = []  # the servers that take steps, in the order of the ring
         self._roster = roster
         self._network = network
         self._healths: dict[str, Health] = {}
@@ -33,10 +33,10 @@ class Peers:
         self._suspected_until_s: dict[str, float] = {}  # its own disk may be slow too
 
     def note(self, coordinator: str, heartbeat: Heartbeat) -> None:
-        self._healths = heartbeat.servers
+        self.coordinator, self._healths = coordinator, heartbeat.servers
         self._network.learn(heartbeat.addresses)  # for a server that has yet to read of them
         ready = [server for server, health in self._healths.items() if health.ready]
-        self.line = line_of(coordinator, [name for name in ready if not self.is_draining(name)])
+        self.ready = [server for server in ready if not self.is_draining(server)]
         missed = self._roster.places.keys() - self._healths.keys()
         self._missed_since_s = {name: self._missed_since_s.get(name, now_s()) for name in missed}
 

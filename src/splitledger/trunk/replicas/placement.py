@@ -7,14 +7,15 @@ since that still survives the loss of a machine, and `repair.py` makes the third
 
 import asyncio
 import contextlib
+import math
 from asyncio import FIRST_COMPLETED
 from collections.abc import Iterable
 from dataclasses import dataclass
 
 from splitledger.concurrency import Waits, stop
 from splitledger.config.timing import RETRY_S, SLOW_S
-from splitledger.protocol.duties import partial_aggregator_of
 from splitledger.protocol.entries import encode
+from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import Content, Done, Fetch, Inventory, Store
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.ports import Blobs, Channel, DeclinedError, LinkError, Network
@@ -31,6 +32,24 @@ def patience_s(size_bytes: int) -> float:
     return SLOW_S * max(1.0, size_bytes / _SLOW_BYTES)
 
 
+def first_of_shard(server: str, ready: list[str], coordinator: str, machines: Machines) -> str:
+    """Where `server` sends its gradients first, and so where they are added up (`sums.py`).
+
+    Of N ready servers, the last √N do that, apart from the coordinator. So what each of them takes
+    in for a step, and what the coordinator takes in for a round, both grow only with √N.
+
+    One on the server's own machine is passed over, or the server's own disk would count for nothing
+    and the gradient would be sent once more.
+    """
+    if server not in ready or len(ready) == 1:
+        return server
+    count = max(1, min(math.isqrt(len(ready)), len(ready) // 3))
+    last = [each for each in reversed(ready) if each != coordinator][:count]
+    turn = ready[::-1].index(server) % count
+    in_turn = last[turn:] + last[:turn]
+    return min(in_turn, key=lambda each: each != server and machines.count([each, server]) == 1)
+
+
 @dataclass
 class Replicas:
     _peers: Peers
@@ -40,9 +59,9 @@ class Replicas:
     _largest_bytes: int = 0  # of the blobs that it has fetched, as a name does not tell the size
 
     async def keep_gradient(self, blob: Blob, data: bytes) -> tuple[str, ...]:
-        """Returns its shard: as a rule the partial aggregator, this server and the next."""
+        """Returns its shard: as a rule `first_of_shard`, this server and the next in the ring."""
         peers = self._peers
-        first = partial_aggregator_of(peers.name, peers.line, peers.machines)
+        first = first_of_shard(peers.name, peers.ready, peers.coordinator, peers.machines)
         keepers = sorted(peers.keepers(peers.name), key=lambda server: server != first)
         return await self._keep(blob, data, keepers)
 

@@ -38,7 +38,7 @@ class _Summing(NamedTuple):
 
 
 @dataclass
-class Aggregator:
+class Rounds:
     _round_steps: int
     _log: LogView
     _reader: LogReader
