@@ -92,7 +92,7 @@ def test_the_state_says_where_a_server_was_retired(state: State) -> None:
 
 def test_an_election_names_the_coordinator(state: State) -> None:
     land(state, Elect("trunk-1", 1), Elect("trunk-2", 1))
-    assert (state.coordinator, state.term) == ("trunk-1", 1)
+    assert (state.coordinator, state.elections) == ("trunk-1", 1)
 
 
 def test_only_untrained_batches_are_granted_and_only_so_far_ahead(state: State) -> None:

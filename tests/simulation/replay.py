@@ -71,7 +71,7 @@ class Outcome:
 class Replay:
     def __init__(self, world: World, job: Job) -> None:
         self.position = 0
-        self._term = 0
+        self._elections = 0
         self.sites: dict[str, Site] = {}
         self.job = job  # which grows
         for name in job.hospitals:
@@ -129,9 +129,9 @@ class Replay:
                 self._close(entry)
             case Round():
                 self._world.seen["Round that came second"] += 1
-            case Elect() if entry.term == self._term + 1:
-                self._term += entry.server in self.servers_at("serving", "draining")
-                self._world.seen["coordinator elected"] += self._term == entry.term
+            case Elect() if entry.number == self._elections + 1:
+                self._elections += entry.server in self.servers_at("serving", "draining")
+                self._world.seen["coordinator elected"] += self._elections == entry.number
             case Elect():
                 self._world.seen["Elect that came second"] += 1
             case Mark() if entry.snapshot == len(self.markers) and not self.is_closing:

@@ -200,7 +200,7 @@ class Elect(Tagged, frozen=True):
     """This server is the coordinator from now on: see `trunk/coordination/`."""
 
     server: str
-    term: Number  # how many have been elected, this one included
+    number: Number  # how many elections there have been, this one included
 
 
 class Mark(Tagged, frozen=True):

@@ -183,7 +183,7 @@ class Snapshots(Tagged, frozen=True):
 class Attach(Tagged, frozen=True):
     """Opens the coordinator's link to a server. From then on, either end speaks at any time."""
 
-    term: Number
+    election: Number  # the number of the coordinator's `Elect`
     generation: Number = 0
 
 

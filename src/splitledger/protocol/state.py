@@ -98,7 +98,7 @@ class State(msgspec.Struct):
     roster: Roster
     terms: Begin | None = None
     coordinator: str = "trunk-0"
-    term: int = 0
+    elections: int = 0
     saved: int = 0
     refused: int = 0
     newest: Round | None = None  # the last to close, which made the current version
@@ -523,9 +523,9 @@ class State(msgspec.Struct):
         return [Rearranged(entry)]
 
     def _elect(self, elect: Elect) -> list[Fact]:
-        if elect.term != self.term + 1 or not self.roster.counts(elect.server):
+        if elect.number != self.elections + 1 or not self.roster.counts(elect.server):
             return []
-        self.coordinator, self.term = elect.server, elect.term
+        self.coordinator, self.elections = elect.server, elect.number
         return [Rearranged(elect)]
 
     def _pause(self, entry: Pause | Resume) -> list[Fact]:

@@ -219,14 +219,14 @@ class TrunkServer:
         state = self._state
         while True:
             if self._reader.ready and state.coordinator == self._name:
-                log.info("is the coordinator, in term %d", state.term)
-                await self._coordinate(state.term)
+                log.info("is the coordinator, since election %d", state.elections)
+                await self._coordinate(state.elections)
                 log.info("is no longer the coordinator: %s has been elected", state.coordinator)
             await self.archive.until(lambda: state.coordinator == self._name)
             if not self._reader.ready:  # its log may be old
                 await asyncio.sleep(RETRY_SOON_S)
 
-    async def _coordinate(self, term: int) -> None:
+    async def _coordinate(self, election: int) -> None:
         """All that one server does for the rest, until the log names another."""
         reader, attendance, rounds = self._reader, self._attendance, self._rounds
         coordinator = Coordinator(
@@ -239,7 +239,7 @@ class TrunkServer:
             lambda: rounds.keeps_up,
         )
         await race(
-            self.archive.until(lambda: self._state.term != term),
+            self.archive.until(lambda: self._state.elections != election),
             coordinator.run(),
             rounds.run(),
             self._snapshots.keep_filing(),

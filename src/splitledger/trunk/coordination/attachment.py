@@ -46,7 +46,7 @@ class Attachment:
     _credits: Callable[[], int]  # how many this server offers just now
 
     def __post_init__(self) -> None:
-        self._term = 0
+        self._election = 0
         self._link: object | None = None  # stands for the present conversation
         self._in_touch_until_s = self._led_s = -math.inf
         self._tickets = itertools.count()
@@ -116,21 +116,23 @@ class Attachment:
 
         async def listen() -> None:
             while isinstance(message := await hear(), Heartbeat | Credits):
-                if attach.term == self._term:  # or a deposed one would unseat its successor
+                if attach.election == self._election:  # or a deposed one would unseat its successor
                     self.take(channel.peer, message)
 
         if attach.generation != self._archive.generation.number:
             raise DeclinedError("not-ready")
-        await race(self.report_to(channel.peer, attach.term, channel.post), listen())
+        await race(self.report_to(channel.peer, attach.election, channel.post), listen())
         raise LinkError(f"{channel.peer} does not keep to the protocol")
 
-    async def report_to(self, coordinator: str, term: int, post: Callable[[Report], None]) -> None:
+    async def report_to(
+        self, coordinator: str, election: int, post: Callable[[Report], None]
+    ) -> None:
         """Until a later link takes this one's place."""
-        if term < max(self._archive.state.term, self._term if self.is_led else 0):
+        if election < max(self._archive.state.elections, self._election if self.is_led else 0):
             raise DeclinedError("fenced")
-        if term != self._term:
-            log.info("is coordinated by %s, in term %d", coordinator, term)
-        self._term, self._link = term, (link := object())
+        if election != self._election:
+            log.info("is coordinated by %s, since election %d", coordinator, election)
+        self._election, self._link = election, (link := object())
         try:
             while self._link is link:
                 post(self._report())

@@ -1,4 +1,4 @@
-"""The coordinator's end of its links to the servers, for one term.
+"""The coordinator's end of its links to the servers, until another server is elected.
 
 It dials every server, hears their reports, and makes three things of them:
 
@@ -15,6 +15,7 @@ import logging
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 from splitledger.concurrency import Signal, now_s, race
 from splitledger.config.timing import (
@@ -51,7 +52,7 @@ class Coordinator:
 
     def __post_init__(self) -> None:
         self._state = state = self._archive.state
-        self._term = state.term
+        self._election = state.elections
         self._scheduler = Scheduler(state.in_flight, state.staleness_steps)
         self._posts: dict[str, Callable[[Heartbeat | Credits], None]] = {}
         self._heard: dict[str, Report] = {}  # the last from each live server
@@ -93,7 +94,7 @@ class Coordinator:
         self._posts[name] = lambda message: self._attachment.take(name, message)
         while True:
             try:
-                await self._attachment.report_to(name, self._term, lambda it: self._hear(name, it))
+                await self._attachment.report_to(name, self._election, partial(self._hear, name))
             except LinkError:  # it has a successor, which the log will soon show
                 await asyncio.sleep(HEARTBEAT_S)
 
@@ -101,7 +102,7 @@ class Coordinator:
         while server not in self._state.retired:
             try:
                 async with self._network.dial(server) as channel:
-                    await channel.send(Attach(self._term, self._archive.generation.number))
+                    await channel.send(Attach(self._election, self._archive.generation.number))
                     self._posts[server] = channel.post
                     while True:
                         self._hear(server, await channel.receive(Report))

@@ -32,17 +32,18 @@ class Election:
     _network: Network
 
     async def run(self) -> None:
-        state, term, stand_at_s = self._state, -1, 0.0
+        state, elections, stand_at_s = self._state, -1, 0.0
         while True:
             await asyncio.sleep(RETRY_S)
-            if state.term != term or not self._reader.ready:  # the coordinator needs time to dial
-                term, stand_at_s = state.term, now_s() + timing().failover_s
+            if state.elections != elections or not self._reader.ready:
+                # The coordinator needs time to dial.
+                elections, stand_at_s = state.elections, now_s() + timing().failover_s
             elif self._attachment.is_led or state.coordinator == self._peers.name:
                 stand_at_s = now_s() + RETRY_S
             elif now_s() >= stand_at_s + CANDIDATES_APART_S * self._candidates_ahead():
-                if await self._others_agree() and state.term == term:
+                if await self._others_agree() and state.elections == elections:
                     log.warning("stands for election, as %s no longer leads", state.coordinator)
-                    await self._reader.propose(Elect(self._peers.name, term + 1))
+                    await self._reader.propose(Elect(self._peers.name, elections + 1))
                 stand_at_s = now_s() + CANDIDATES_APART_S
 
     def answer(self) -> PreVoted:
