@@ -26,18 +26,18 @@ typedef Step {
 }
 
 Step step[3];
-byte incarnation, sequence; /* the cursor */
+byte incarnation, sequence; /* of the step that is decided next */
 bool second_has_joined, batch_saved[2];
 
 #define IN_INCARNATION(s) (INCARNATION(s) == incarnation)
 #if defined(BUG_NO_FENCE)
-#define AT_CURSOR(s) (SEQUENCE(s) == sequence && !step[s].outcome)
+#define IS_NEXT(s) (SEQUENCE(s) == sequence && !step[s].outcome)
 #elif defined(BUG_ANY_ORDER)
-#define AT_CURSOR(s) (IN_INCARNATION(s) && !step[s].outcome)
+#define IS_NEXT(s) (IN_INCARNATION(s) && !step[s].outcome)
 #elif defined(BUG_RETRY_COUNTS)
-#define AT_CURSOR(s) (IN_INCARNATION(s) && SEQUENCE(s) <= sequence)
+#define IS_NEXT(s) (IN_INCARNATION(s) && SEQUENCE(s) <= sequence)
 #else
-#define AT_CURSOR(s) (IN_INCARNATION(s) && SEQUENCE(s) == sequence)
+#define IS_NEXT(s) (IN_INCARNATION(s) && SEQUENCE(s) == sequence)
 #endif
 
 /* The log, as every trunk server reads it. */
@@ -70,12 +70,12 @@ inline ledger(s) {
        PROPOSED(s) && !step[s].prepared ->
        step[s].prepared = 1; step[s].committed_in_time = !step[s].expired
      }
-  :: d_step { step[s].stage == sealed && step[s].prepared && AT_CURSOR(s) -> seal_lands(s) }
-  :: d_step { step[s].stage != unused && AT_CURSOR(s) -> decide(s, refused) }
+  :: d_step { step[s].stage == sealed && step[s].prepared && IS_NEXT(s) -> seal_lands(s) }
+  :: d_step { step[s].stage != unused && IS_NEXT(s) -> decide(s, refused) }
   fi
 }
 
-/* The granting server. Its view of the cursor may be stale, so it is not relied on. */
+/* The granting server. Its view of the log may be stale, so it is not relied on. */
 
 #if defined(BUG_SEAL_AFTER_EXPIRY)
 #define MAY_SEAL(s) step[s].prepared

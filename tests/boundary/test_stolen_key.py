@@ -28,7 +28,7 @@ def test_forged_entries_leave_no_trace_even_after_a_lost_disk_and_a_renewal(tmp_
                 position = await scene.ledger.append(encode(entry))
             await scene.until(lambda: scene.state.position >= position)
             assert (scene.state.saved, scene.state.refused) == before
-            assert scene.state.at_cursor(forged.step.id)
+            assert scene.state.is_next(forged.step.id)
         scene.authorities.issue(SITE, scene.credentials.folder)
         await scene.hospital()
         assert scene.state.finished

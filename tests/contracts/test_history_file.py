@@ -123,10 +123,10 @@ def test_every_line_is_there_once_wherever_the_power_goes(
 
 
 @contextlib.asynccontextmanager
-async def started(folder: Path, cursor: StepId = START, run: str = "run") -> AsyncIterator[History]:
+async def started(folder: Path, oldest: StepId = START, run: str = "run") -> AsyncIterator[History]:
     with contextlib.closing(HistoryWriter(folder / "history.jsonl", Waits())) as writer:
         history = History(run, writer)
-        await history.resume(cursor)
+        await history.resume(oldest)
         writing = asyncio.create_task(history.keep_writing())
         yield history
         await history.sync()
@@ -159,7 +159,7 @@ def test_a_feed_that_is_heard_again_gives_each_step_one_outcome(tmp_path: Path) 
     assert told(tmp_path)[3:] == ["0 saved", "1 saved", "2 refused"]
 
 
-@pytest.mark.parametrize("later", [{"cursor": StepId(A, 1, 1)}, {"run": "another"}])
+@pytest.mark.parametrize("later", [{"oldest": StepId(A, 1, 1)}, {"run": "another"}])
 def test_a_step_whose_outcome_it_will_not_hear_is_not_called_refused(tmp_path: Path, later) -> None:
     async def live() -> None:
         async with started(tmp_path) as history:
@@ -175,7 +175,7 @@ def test_a_history_that_will_lack_an_outcome_says_so(tmp_path: Path, caplog) -> 
     async def live() -> None:
         async with started(tmp_path) as history:
             history.submitted(step(0))
-        async with started(tmp_path, cursor=StepId(A, 1, 1)):
+        async with started(tmp_path, oldest=StepId(A, 1, 1)):
             pass
 
     asyncio.run(live())
@@ -263,7 +263,7 @@ def test_a_refusal_or_a_retirement_closes_a_step_once(tmp_path: Path) -> None:
         async with started(tmp_path) as history:
             history.submitted(step(0))
             history.submitted(step(1))
-        async with started(tmp_path, cursor=step(0).id) as history:
+        async with started(tmp_path, oldest=step(0).id) as history:
             for fact in *[Refused(step(0), "no-room")] * 2, Retired(A):
                 history.hear(fact)
 

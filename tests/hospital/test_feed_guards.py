@@ -68,7 +68,7 @@ def test_markers_cannot_fill_its_disk() -> None:
 
 def test_a_new_hospital_asks_from_the_start() -> None:
     new = HospitalState(Batches(4), [b"0"], DIGEST)
-    assert (new.follow, new.cursor(A)) == (Follow(0, 0, DIGEST), step(0, incarnation=0).id)
+    assert (new.follow, new.next_step(A)) == (Follow(0, 0, DIGEST), step(0, incarnation=0).id)
     assert not new.paused and not new.scored
 
 

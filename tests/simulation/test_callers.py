@@ -139,7 +139,7 @@ def test_false_votes_are_charged_to_the_hospitals_share(monkeypatch) -> None:
         assert 72 < len(submitted) <= 72 + 4 * 20 + 12
 
 
-def test_a_step_that_never_comes_to_the_cursor_does_not_hold_up_a_drain(monkeypatch) -> None:
+def test_a_step_that_is_never_the_next_does_not_hold_up_a_drain(monkeypatch) -> None:
     make = Attempts.make
 
     async def but_the_first(self, attempt, *more):

@@ -264,8 +264,8 @@ def no_fence(patch: Patch) -> None:
 
 
 @breaks("order")
-def no_cursor_check(patch: Patch) -> None:
-    @around(patch, State, "at_cursor")
+def no_check_of_the_order(patch: Patch) -> None:
+    @around(patch, State, "is_next")
     def _(true, self, step):
         return self.is_open(step)
 

@@ -89,7 +89,7 @@ class Attempts:
         await its_turn.wait()
         attempt.next_may_ask.set()
         state = self._store.state
-        # A `Refuse` counts only at the cursor, so the earlier steps must be decided first.
+        # A `Refuse` counts only once the earlier steps have been decided.
         await self._changed.until(lambda: state.sequence >= attempt.step.id.sequence)
         refuse = self._store.signer.signed(Refuse(attempt.step, reason))
         await self._home.propose(refuse, lambda: attempt.is_decided)

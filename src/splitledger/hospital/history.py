@@ -36,13 +36,13 @@ class History:
         self._written = self._wanted = 0  # lines, since it started
         self._changed = Signal()
 
-    async def resume(self, cursor: StepId) -> None:
-        """`cursor` is that of the checkpoint, from which the feed is about to be heard."""
+    async def resume(self, oldest: StepId) -> None:
+        """`oldest` is the checkpoint's oldest undecided step, from which the feed is heard."""
         stored = await self._store.resume()
         run, steps, seen = _decode(stored) if stored else (self._run, [], self._seen)
         self._seen = seen if run == self._run else self._seen
-        own = [step for step in steps if (run, step.id.hospital) == (self._run, cursor.hospital)]
-        self.open = [step for step in own if step.id >= cursor]
+        own = [step for step in steps if (run, step.id.hospital) == (self._run, oldest.hospital)]
+        self.open = [step for step in own if step.id >= oldest]
         if len(self.open) < len(own):  # they may have been saved, so they must not be fenced
             log.warning("its history is older than its state: it lacks %s", own[0].id.local_text)
 

@@ -143,7 +143,7 @@ class Hospital:
             self.state.terms.require(self._terms)
         self._require_own_key(self.state.key)
         self._require_own_count(self.state.studies)
-        await self._history.resume(self.state.cursor(self._name))  # even if it has finished
+        await self._history.resume(self.state.next_step(self._name))  # even if it has finished
         await race(self._train_or_report(), self._history.keep_writing(), self._mirror.run())
         await self._mirror.finish()
 
@@ -379,7 +379,7 @@ class Hospital:
                 self._overruns.note_overrun(attempt.lease_s, was_last_open=not self._open)
 
     def _close(self, step: Step, cancel: bool) -> Attempt | None:
-        """Moves the cursor past a decided step. Returns its attempt, if this process made it."""
+        """Moves on past a decided step. Returns its attempt, if this process made it."""
         self.state.sequence = step.id.sequence + 1
         if step.id not in self._open:
             return None

@@ -20,7 +20,7 @@ class HospitalState(msgspec.Struct):
     position: int = 0  # in the log, of the last fact heard
     heard: int = 0  # how many facts of its feed
     incarnation: int = 0
-    sequence: int = 0  # with `incarnation`, its cursor
+    sequence: int = 0  # of its oldest undecided step
     key: bytes = b""  # with which the log says that it signs
     studies: int = 0  # how many the log says that it trains on, once it has joined
     parts: dict[int, bytes] = {}  # the digests of its parts, by snapshot
@@ -43,7 +43,7 @@ class HospitalState(msgspec.Struct):
         """Asks for the facts that come next."""
         return Follow(self.heard, self.position, self.chain_hash)
 
-    def cursor(self, hospital: str) -> StepId:
+    def next_step(self, hospital: str) -> StepId:
         return StepId(hospital, self.incarnation, self.sequence)
 
     def state_after(self, applied: int) -> bytes:
@@ -62,17 +62,17 @@ class HospitalState(msgspec.Struct):
         """Whether `item` could be the next of this hospital's feed.
 
         Facts are not signed, so this cannot tell a plausible lie from the truth. It sees to it that
-        none takes the hospital where no log could: past its cursor, to weights that it never had,
+        none takes the hospital where no log could: out of order, to weights that it never had,
         or to numbers that the boundary would not let out again.
         """
         if item.position < self.position:
             return False
-        cursor = self.cursor(hospital)
+        next_step = self.next_step(hospital)
         match item.fact:
             case Saved(save=save, progress=progress):
-                return save.step.id == cursor and self.can_compute(save) and 0 <= progress <= 1
+                return save.step.id == next_step and self.can_compute(save) and 0 <= progress <= 1
             case Refused(step=step):
-                return step.id == cursor
+                return step.id == next_step
             case Joined() as joined:
                 return (joined.hospital, joined.incarnation) == (hospital, self.incarnation + 1)
             case Marked(snapshot=snapshot):

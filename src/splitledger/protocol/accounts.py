@@ -1,4 +1,4 @@
-"""What the log says of one hospital: where its cursor is, and which of its batches are saved.
+"""What the log says of one hospital: which step is decided next, and which batches are saved.
 
 Only the rules in `state.py` change an account.
 """
@@ -52,7 +52,7 @@ class Account(msgspec.Struct):
     batches: Batches
     planned: int  # about how many studies it has, as the job or its `Admit` says
     counted: int = 0  # how many it has, from its first `Join` on
-    incarnation: int = 0  # with `sequence`, its cursor; 0 until it first joins
+    incarnation: int = 0  # 0 until it first joins
     sequence: int = 0  # of its oldest undecided step
     prepared: dict[int, Save] = {}  # of its undecided steps, by sequence
     usual_norm: float | None = None  # a running mean of the norms of its trunk gradients
@@ -67,7 +67,7 @@ class Account(msgspec.Struct):
         return self.counted or self.planned
 
     def move_on(self) -> None:
-        """Decides the step at the cursor: nothing can count for its ID again."""
+        """Decides its oldest undecided step: nothing can count for its ID again."""
         self.prepared.pop(self.sequence, None)
         self.sequence += 1
 

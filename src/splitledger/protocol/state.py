@@ -6,12 +6,12 @@ The ledger only orders entries. Each trunk server, and each audit, feeds them in
 A `Save` only *prepares* a step. It is saved by a later `Seal`, which says that the `Save` was seen
 in the log while the lease still ran. So a `Save` that the ledger takes too late is never applied.
 
-Each hospital has a *cursor*: its incarnation, and the sequence number of its oldest undecided step.
-`Seal` and `Refuse` count only if they name the step at the cursor, and either one moves it on. So:
+A hospital numbers its steps, and the log keeps the ID of its oldest undecided step (`is_next`).
+`Seal` and `Refuse` count only if they name that step, and either one makes way for the next. So:
 
-- a step is decided once, by whichever of the two lands first; a retry finds the cursor gone;
+- a step is decided once, by whichever of the two lands first; a retry names a step that is over;
 - a hospital's steps are decided in the order in which it numbered them;
-- `Join` and `Retire` move the cursor out of reach of every step of the old incarnation.
+- after a `Join` or a `Retire`, no step of the old incarnation can ever be the next.
 
 Apart from that, a batch that has been saved cannot be saved again under another ID, and nothing
 counts in a hospital's name unless it has signed it (`signatures.py`).
@@ -184,7 +184,7 @@ class State(msgspec.Struct):
         return []
 
     def _seal(self, seal: Seal) -> list[Fact]:
-        if not self.at_cursor(seal.step) or not (save := self.prepared(seal.step)):
+        if not self.is_next(seal.step) or not (save := self.prepared(seal.step)):
             return []
         if seal.lease_left_ms <= 0:
             return self._refuse(Refuse(save.step, "lease-expired"))
@@ -207,14 +207,14 @@ class State(msgspec.Struct):
         return [saved]
 
     def _refuse(self, refuse: Refuse) -> list[Fact]:
-        if not self.at_cursor(refuse.step.id):
+        if not self.is_next(refuse.step.id):
             return []
         self.accounts[refuse.step.id.hospital].move_on()
         self.refused += 1
         return [Refused(refuse.step, refuse.reason)]
 
     def _join(self, join: Join) -> list[Fact]:
-        """A hospital has restarted: no step of its earlier self can be at the cursor again."""
+        """A hospital has restarted: no step of its earlier self can be decided any more."""
         account = self._active(join.hospital)
         if account is None or join.incarnation != account.incarnation + 1:
             return []
@@ -274,7 +274,8 @@ class State(msgspec.Struct):
         staleness = self.saved - save.version_steps
         return step_weight(staleness, self.staleness_steps) * norm_weight(save.gradient_norm, bound)
 
-    def at_cursor(self, step: StepId) -> bool:
+    def is_next(self, step: StepId) -> bool:
+        """It is its hospital's oldest undecided step, the only one that can be decided now."""
         return self.steps_before(step) == 0
 
     def steps_before(self, step: StepId) -> int | None:

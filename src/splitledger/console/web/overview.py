@@ -52,7 +52,7 @@ class Hospital(msgspec.Struct):
     saved_at: float | None
     quiet_since: float
     score: float | None
-    cursor: tuple[int, int]
+    next_step: tuple[int, int]  # the incarnation and sequence of its oldest undecided step
     lately: list[Reason | None]  # its last outcomes, with None for a saved step
     own_score: float | None = None  # shared or not, if its records are at hand
 
@@ -277,6 +277,6 @@ def _hospital(name: str, chronicle: Chronicle, look: Look, patience_s: float) ->
         saved_at=activity.saved_at,
         quiet_since=activity.quiet_since or look.time,
         score=account.score.thousandths / 1000 if account.score else None,
-        cursor=(account.incarnation, account.sequence),
+        next_step=(account.incarnation, account.sequence),
         lately=activity.lately,
     )

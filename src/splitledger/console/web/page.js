@@ -155,7 +155,7 @@ function hospitalTile(hospital) {
     health === "struggling" ? row(small(`${refusals.length} of ${lately.length}: ${refusals.at(-1)}`)) : null,
     score === null ? null : row(small(`${overview.metric} ${score.toFixed(3)}`)));
   tile.title = `${name}. Last saved step: ${last_saved ?? "none"}. Refused: ${count(hospital.refused)}.`;
-  tile.dataset.step = last_saved ?? `${name}/${hospital.cursor[0] || 1}/0`;
+  tile.dataset.step = last_saved ?? `${name}/${hospital.next_step[0] || 1}/0`;
   return tile;
 }
 
@@ -320,7 +320,7 @@ function decidedLife([, , , batch, position, time, reason, place, server, shard,
 function undecidedLife(name, incarnation, sequence) {
   const hospital = overview.hospitals.find((each) => each.name === name);
   if (!hospital) return [["wary", "Unknown", `This run has no ${name}.`]];
-  if (incarnation < hospital.cursor[0] || hospital.health === "retired") {
+  if (incarnation < hospital.next_step[0] || hospital.health === "retired") {
     return [["idle", "Never saved", "The log does not name it, and its incarnation is fenced, so it never will."]];
   }
   return [["idle", "Not decided", "The log does not name it so far. It may be in flight."]];

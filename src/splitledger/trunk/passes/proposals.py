@@ -2,7 +2,7 @@
 
 A step is *open* here from its grant until the log has decided it, which may be long after its
 hospital has hung up. Its `Save` is proposed until `protocol/lease.py` has a verdict. Once the step
-is at its hospital's cursor, that `Seal` or `Refuse` is proposed until the log shows an outcome.
+is its hospital's oldest, that `Seal` or `Refuse` is proposed until the log shows an outcome.
 """
 
 import asyncio
@@ -61,7 +61,7 @@ class Proposals:
 
     async def _decide(self, step: StepId, verdict: Seal | Refuse) -> None:
         state = self._log.state
-        await self._log.until(lambda: state.at_cursor(step) or state.is_over(step))
+        await self._log.until(lambda: state.is_next(step) or state.is_over(step))
         while not state.is_over(step):
             if isinstance(verdict, Seal):
                 await self._commit(verdict, lambda: state.is_over(step))
