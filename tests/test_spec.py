@@ -41,8 +41,8 @@ def test_the_model_holds(tmp_path: Path, model: str) -> None:
     assert_proved(check(tmp_path, model, optimise=True))
 
 
-def test_the_supervisor_holds_through_rival_bootstraps(tmp_path: Path) -> None:
-    assert_proved(check(tmp_path, "supervisor", "THREE_CLUSTERS", optimise=True))
+def test_the_ledger_holds_through_rival_bootstraps(tmp_path: Path) -> None:
+    assert_proved(check(tmp_path, "bootstrap", "THREE_CLUSTERS", optimise=True))
 
 
 @pytest.mark.parametrize(("model", "bug"), BUGS)

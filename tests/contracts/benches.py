@@ -23,7 +23,7 @@ from splitledger.transport.network import TlsNetwork
 from tests.ledger.rig import running_rig
 from tests.simulation.disk import Disk, FakeBlobFiles, FakeParts, FakeRecords, Harm
 from tests.simulation.ledger import FakeLedger
-from tests.simulation.members import Member, supervisors_in
+from tests.simulation.members import Member, members_in
 from tests.simulation.network import FakeNetwork, Wires
 from tests.simulation.raft import Log
 from tests.simulation.world import Process, World
@@ -155,7 +155,7 @@ class FakeBench:
     @contextlib.asynccontextmanager
     async def ledger(self) -> AsyncIterator[Ledger]:
         log = Log(self._wires, onlooker=mock.Mock())
-        with supervisors_in(self._world):
+        with members_in(self._world):
             members = [
                 Member(name, log, lambda name: Process(self._world, name)) for name in MEMBERS
             ]

@@ -204,7 +204,7 @@ class Rig:
                             return
                 await asyncio.sleep(0.1)
 
-    async def seats(self) -> list[Peer]:
+    async def peers(self) -> list[Peer]:
         async with self._gateways() as members:
             await members[0].probe()
             return await members[0].peers()

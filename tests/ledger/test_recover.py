@@ -100,8 +100,8 @@ def test_a_spoilt_ledger_is_replaced_with_nothing_lost(kits: Kits, kinds: list[s
     assert_promises_kept(kits)
 
 
-def test_a_seat_that_a_stranger_has_added_is_left_behind_with_no_operator(kits: Kits) -> None:
-    async def add_a_seat() -> None:
+def test_an_etcd_that_a_stranger_has_added_is_left_behind_with_no_operator(kits: Kits) -> None:
+    async def add_an_etcd() -> None:
         async with as_a_server(kits) as gateway:
             with contextlib.suppress(MemberError):  # the answer may be cut off by the healing
                 await gateway._call(
@@ -110,7 +110,7 @@ def test_a_seat_that_a_stranger_has_added_is_left_behind_with_no_operator(kits: 
 
     until_all_serve(kits)
     before = votes(kits)
-    asyncio.run(add_a_seat())
+    asyncio.run(add_an_etcd())
     until_all_vote_again(kits, before)
     kits.until_more_saved(HOSPITAL)
     assert_promises_kept(kits)

@@ -1,4 +1,4 @@
-"""The supervisor with real trunk servers and a real operator, and no launcher to watch."""
+"""The ledger's members with real trunk servers and a real operator, and no launcher to watch."""
 
 import asyncio
 import contextlib

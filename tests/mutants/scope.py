@@ -33,7 +33,7 @@ SCOPES = {
     "protocol/state.py": Scope(RULES),
     "ledger/client.py": Scope(["tests/contracts/test_ledger.py"], only=("follow",)),
     "ledger/member/rules.py": Scope(["tests/ledger/test_rules.py"]),
-    "ledger/member/seats.py": Scope(LEDGER),
+    "ledger/member/member_ids.py": Scope(LEDGER),
     "operations/recovery.py": Scope(LEDGER),
     "trunk/aggregation/rounds.py": Scope(SERVER, only=("run", "_close_from", "_close")),
     "trunk/aggregation/snapshots.py": Scope(SERVER),

@@ -1,6 +1,6 @@
 """The calls to an etcd, as `ledger/gateway.py` makes them, without the HTTP.
 
-The servers' real client and the members' real supervisor both stand on these. A call has no
+The servers' real client and the real members both stand on these. A call has no
 deadline of its own: across a cut link, or at a member that is paused, it simply hangs. It may take
 effect long after its caller has given up, and an append may land twice.
 """
@@ -31,7 +31,7 @@ Reply = Callable[[Any], None]  # with a result, or with a `MemberError`
 
 
 class FakeLedger(EtcdLedger):
-    """The real client. `members.supervisors_in` gives it the gateway below."""
+    """The real client. `members.members_in` gives it the gateway below."""
 
     def __init__(self, log: Log, process: Process) -> None:
         super().__init__([f"{name}:1" for name in MEMBERS], tls=None)
@@ -104,12 +104,12 @@ class FakeGateway(Gateway):
 
     async def status(self) -> Status:
         def read(etcd: Etcd, reply: Reply) -> None:
-            reply(Status(etcd.header, etcd.leader.seat if etcd.leader else 0, etcd.applied))
+            reply(Status(etcd.header, etcd.leader.id if etcd.leader else 0, etcd.applied))
 
         return await self._ask(read, learners_too=True)
 
     async def peers(self) -> list:
-        return await self._ask(lambda etcd, reply: reply(list(etcd.state.seats.values())))
+        return await self._ask(lambda etcd, reply: reply(list(etcd.state.peers.values())))
 
     async def remove(self, peer_id: int) -> None:
         await self._write("remove", (peer_id, ""))
@@ -118,8 +118,8 @@ class FakeGateway(Gateway):
         return (await self._write("readdress", (peer_id, url)))[1]
 
     async def add_learner(self, url: str) -> tuple[int, list]:
-        seat = 1 + next(self._world.numbers)
-        return seat, (await self._write("add", (seat, url)))[1]
+        member_id = 1 + next(self._world.numbers)
+        return member_id, (await self._write("add", (member_id, url)))[1]
 
     async def promote(self, peer_id: int) -> None:
         await self._write("promote", (peer_id, ""))
@@ -142,7 +142,7 @@ class FakeGateway(Gateway):
 
         def write(etcd: Etcd, reply: Reply) -> None:
             def answer(request: Request) -> None:
-                done = etcd.header, list(etcd.state.seats.values())
+                done = etcd.header, list(etcd.state.peers.values())
                 reply(MemberError(request.error) if request.error else done)
 
             leader = etcd.leader

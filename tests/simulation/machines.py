@@ -24,7 +24,7 @@ from splitledger.trunk.server import ServerPorts, TrunkServer
 from tests.signing import AUTHORITY, secret_of, voucher_of
 from tests.simulation.disk import Disk, FakeBlobFiles, FakeMirror, FakeParts, FakeRecords
 from tests.simulation.ledger import FakeLedger
-from tests.simulation.members import Member, supervisors_in
+from tests.simulation.members import Member, members_in
 from tests.simulation.model import HospitalHashes, Overflows, TrunkHashes
 from tests.simulation.network import FakeNetwork, Wires
 from tests.simulation.oracle import RUN, Oracle
@@ -54,7 +54,7 @@ class Alliance:
         self.servers = [Machine(self, name, name) for name in shape.job.servers]
         self.hospitals = [Machine(self, name, name) for name in shape.job.hospitals]
         self._patches = contextlib.ExitStack()
-        self._patches.enter_context(supervisors_in(world))
+        self._patches.enter_context(members_in(world))
         self.members = [Member(name, self.log, self.spawn) for name in MEMBERS]
         for member in self.members:
             member.start()

@@ -1,6 +1,6 @@
 """The ledger's members: all of `ledger/member/` that decides anything, in front of `raft.py`.
 
-A member's life, its supervisor, the rules, its seats, its recovery endpoint and what it keeps on
+A member's life, its startup, the rules, its member IDs, its recovery endpoint and what it keeps on
 its disk are the production code. They are handed an etcd of the model in place of the program,
 calls in place of HTTP, and a state folder in memory.
 """
@@ -23,7 +23,7 @@ from splitledger.concurrency import first_cause
 from splitledger.config import node
 from splitledger.config.job import MEMBERS
 from splitledger.ledger import client
-from splitledger.ledger.member import disk, etcd, process, recovery_endpoint, supervisor
+from splitledger.ledger.member import disk, etcd, process, recovery_endpoint, startup
 from splitledger.ledger.member.rules import Copy
 from splitledger.protocol.generations import FIRST_GENERATION
 from splitledger.protocol.ports import DamagedError
@@ -126,7 +126,7 @@ def copy_of(files: Files) -> Files:
 
 
 @contextlib.contextmanager
-def supervisors_in(world: World) -> Iterator[None]:
+def members_in(world: World) -> Iterator[None]:
     """Puts the stand-ins below in the place of what the ledger's code reaches the world by."""
     chance = SimpleNamespace(token_hex=lambda size: world.chance.randbytes(size).hex())
     stand_ins: dict[object, dict[str, object]] = {
@@ -145,7 +145,7 @@ def supervisors_in(world: World) -> Iterator[None]:
             "flags": lambda _, folder, cluster: (folder, cluster),
             "running": _running,
         },
-        supervisor: {"secrets": chance},
+        startup: {"secrets": chance},
         recovery_endpoint: {"secrets": chance, "peer_certificate": lambda asker: asker},
         disk: {
             "secrets": chance,
@@ -191,7 +191,7 @@ async def _running(_: None, flags: tuple["_Path", etcd.Cluster]) -> AsyncIterato
     world, own = member.log.world, asyncio.get_running_loop()
     member.etcd = child = Etcd(member.log, own, member.disk, folder.files[folder.name])
     world.note(member.host, "starts an etcd, to", "bootstrap" if cluster.token else "join")
-    starting = own.call_later(world.about(0.1), member.log.seat, child, *cluster)
+    starting = own.call_later(world.about(0.1), member.log.enter, child, *cluster)
     try:
         yield SimpleNamespace(wait=lambda: asyncio.shield(child.has_exited))
     finally:

@@ -1,12 +1,12 @@
 """What the members' etcds do between them: a model of Raft, and of what it leaves on their disks.
 
 Each etcd has a log of its own. A leader sends it on to each follower, which takes a while, and a
-record is committed once a majority of the seats that vote have it. So any member may lag, and may
+record is committed once a majority of the IDs that vote have it. So any member may lag, and may
 hold a *tail* that a later election or bootstrap commits or drops. Elections take no time.
 
 The model knows nothing of four members, epochs or bootstraps. As in etcd, a majority is counted
-from the seats, which change by records of their own. Whether that keeps every committed entry is
-up to the real supervisor: see `members.py`.
+from those IDs, which change by records of their own. Whether that keeps every committed entry is
+up to the real member: see `members.py`.
 """
 
 from collections.abc import Callable
@@ -24,7 +24,7 @@ from tests.simulation.world import Process
 
 BEAT_S = 0.1
 _SYNC_S = 0.0005
-_CHANGES_OF_SEATS = ("add", "readdress", "promote", "remove")
+_CHANGES_OF_MEMBERSHIP = ("add", "readdress", "promote", "remove")
 Kind = Literal["probe", "append", "bootstrap", "compact", "add", "readdress", "promote", "remove"]
 
 
@@ -69,7 +69,7 @@ class Trim(NamedTuple):
 class Applied(NamedTuple):
     """What follows from a cluster's records up to some point."""
 
-    seats: dict[int, Peer]
+    peers: dict[int, Peer]
     revision: int = 1
     compacted: int = 0  # a revision
 
@@ -78,16 +78,16 @@ class Cluster:
     def __init__(self, ledger: "Log", urls: list[str]) -> None:
         self._log, numbers = ledger, ledger.world.numbers
         self.id = 1 + next(numbers)
-        seats = [Peer(1 + next(numbers), [url]) for url in urls]
+        peers = [Peer(1 + next(numbers), [url]) for url in urls]
         self.records: list[Record] = []  # that are committed
-        self.states = [Applied({seat.id: seat for seat in seats})]  # before and after each
+        self.states = [Applied({peer.id: peer for peer in peers})]  # before and after each
         self.constants: dict[bytes, bytes] = {}
         self.values: list[bytes] = []  # of the revisions after the bootstrap's
 
     def commit(self, record: Record) -> None:
         request, state = record.request, self.states[-1]
-        if request.kind in _CHANGES_OF_SEATS:
-            state = state._replace(seats=_changed(state.seats, request))
+        if request.kind in _CHANGES_OF_MEMBERSHIP:
+            state = state._replace(peers=_changed(state.peers, request))
         elif request.kind == "bootstrap" and not self.constants:
             self.constants, state = request.value, state._replace(revision=2)
             self._bootstrap = layout.read_bootstrap(self.constants[layout.BOOTSTRAP_KEY])
@@ -111,20 +111,20 @@ class Cluster:
         self.states.append(state)
 
 
-def _changed(seats: dict[int, Peer], request: Request) -> dict[int, Peer]:
-    seat, url = request.value
-    is_taken = any(each.urls == [url] and each.id != seat for each in seats.values())
+def _changed(peers: dict[int, Peer], request: Request) -> dict[int, Peer]:
+    member_id, url = request.value
+    is_taken = any(each.urls == [url] and each.id != member_id for each in peers.values())
     match request.kind:
-        case "add" if not is_taken and not any(each.learner for each in seats.values()):
-            return seats | {seat: Peer(seat, [url], learner=True)}
-        case "readdress" if seat in seats and not is_taken:
-            return seats | {seat: replace(seats[seat], urls=[url])}
-        case "promote" if seat in seats and seats[seat].learner:
-            return seats | {seat: replace(seats[seat], learner=False)}
-        case "remove" if seat in seats:
-            return {each: peer for each, peer in seats.items() if each != seat}
-    request.error = f"cannot {request.kind} that seat"
-    return seats
+        case "add" if not is_taken and not any(each.learner for each in peers.values()):
+            return peers | {member_id: Peer(member_id, [url], learner=True)}
+        case "readdress" if member_id in peers and not is_taken:
+            return peers | {member_id: replace(peers[member_id], urls=[url])}
+        case "promote" if member_id in peers and peers[member_id].learner:
+            return peers | {member_id: replace(peers[member_id], learner=False)}
+        case "remove" if member_id in peers:
+            return {each: peer for each, peer in peers.items() if each != member_id}
+    request.error = f"cannot {request.kind} that member ID"
+    return peers
 
 
 @dataclass
@@ -165,8 +165,8 @@ class Drive:
 class Etcd:
     def __init__(self, log: "Log", process: Process, drive: Drive, folder: Folder) -> None:
         self.process, self.host, self.drive = process, process.host, drive
-        self.cluster: Cluster | None = None  # until it has taken its seat
-        self.seat = self.term = self.applied = 0
+        self.cluster: Cluster | None = None  # until it has entered one
+        self.id = self.term = self.applied = 0
         self.leader: Etcd | None = None
         self.is_serving = False  # clients, which it does only once it has been part of a quorum
         self.has_exited = process.create_future()
@@ -176,7 +176,7 @@ class Etcd:
         self._stand_at_s = self._world.now_s + self._world.about(BEAT_S)
         self._held: dict[Etcd, int] = {}  # as leader: how much of its log each follower has
         self._sending: set[Etcd] = set()
-        self._changing_until = 0  # it takes one change of seats at a time
+        self._changing_until = 0  # it takes one change of membership at a time
 
     @property
     def runs(self) -> bool:
@@ -192,11 +192,11 @@ class Etcd:
 
     @property
     def header(self) -> Header:
-        return Header(self.cluster.id, self.seat, self.state.revision)
+        return Header(self.cluster.id, self.id, self.state.revision)
 
     @property
     def votes(self) -> bool:
-        return self.cluster is not None and self.seat in self._voters()
+        return self.cluster is not None and self.id in self._voters()
 
     def exit(self) -> None:
         if not self.has_exited.done():
@@ -213,7 +213,7 @@ class Etcd:
         """At the leader. As in etcd, a request that it cannot take is dropped without a word."""
         if self.leader is not self or not self.works:
             return
-        if request.kind in _CHANGES_OF_SEATS:
+        if request.kind in _CHANGES_OF_MEMBERSHIP:
             if self.applied < self._changing_until:
                 return
             self._changing_until = len(self._records) + 1
@@ -226,8 +226,8 @@ class Etcd:
             self._send(follower)
         self._commit()
 
-    def has_caught_up(self, seat: int) -> bool:
-        held = (length for each, length in self._held.items() if each.seat == seat)
+    def has_caught_up(self, member_id: int) -> bool:
+        held = (length for each, length in self._held.items() if each.id == member_id)
         return max(held, default=0) >= 0.9 * len(self._records)
 
     def beat(self) -> None:
@@ -280,15 +280,15 @@ class Etcd:
         return self._records[-1].term if self._records else 0, len(self._records)
 
     def _voters(self) -> list[int]:
-        return [seat.id for seat in self.state.seats.values() if not seat.learner]
+        return [peer.id for peer in self.state.peers.values() if not peer.learner]
 
     def _is_majority(self, etcds: "list[Etcd]") -> bool:
         voters = self._voters()
-        return 2 * sum(each.seat in voters for each in etcds) > len(voters)
+        return 2 * sum(each.id in voters for each in etcds) > len(voters)
 
     def _followers(self) -> "list[Etcd]":
-        seats, etcds = self.state.seats, self.log.etcds.values()
-        return [e for e in etcds if e is not self and e.seat in seats and self.reaches(e)]
+        peers, etcds = self.state.peers, self.log.etcds.values()
+        return [e for e in etcds if e is not self and e.id in peers and self.reaches(e)]
 
     def _send(self, follower: "Etcd") -> None:
         if follower.term > self.term:
@@ -321,9 +321,9 @@ class Etcd:
             self._send(follower)
 
     def _commit(self) -> None:
-        held = {each.seat: length for each, length in self._held.items()}
-        held[self.seat] = len(self._records)
-        lengths = sorted(held.get(seat, 0) for seat in self._voters())
+        held = {each.id: length for each, length in self._held.items()}
+        held[self.id] = len(self._records)
+        lengths = sorted(held.get(member_id, 0) for member_id in self._voters())
         length, cluster = lengths[(len(lengths) - 1) // 2], self.cluster
         if length <= self.applied or self._records[length - 1].term != self.term:
             return
@@ -341,13 +341,13 @@ class Etcd:
     def _apply(self, length: int) -> None:
         if length <= self.applied:
             return
-        had_seat, self.is_serving = self.seat in self.state.seats, True
+        was_listed, self.is_serving = self.id in self.state.peers, True
         for _, request in self._records[self.applied : length]:
             self.applied += 1
             if request.origin is self:
                 request.answer(request)
         self._folder.compacted = self.state.compacted
-        if had_seat and self.seat not in self.state.seats:
+        if was_listed and self.id not in self.state.peers:
             self.exit()
         for listener in list(self.listeners):
             listener()
@@ -368,16 +368,16 @@ class Log:
         self._clusters: dict[str, Cluster] = {}  # by token
         self.world.after(0, self._beat)
 
-    def seat(self, etcd: Etcd, urls: dict[str, str], token: str | None) -> None:
-        """One that joins asks the others for the seats, and exits unless they are as expected."""
+    def enter(self, etcd: Etcd, urls: dict[str, str], token: str | None) -> None:
+        """One that joins asks the others for the members, and exits unless they are as expected."""
         self.etcds[etcd.host] = etcd
         if token and token not in self._clusters:
             self._clusters[token] = Cluster(self, list(urls.values()))
         views = [(self._clusters[token], 0)] if token else self._views_from(etcd.host)
         for cluster, applied in views:
-            seats = {seat.urls[0]: seat.id for seat in cluster.states[applied].seats.values()}
-            if seats.keys() == set(urls.values()):
-                etcd.cluster, etcd.seat = cluster, seats[urls[etcd.host]]
+            peers = {peer.urls[0]: peer.id for peer in cluster.states[applied].peers.values()}
+            if peers.keys() == set(urls.values()):
+                etcd.cluster, etcd.id = cluster, peers[urls[etcd.host]]
                 return
         etcd.exit()
 

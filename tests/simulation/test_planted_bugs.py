@@ -23,7 +23,7 @@ from splitledger.hospital.snapshots import OwnParts
 from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import Store
 from splitledger.ledger.gateway import Gateway
-from splitledger.ledger.member import rules, seats
+from splitledger.ledger.member import member_ids, rules
 from splitledger.ledger.member.disk import Disk
 from splitledger.protocol.accounts import Account
 from splitledger.protocol.budget import Budget
@@ -188,7 +188,7 @@ def trimming_counts_a_server_that_drains(patch: Patch) -> None:
     patch.setattr(Peers, "archived_on", archived_on)
 
 
-# The ledger's supervisor.
+# The ledger's members.
 
 
 @breaks("final", seeds=LEDGER_SEEDS)
@@ -215,19 +215,19 @@ def longest_copy_taken_for_the_most_recent(patch: Patch) -> None:
 
 
 @breaks("final", seeds=LEDGER_SEEDS)
-def old_seat_removed_before_the_new_one_votes(patch: Patch) -> None:
-    """Three seats commit on two disks."""
-    be_admitted = seats.be_admitted
+def old_id_removed_before_the_new_one_votes(patch: Patch) -> None:
+    """Three voters commit on two disks."""
+    be_admitted = member_ids.be_admitted
 
-    async def at_once(name: str, members, through: Gateway) -> seats.Admission:
+    async def at_once(name: str, members, through: Gateway) -> member_ids.Admission:
         admission = await be_admitted(name, members, through)
-        for seat in admission.parked:
-            await through.remove(seat)
-            del admission.seats[f"seat-{seat:x}"]
+        for member_id in admission.parked:
+            await through.remove(member_id)
+            del admission.urls[f"id-{member_id:x}"]
         return admission
 
-    patch.setattr(seats, "be_admitted", at_once)
-    patch.setattr(seats, "are_in_order", lambda *_: True)
+    patch.setattr(member_ids, "be_admitted", at_once)
+    patch.setattr(member_ids, "are_in_order", lambda *_: True)
 
 
 # Deciding.

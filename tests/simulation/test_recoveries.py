@@ -104,15 +104,15 @@ def test_three_members_go_on_beside_one_whose_etcd_never_starts(
     broken: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """One of the three is late, so the first bootstrap counts on the broken one."""
-    seat = Log.seat
+    enter = Log.enter
 
     def unless_broken(log: Log, etcd: Etcd, *cluster: object) -> None:
-        etcd.exit() if etcd.host == MEMBERS[broken] else seat(log, etcd, *cluster)
+        etcd.exit() if etcd.host == MEMBERS[broken] else enter(log, etcd, *cluster)
 
     with training_at_length(servers=3) as alliance:
         members = alliance.members
         run_for(alliance, 1)
-        monkeypatch.setattr(Log, "seat", unless_broken)
+        monkeypatch.setattr(Log, "enter", unless_broken)
         for member in members:
             member.go_down(power=False)
             alliance.world.after(2 if member is members[broken - 1] else 0, member.come_up)

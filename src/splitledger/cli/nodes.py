@@ -90,7 +90,7 @@ def trunk(
 
 @app.command(rich_help_panel=_PANEL)
 def ledger(kit: Kit, form: Format = "text") -> None:
-    """Run a ledger member: etcd, under a supervisor."""
+    """Run a ledger member, which starts and watches its own etcd."""
     with _started("ledger", kit, form) as config:
         numerics.pin()  # or NumPy would start a thread for each core
         from splitledger.ledger.member.process import run_member

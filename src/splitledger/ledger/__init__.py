@@ -1,7 +1,7 @@
 """The ledger: four etcd members that put the trunk servers' proposals in one order.
 
     client.py   what a trunk server uses: append to the log, follow it, trim it
-    member/     what a ledger member runs: etcd, under a supervisor that makes restarting it safe
+    member/     what a ledger member runs: etcd, and the rules that make restarting it safe
     layout.py   how the log lies in etcd, for both
     gateway.py  the calls to one etcd, for both
 

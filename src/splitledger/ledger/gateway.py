@@ -59,7 +59,7 @@ class Changes(Struct):
 
 
 class Peer(Struct, rename={"id": "ID", "urls": "peerURLs", "learner": "isLearner"}):
-    """A seat: one etcd's identity in its cluster. A member takes a new one at every start."""
+    """One etcd, as its cluster lists it. A member's etcd has a new `id` at every start."""
 
     id: int
     urls: list[str]
@@ -166,7 +166,7 @@ class Gateway:
         return (await self._call("cluster/member/update", request, _Peers)).members
 
     async def add_learner(self, url: str) -> tuple[int, list[Peer]]:
-        """Returns the learner's ID, and all the seats."""
+        """Returns the learner's ID, and the cluster's etcds."""
         request = {"peerURLs": [url], "isLearner": True}
         added = await self._call("cluster/member/add", request, _Added)
         return added.member.id, added.members

@@ -1,7 +1,7 @@
 """How the log lies in etcd.
 
 An etcd cluster lives only as long as it keeps a quorum. Its successor is bootstrapped with the log
-as it stood (see member/supervisor.py). A cluster's first write, revision 2, is a transaction of
+as it stood (see member/startup.py). A cluster's first write, revision 2, is a transaction of
 three keys:
 
     bootstrap  which cluster this is, and where it takes over

@@ -1,9 +1,9 @@
 """A ledger member: a process that runs etcd as its child, and never trusts its own disk.
 
 process.py            its life: wait for a way in, run one etcd, give it up, and again
-supervisor.py         the two ways into a cluster: joining one, or bootstrapping a new one
+startup.py            the two ways into a cluster: joining one, or bootstrapping a new one
 rules.py              when a bootstrap is safe, and from which copy of the log; no I/O
-seats.py              how a member changes its identity while every commit still needs three
+member_ids.py         how a member changes its member ID while every commit still needs three
 recovery_endpoint.py  how waiting members talk to each other
 disk.py               what earlier etcds have left on this disk
 formats.py            the format of etcd's write-ahead log, which disk.py reads

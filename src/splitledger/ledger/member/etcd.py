@@ -25,7 +25,7 @@ log = logging.getLogger(__name__)
 _ROUTINE = re.compile(r"\[core\] (\[Server #\d+\] )?grpc:|cluster ID mismatch")
 _SHORTAGE = re.compile("memory|thread|failed to map")  # in the words of Go, and of the loader
 _FIX = "Install Debian's etcd-server, or put etcd 3.5.30 first on PATH."
-# The supervisor reads etcd's files itself, so it runs only those whose files it has been tested on.
+# A member reads etcd's files itself, so it runs only those whose files it has been tested on.
 _TRIED = ("3.4.23", "3.5.16", "3.5.30")
 
 _TUNING = {
@@ -45,7 +45,7 @@ _TUNING = {
 class Cluster(NamedTuple):
     """The cluster that a fresh etcd is to be part of."""
 
-    seats: dict[str, str]  # the URL of each, by a name
+    urls: dict[str, str]  # of all its etcds, by a name
     token: str | None  # None if it exists already
 
 
@@ -103,8 +103,8 @@ def flags(config: NodeConfig, folder: Path, cluster: Cluster) -> dict[str, objec
         "listen-client-urls": f"https://{listen_client}",
         "listen-peer-urls": f"https://{listen_peer}",
         "advertise-client-urls": f"https://{config.members[config.name].client}",
-        "initial-advertise-peer-urls": cluster.seats[config.name],
-        "initial-cluster": ",".join(f"{name}={url}" for name, url in cluster.seats.items()),
+        "initial-advertise-peer-urls": cluster.urls[config.name],
+        "initial-cluster": ",".join(f"{name}={url}" for name, url in cluster.urls.items()),
         "initial-cluster-state": "new" if cluster.token else "existing",
         "initial-cluster-token": cluster.token or "joining",
         **tls,

@@ -64,7 +64,7 @@ def _varint(encoded: bytes, at: int) -> tuple[int, int]:
 
 class RaftEntry(NamedTuple):
     term: int
-    request: bytes  # empty for an election or a change of seats
+    request: bytes  # empty for an election or a change of membership
 
 
 class RaftLog(NamedTuple):

@@ -35,16 +35,16 @@ from splitledger.config.timing import (
 from splitledger.identity.credentials import Credentials
 from splitledger.ledger import layout
 from splitledger.ledger.gateway import Gateway, MemberError, open_session
-from splitledger.ledger.member import etcd, seats
+from splitledger.ledger.member import etcd, member_ids
 from splitledger.ledger.member.disk import Disk
+from splitledger.ledger.member.member_ids import Admission
 from splitledger.ledger.member.recovery_endpoint import (
     Invitation,
     RecoveryEndpoint,
     RecoveryEndpoints,
 )
 from splitledger.ledger.member.rules import QUORUM, Found
-from splitledger.ledger.member.seats import Admission
-from splitledger.ledger.member.supervisor import Supervisor
+from splitledger.ledger.member.startup import Startup
 from splitledger.process import ThreadWorkers, say_waiting, waiting_path
 from splitledger.protocol.messages import MAX_WAITING_CHARACTERS, Addresses, CheckIn
 from splitledger.protocol.ports import LinkError
@@ -123,7 +123,7 @@ class _Member:
         self._endpoints = RecoveryEndpoints(config.members, generation.number, by_address, job)
         self._disk = Disk(config, generation.number)
         self._at_disk = ThreadWorkers(1, "disk")  # so no clearing overlaps the next etcd's start
-        self._supervisor = Supervisor(
+        self._startup = Startup(
             config, generation, self._others, self._endpoints, self._read_disk, self._say_waiting
         )
         self.waiting_on: str | None = None
@@ -135,7 +135,7 @@ class _Member:
 
     async def run(self) -> None:
         while True:
-            way_in = await self._wait_at_supervisor()
+            way_in = await self._wait_for_a_way_in()
             self._failed_to_start = self._has_voted = False
             try:
                 why = await self._serve(way_in)
@@ -160,13 +160,13 @@ class _Member:
             self._failed_to_start = False
             raise
 
-    async def _wait_at_supervisor(self) -> Invitation | Admission:
+    async def _wait_for_a_way_in(self) -> Invitation | Admission:
         async def wait() -> Invitation | Admission:
             credentials = Credentials(Path(self._config.credentials))
             tls = self._trust.revocations.guard(credentials.server_context())
             endpoint = RecoveryEndpoint(self._config.name, self._endpoints)
             async with endpoint.open(self._listen_peer, tls):
-                return await self._supervisor.way_in(endpoint)
+                return await self._startup.way_in(endpoint)
 
         return await self._outlast_errors(wait)
 
@@ -193,7 +193,9 @@ class _Member:
     async def _serve(self, way_in: Invitation | Admission) -> str:
         """Runs one etcd, and returns why it was given up."""
         if isinstance(way_in, Invitation):
-            urls = {name: seats.url_of(member) for name, member in self._config.members.items()}
+            urls = {
+                name: member_ids.url_of(member) for name, member in self._config.members.items()
+            }
             cluster, hosts = etcd.Cluster(urls, way_in.token), sorted(way_in.nonces)
             position = way_in.bootstrap.position
             log.info("bootstrapping the ledger at position %d with %s", position, ", ".join(hosts))
@@ -203,7 +205,7 @@ class _Member:
             # that start together wait for each other until they time out, a second later.
             await asyncio.sleep(ETCDS_APART_S * hosts[::-1].index(self._config.name))
         else:
-            cluster = etcd.Cluster(way_in.seats, token=None)
+            cluster = etcd.Cluster(way_in.urls, token=None)
             log.info("joining the ledger as a learner")
             self._say_waiting("its etcd to catch up with the others")
         folder = await self._at_disk.run(self._disk.fresh_folder)
@@ -234,9 +236,11 @@ class _Member:
             writing_s = len(values[layout.CARRIED_KEY]) / _SLOWEST_BYTES_PER_S
             await self._insist(lambda: self._own.bootstrap(values), writing_s)
         else:
-            await self._insist(lambda: seats.require_taken(way_in, self._own_by_address))
+            await self._insist(lambda: member_ids.require_taken(way_in, self._own_by_address))
             others = itertools.cycle(self._others.values())
-            await self._insist(lambda: seats.be_promoted(self._config.name, way_in, next(others)))
+            await self._insist(
+                lambda: member_ids.be_promoted(self._config.name, way_in, next(others))
+            )
         # etcd may answer a write just before it is in the local log, but not the write after it.
         await self._insist(self._own.probe)
         await self._insist(self._own.probe)
@@ -276,7 +280,7 @@ class _Member:
             if settling.done():
                 self._say_waiting(None)
             peers = await self._briefly(self._own.peers)
-            if peers and not seats.are_in_order(peers, self._config.members):
+            if peers and not member_ids.are_in_order(peers, self._config.members):
                 return "its cluster has other members than this node's file names"
             await asyncio.sleep(LOOK_S)
 

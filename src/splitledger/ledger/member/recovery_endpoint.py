@@ -42,7 +42,7 @@ class Invitation(msgspec.Struct, frozen=True):
 
     host: str
     nonces: dict[str, str]  # by member
-    token: str  # from which etcd derives the IDs of the cluster and its seats
+    token: str  # from which etcd derives the cluster's ID and the first member IDs
     bootstrap: Bootstrap
     carried: list[bytes]
 
@@ -118,7 +118,7 @@ class RecoveryEndpoints:
     job: str = ""
 
     def path_of(self, question: str) -> str:
-        return f"/supervisor{self.job}/{self._generation}/{question}"
+        return f"/recovery{self.job}/{self._generation}/{question}"
 
     async def leads_to(self, member: str, nonce: str) -> bool:
         """Whether that member's address leads to the machine that waits with this nonce."""

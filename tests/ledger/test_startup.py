@@ -17,7 +17,7 @@ from splitledger.concurrency import now_s, stop
 from splitledger.config.node import split_address
 from splitledger.ledger import layout
 from splitledger.ledger.gateway import Gateway, MemberError
-from splitledger.ledger.member import etcd, seats
+from splitledger.ledger.member import etcd, member_ids
 from splitledger.protocol.generations import AWAITED_RECOVERY
 from tests.clusters import is_alive
 from tests.ledger.rig import (
@@ -53,7 +53,7 @@ async def test_plain_etcd_loses_an_acknowledged_commit(tmp_path: Path, lose_disk
             rig.start_program(name, ["etcd", *(f"--{k}={v}" for k, v in flags.items())])
 
     async with idle_rig(tmp_path) as rig, rig.session(A) as session:
-        urls = {name: seats.url_of(rig.members[name]) for name in (A, B, C)}
+        urls = {name: member_ids.url_of(rig.members[name]) for name in (A, B, C)}
         a, b, c = (Gateway(session, rig.members[name].client) for name in urls)
         start(A, B, C)
         for member in (a, b, b, c, c):
@@ -108,13 +108,13 @@ async def test_each_member_in_turn_loses_its_disk_and_joins_again(tmp_path: Path
             await rig.until_voting(name)
             assert "joining" in rig.output(name)
             assert len(list(rig.state(name).glob("etcd-*"))) == 1
-            assert [seat.learner for seat in await rig.seats()] == [False] * 4
+            assert [peer.learner for peer in await rig.peers()] == [False] * 4
         await rig.assert_log(*(name.encode() for name in MEMBERS))
 
 
 @waited
-async def test_two_members_commit_nothing_while_a_third_changes_its_seat(tmp_path: Path) -> None:
-    """They would, if the third gave up its old seat before its new one voted."""
+async def test_two_members_commit_nothing_while_a_third_changes_its_id(tmp_path: Path) -> None:
+    """They would, if the third gave up its old ID before its new one voted."""
     async with running_rig(tmp_path) as rig, rig.session(A) as session:
         await rig.until_repaired()
         leader = await rig.leader()
@@ -122,8 +122,8 @@ async def test_two_members_commit_nothing_while_a_third_changes_its_seat(tmp_pat
         rig.kill(joiner)
         through = Gateway(session, rig.members[leader].client)
         for _ in ("a process that dies as a learner", "its successor, which does too"):
-            await asyncio.sleep(1)  # etcd makes a seat's ID from its address and the second
-            await seats.be_admitted(joiner, rig.members, through)
+            await asyncio.sleep(1)  # etcd makes a member ID from its address and the second
+            await member_ids.be_admitted(joiner, rig.members, through)
         rig.signal(signal.SIGSTOP, sleeper)
         with pytest.raises((TimeoutError, MemberError)):
             await asyncio.wait_for(through.probe(), 3)
@@ -156,12 +156,12 @@ async def test_a_machine_that_has_been_replaced_takes_no_part(tmp_path: Path) ->
         host = split_address(rig.members[A].client)[0]
         elsewhere = {"listen": f"{host}:7020", "listen_peer": f"{host}:7021"}
         config = msgspec.structs.replace(rig.config(A), state=str(rig.state("old")), **elsewhere)
-        seated = await rig.seats()
+        listed = await rig.peers()
         command = [sys.executable, "-c", RUN_MEMBER, msgspec.json.encode(config).decode()]
         rig.start_program("old", command)
         await until(lambda: "to lead to this machine" in rig.waiting("old"))
         await rig.commit(b"beside its successor")
-        assert await rig.seats() == seated
+        assert await rig.peers() == listed
         rig.kill(A, B, C, D)
         rig.start(B, C)
         await until(lambda: all("ledger-0 or ledger-3," in rig.waiting(m) for m in (B, C)))

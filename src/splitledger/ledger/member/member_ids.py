@@ -1,16 +1,17 @@
-"""How a member gives its new etcd a seat in a running cluster, and gets rid of its old seat.
+"""How a member gets a new member ID for its new etcd in a running cluster, and removes its old one.
 
-etcd commits on a majority of the seats that vote. With four or five seats that is three, and with
-three it would be two. So every cluster begins with a seat for each of the four members, whether or
-not all are there, and a member gives a seat up only once it has a newer one that votes:
+etcd knows each process by a member ID, and commits on a majority of the IDs that vote. With four or
+five IDs that is three, and with three it would be two. So every cluster begins with an ID for each
+of the four members, whether or not all are there, and a member gives an ID up only once it has a
+newer one that votes:
 
-1. It *parks* its old seat, by giving that an address at which nothing listens. etcd does not let
-   two seats have one address. A parked seat still counts towards the majority.
-2. It adds a learner at its own address, starts an etcd in that seat, and has it promoted.
-3. It removes the seats that it has parked.
+1. It *parks* its old ID, by giving that an address at which nothing listens. etcd does not let two
+   IDs have one address. A parked ID still counts towards the majority.
+2. It adds a learner at its own address, starts an etcd under that ID, and has it promoted.
+3. It removes the IDs that it has parked.
 
-A request may land at any later time, also from a process that has died. Each names one seat, so a
-late one can park or remove only a seat that was already out of date.
+A request may land at any later time, also from a process that has died. Each names one ID, so a
+late one can park or remove only an ID that was already out of date.
 """
 
 from collections.abc import Mapping
@@ -24,18 +25,18 @@ from splitledger.ledger.gateway import Gateway, MemberError, Peer
 class Admission(NamedTuple):
     """A running cluster has taken us in as a learner."""
 
-    seats: dict[str, str]  # the URL of each, by a name. Ours has our own name.
+    urls: dict[str, str]  # of all the cluster's etcds, by a name. Ours has our own name.
     own: int
-    parked: list[int]  # our earlier seats
+    parked: list[int]  # our earlier IDs
 
 
 def url_of(member: Member) -> str:
     return f"https://{member.peer}"
 
 
-def _parking_url(name: str, seat: int) -> str:
-    """Its port says whose seat it was. It is an address, as etcd would try to look a name up."""
-    host = ".".join(str(byte) for byte in (seat % (1 << 24)).to_bytes(3))
+def _parking_url(name: str, member_id: int) -> str:
+    """Its port says whose ID it was. It is an address, as etcd would try to look a name up."""
+    host = ".".join(str(byte) for byte in (member_id % (1 << 24)).to_bytes(3))
     return f"https://127.{host}:{1 + MEMBERS.index(name)}"
 
 
@@ -47,7 +48,7 @@ def _holder(peer: Peer, members: Mapping[str, Member]) -> str | None:
 
 
 def are_in_order(peers: list[Peer], members: Mapping[str, Member]) -> bool:
-    """Whether each member has a seat that votes, and nobody else has a seat."""
+    """Whether each member has an ID that votes, and nobody else has an ID."""
     holders = [(_holder(peer, members), peer.learner) for peer in peers]
     voters = {name for name, is_learner in holders if not is_learner}
     return voters == set(members) and all(name for name, _ in holders)
@@ -58,17 +59,17 @@ async def be_admitted(name: str, members: Mapping[str, Member], through: Gateway
     url, peers = url_of(members[name]), await through.peers()
     if not are_in_order(peers, members):
         raise MemberError("its cluster has other members than this node's file names")
-    for seat in [peer.id for peer in peers if peer.urls == [url]]:
-        peers = await through.readdress(seat, _parking_url(name, seat))
+    for member_id in [peer.id for peer in peers if peer.urls == [url]]:
+        peers = await through.readdress(member_id, _parking_url(name, member_id))
     # A cluster has room for one learner. Once it is parked, its promotion leads to no removal.
-    # etcd 3.4 lists a learner as a voter once it is parked, and then it goes with the other seats.
+    # etcd 3.4 lists a learner as a voter once it is parked, and then it goes with the other IDs.
     for peer in peers:
         if peer.learner and peer.urls == [_parking_url(name, peer.id)]:
             await through.remove(peer.id)
     own, peers = await through.add_learner(url)
-    seats = {name if peer.id == own else f"seat-{peer.id:x}": peer.urls[0] for peer in peers}
+    urls = {name if peer.id == own else f"id-{peer.id:x}": peer.urls[0] for peer in peers}
     parked = [peer.id for peer in peers if peer.urls == [_parking_url(name, peer.id)]]
-    return Admission(seats, own, parked)
+    return Admission(urls, own, parked)
 
 
 async def require_taken(admission: Admission, at_its_address: Gateway) -> None:
@@ -82,8 +83,8 @@ async def be_promoted(name: str, admission: Admission, through: Gateway) -> None
     if any(peer.id == admission.own and peer.learner for peer in await through.peers()):
         await through.promote(admission.own)
     voters = {peer.id: peer.urls for peer in await through.peers() if not peer.learner}
-    if voters.get(admission.own) != [admission.seats[name]]:
-        raise MemberError("its new seat does not vote yet, or has been parked by a successor")
-    for seat in admission.parked:
-        if seat in voters:
-            await through.remove(seat)
+    if voters.get(admission.own) != [admission.urls[name]]:
+        raise MemberError("its new member ID does not vote yet, or has been parked by a successor")
+    for member_id in admission.parked:
+        if member_id in voters:
+            await through.remove(member_id)

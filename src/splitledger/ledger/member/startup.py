@@ -1,12 +1,12 @@
-"""The supervisor: how a member that has no etcd running comes to have one.
+"""How a member that has no etcd running comes to have one.
 
 A member cannot tell a good disk from an old one, and Raft is unsafe if a member forgets a vote or
 an acknowledgement. So *no member ever votes on a disk that it found at start*. Every etcd process
-begins on an empty folder, in a seat that no process has had before or will have again, and so has
+begins on an empty folder, under a member ID that no other process ever has, and so has
 nothing to forget. There are two ways in:
 
 - **Join.** The other three commit without us. They take us in as a learner, which votes once it
-  has caught up (seats.py).
+  has caught up (member_ids.py).
 - **Bootstrap.** Three or four members are waiting. They choose a copy of the log by rules.py, and
   start a new cluster whose first write is that copy.
 
@@ -27,21 +27,21 @@ from splitledger.concurrency import race
 from splitledger.config.node import NodeConfig
 from splitledger.config.timing import BOOTSTRAP_APART_S, MEMBER_RETRY_S, MEMBER_WRITE_S
 from splitledger.ledger.gateway import Gateway, MemberError
-from splitledger.ledger.member import rules, seats
+from splitledger.ledger.member import member_ids, rules
+from splitledger.ledger.member.member_ids import Admission
 from splitledger.ledger.member.recovery_endpoint import (
     Invitation,
     RecoveryEndpoint,
     RecoveryEndpoints,
 )
 from splitledger.ledger.member.rules import QUORUM, BootstrapFrom, Found, Wait
-from splitledger.ledger.member.seats import Admission
 from splitledger.protocol.generations import Generation
 
 log = logging.getLogger(__name__)
 
 
 @dataclass
-class Supervisor:
+class Startup:
     _config: NodeConfig
     _generation: Generation
     _others: dict[str, Gateway]
@@ -76,7 +76,7 @@ class Supervisor:
             if await self._is_the_member(await self._endpoints.nonces([name]), endpoint):
                 try:
                     async with asyncio.timeout(4 * MEMBER_WRITE_S):
-                        admission = await seats.be_admitted(name, members, member)
+                        admission = await member_ids.be_admitted(name, members, member)
                         if await self._commits_for_us(member):  # or we slept into the next job
                             return admission
                 except (MemberError, TimeoutError) as error:

@@ -1,7 +1,7 @@
-/* The ledger's supervisor (ledger/member/rules.py), in front of a Raft that agrees on one entry.
+/* The ledger's bootstrap (ledger/member/rules.py), in front of a Raft that agrees on one entry.
  *
- * No etcd ever forgets, since each begins on an empty folder in a seat of its own. So Raft itself is
- * taken on trust here, and an election is one step. seats.pml shows that a majority is three.
+ * No etcd ever forgets, since each begins on an empty folder under an ID of its own. So Raft itself is
+ * taken on trust here, and an election is one step. member_ids.pml shows that a majority is three.
  *
  * Any member may stop at any time. One member at a time may lose its disk, which comes back empty or
  * as it was at some earlier moment, however long ago. An acknowledgement counts even after its
@@ -92,7 +92,7 @@ inline raft() {
   fi
 }
 
-inline supervisor() {
+inline startup() {
   if
   :: d_step { /* m joins the cluster in which the three others commit */
        !OWN && runs[out] && EACH(COMMITS_WITHOUT) -> runs[m] = runs[out]; invited[m] = 0; acknowledge()
@@ -165,7 +165,7 @@ active proctype ledger() {
   do
   :: atomic {
        select (m : 0 .. MEMBERS - 1); select (out : 0 .. MEMBERS - 1);
-       if :: raft() :: supervisor() :: faults() :: else fi;
+       if :: raft() :: startup() :: faults() :: else fi;
        d_step { forget() }
      }
   od
