@@ -96,7 +96,7 @@ def by_stage(spent: Spent) -> dict[str, float]:
 def _role(command: list[str]) -> str:
     if command and Path(command[0]).name == "etcd":
         return "ledger"
-    if "splitledger.trunk.nursery" in command:
+    if "splitledger.trunk.fork_server" in command:
         return "trunk"
     return next((word for word in command if word in ("hospital", "trunk", "ledger")), "launcher")
 

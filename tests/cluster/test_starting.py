@@ -29,7 +29,7 @@ def test_the_ledger_comes_up_while_a_server_imports_pytorch(
 
 def test_nodes_outlast_a_want_of_descriptors_as_they_import(kits: Kits) -> None:
     def family(name: str) -> list[int]:
-        """A trunk server has its nursery import PyTorch."""
+        """A trunk server has its fork server import PyTorch."""
         node = psutil.Process(kits.processes[name].pid)
         return [each.pid for each in (node, *(node.children() if name == "trunk-0" else ()))]
 

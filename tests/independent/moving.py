@@ -139,7 +139,7 @@ def outgrow_the_files(home: Path, root: Path) -> str:
 
 
 def compute_in_forks(home: Path, root: Path) -> str:
-    """Forks are killed, then a nursery, a server alone, and a hospital in its passes."""
+    """Forks are killed, then a fork server, a server alone, and a hospital in its passes."""
     with TappedKits(home, "studies = [6400, 3210]") as kits:
         kits.provision("--trial")
         for server in kits.job.servers:

@@ -21,8 +21,8 @@ JOB = Job(studies=(32,))
 def forked(job: Job) -> Iterator[tuple[ForkedTrunk, psutil.Process]]:
     others = set(psutil.Process().children())
     with contextlib.closing(ForkedTrunk(job)) as trunk:
-        [nursery] = set(psutil.Process().children()) - others
-        yield trunk, nursery
+        [fork_server] = set(psutil.Process().children()) - others
+        yield trunk, fork_server
 
 
 @pytest.fixture
@@ -76,21 +76,21 @@ def test_a_sparse_gradient_is_as_short_from_a_fork_as_from_a_thread() -> None:
 
 
 def test_a_pass_that_fails_or_is_dropped_leaves_its_fork_for_the_next(forks) -> None:
-    trunk, nursery = forks
+    trunk, fork_server = forks
     served, size_bytes = trunk.served(trunk.initial_state()), trunk.cut.activation_bytes
     for seed in range(10):
         trunk.room(size_bytes)
         trunk.forward(served, floats(size_bytes, seed))
         with pytest.raises(NonFiniteError, match="activations"):
             trunk.forward(served, memoryview(bytearray(b"\xff" * size_bytes)))
-    assert len(nursery.children()) == 1
+    assert len(fork_server.children()) == 1
 
 
 def test_a_killed_fork_fails_only_its_own_pass_and_its_successor_has_the_same_bits(forks) -> None:
-    trunk, nursery = forks
+    trunk, fork_server = forks
     served, size_bytes = trunk.served(trunk.initial_state()), trunk.cut.activation_bytes
     held = [trunk.forward(served, floats(size_bytes, seed)) for seed in range(6)]
-    nursery.children()[0].kill()
+    fork_server.children()[0].kill()
     failures = []
     while held:
         try:
@@ -100,4 +100,6 @@ def test_a_killed_fork_fails_only_its_own_pass_and_its_successor_has_the_same_bi
     assert len(failures) == 1
     assert "is lost" in failures[0]
     assert side_by_side(trunk, 6) == side_by_side(Trunk(JOB), 6)
-    assert len(nursery.children()) == 7  # one for each of those, and one for the pass after them
+    assert (
+        len(fork_server.children()) == 7
+    )  # one for each of those, and one for the pass after them

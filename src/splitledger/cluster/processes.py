@@ -224,11 +224,11 @@ def _states(pid: int) -> list[str]:
 
 
 def _forks_bytes(server: int) -> int:
-    """Its nursery's memory, and what each fork has to itself. This takes milliseconds for each."""
+    """Its fork server's memory, and what each fork has to itself. Each takes milliseconds to read."""
     total_bytes = 0
-    for nursery in psutil.Process(server).children():
-        total_bytes += nursery.memory_info().rss
-        total_bytes += sum(fork.memory_full_info().uss for fork in nursery.children())
+    for fork_server in psutil.Process(server).children():
+        total_bytes += fork_server.memory_info().rss
+        total_bytes += sum(fork.memory_full_info().uss for fork in fork_server.children())
     return total_bytes
 
 

@@ -35,7 +35,7 @@ MEMBER_DISK_BYTES = 128 << 20  # which etcd reserves at once
 _LOG_STEP_BYTES = 400
 _RECORDS_STEP_BYTES = 1000  # at a hospital: its history, its egress record and its losses
 _JOURNAL_BYTES = 4 << 20  # SQLite's
-_SERVER_BYTES = 80 << 20  # a server's own process and its rounds' fork, beside its nursery
+_SERVER_BYTES = 80 << 20  # a server's own process and its rounds' fork, beside its fork server
 _UNEVEN = 1.5  # times its share of the open steps, at the busiest server
 _ROUND_STATES = 12  # in a coordinator's memory: a few versions, and the copies in its rounds' fork
 _ROUND_SUMS = 16  # and as many arrays of the weights' size, to add up, store and serve
@@ -83,8 +83,8 @@ class Estimate:
         if job.epochs > 1:
             scorers = min(SCORERS_KEPT, math.ceil(len(job.hospitals) / job.trunk_servers))
             rounds_bytes += (LATELY_KEPT + scorers) * self._weights_bytes
-        _, nursery_bytes = self._start
-        return _SERVER_BYTES + nursery_bytes + passes * pass_bytes + rounds_bytes
+        _, fork_server_bytes = self._start
+        return _SERVER_BYTES + fork_server_bytes + passes * pass_bytes + rounds_bytes
 
     def hospital_disk_bytes(self, hospital: str) -> int:
         """Without its scans and their cache."""

@@ -7,12 +7,11 @@
     coordination/  the one server that schedules steps and commits them, and the others' link to it
     membership/    which servers there are, and how this one comes and goes
 
-`status.py` answers an operator, and `probes.py` answers `preflight`. `starting.py` answers the
-ledger's members while PyTorch is being imported.
+`status.py` answers an operator, and `probes.py` answers `preflight`.
 
 The rules that they carry out are in `protocol/`, which says when a step may start and why it is
 safe. To follow one step, read `passes/serving.py`.
 
 All these touch the world only through `protocol/ports.py`. `process.py` supplies the real ports,
-`forks.py` and `nursery.py` compute the trunk, in other processes than the server's own.
+and `forks.py` and `fork_server.py` compute the trunk, in other processes than the server's own.
 """

@@ -2,10 +2,10 @@
 
 Each pass has a *fork* to itself, from the upload until its gradient is sent. So no pass waits
 for another's interpreter, and a crash or a lack of memory costs that one step. The activations, and
-then their gradient, lie in a *slot* of memory that the fork shares with the server. A fork that has
-finished waits for the next pass. Rounds have forks of their own.
+then their gradient, lie in memory that the fork shares with the server. A fork that has finished
+waits for the next pass. Rounds have forks of their own.
 
-All forks come from the *nursery* (`nursery.py`), a program that has the trunk's numeric profile and
+All forks come from the fork server (`fork_server.py`), a program that has the trunk's numerics and
 has built the network. A call here only passes the work on, and blocks until it is done.
 """
 
@@ -31,6 +31,7 @@ from msgspec.structs import replace
 
 from splitledger.config.job import Job
 from splitledger.config.numerics import PORTABLE
+from splitledger.config.timing import LOOK_S
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning.adding import Adding
 from splitledger.monitoring.logs import started_as
@@ -45,24 +46,23 @@ from splitledger.protocol.models import (
     TrunkPass,
 )
 from splitledger.protocol.steps import digest
-from splitledger.trunk.nursery import Answer, Built, Order, Setup, receive, send
+from splitledger.trunk.fork_server import Answer, Built, Order, Setup, receive, send
 
 log = logging.getLogger(__name__)
 
 FORK_BYTES = 12 << 20  # that a fork takes, whatever it computes
-ROUNDS_FORK_BYTES = 48 << 20  # that the fork for rounds takes, with its lines' buffers
-_LOOK_S = 0.5
+ROUNDS_FORK_BYTES = 48 << 20  # that the fork for rounds takes, with its sockets' buffers
 _ERRORS = {each.__name__: each for each in (ModelError, NonFiniteError, BadInputError, FatalError)}
 
 
 class ForkedTrunk(Adding):
-    """Implements `TrunkModel`, with the job's numerics. Its first use waits for the nursery."""
+    """Implements `TrunkModel` with the job's numerics. Its first use waits for the fork server."""
 
     def __init__(self, job: Job, start: bytes | None = None) -> None:
         """The calling thread must outlive it."""
         self._job = job
         self._idle: dict[str, list[_Fork]] = collections.defaultdict(list)
-        self._nursery, theirs = socket.socketpair()
+        self._fork_server, theirs = socket.socketpair()
         with theirs:
             process = subprocess.Popen(
                 [sys.executable, "-P", "-m", Setup.__module__, str(theirs.fileno())],
@@ -70,10 +70,10 @@ class ForkedTrunk(Adding):
                 pass_fds=[theirs.fileno()],
                 preexec_fn=dying_with_us(),
             )
-        self._nursery_pid, self._nursery_status = process.pid, process.poll
-        self.close = weakref.finalize(self, _end, process, self._nursery)
+        self._fork_server_pid, self._fork_server_status = process.pid, process.poll
+        self.close = weakref.finalize(self, _end, process, self._fork_server)
         with contextlib.suppress(ConnectionError):  # which `_built` will find too
-            send(self._nursery, Setup(job, started_as), start or b"")
+            send(self._fork_server, Setup(job, started_as), start or b"")
 
     @property
     def cut(self) -> Cut:
@@ -102,18 +102,18 @@ class ForkedTrunk(Adding):
 
     def room(self, size_bytes: int) -> memoryview | None:
         with contextlib.suppress(ModelError):  # which `forward` will meet again
-            return self._slot(size_bytes).data
+            return self._share(size_bytes).data
         return None
 
     def initial_state(self) -> bytes:
         return self._built[1]
 
     def forward(self, served: bytes, activations: Buffer) -> TrunkPass:
-        return _ForkedPass(self._in_slot(activations), served)
+        return _ForkedPass(self._in_shared(activations), served)
 
     def infer(self, served: bytes, activations: Buffer) -> bytes:
-        slot = self._in_slot(activations)
-        return slot.fork.read("infer", served, len(slot))
+        shared = self._in_shared(activations)
+        return shared.fork.read("infer", served, len(shared))
 
     def advance(self, state: bytes, total: bytes, facts: RoundFacts) -> bytes:
         fork = self._take("rounds")
@@ -129,10 +129,10 @@ class ForkedTrunk(Adding):
         """
         before: set[int] = set()
         while True:
-            await asyncio.sleep(_LOOK_S)
-            if self._nursery_status() is not None:
-                _end_without_nursery()
-            for pid in before & (stopped := set(_stopped_in_family(self._nursery_pid))):
+            await asyncio.sleep(LOOK_S)
+            if self._fork_server_status() is not None:
+                _end_without_fork_server()
+            for pid in before & (stopped := set(_stopped_in_family(self._fork_server_pid))):
                 log.warning("ends its process %d, which has been stopped", pid)
                 with contextlib.suppress(OSError):
                     os.kill(pid, signal.SIGKILL)
@@ -141,7 +141,7 @@ class ForkedTrunk(Adding):
     @functools.cached_property
     def _built(self) -> tuple[Built, bytes]:
         try:
-            built, [state] = receive(self._nursery, Built | Answer)
+            built, [state] = receive(self._fork_server, Built | Answer)
         except ConnectionError:
             self.close()
             raise MemoryError("the process that builds the network was ended") from None
@@ -150,20 +150,20 @@ class ForkedTrunk(Adding):
             raise _error_in(built, state)
         return built, state
 
-    def _slot(self, size_bytes: int) -> "_Slot":
+    def _share(self, size_bytes: int) -> "_Shared":
         """Its fork is idle again once no view of it is left."""
         fork = self._take("passes")
-        slot = _Slot((size_bytes,), np.uint8, fork.memory)
-        slot.fork = fork
-        weakref.finalize(slot, self._idle["passes"].append, fork)
-        return slot
+        shared = _Shared((size_bytes,), np.uint8, fork.memory)
+        shared.fork = fork
+        weakref.finalize(shared, self._idle["passes"].append, fork)
+        return shared
 
-    def _in_slot(self, activations: Buffer) -> "_Slot":
-        if isinstance(room := memoryview(activations).obj, _Slot):
+    def _in_shared(self, activations: Buffer) -> "_Shared":
+        if isinstance(room := memoryview(activations).obj, _Shared):
             return room
-        slot = self._slot(len(activations))
-        slot[:] = np.frombuffer(activations, np.uint8)
-        return slot
+        shared = self._share(len(activations))
+        shared[:] = np.frombuffer(activations, np.uint8)
+        return shared
 
     def _take(self, work: str) -> "_Fork":
         """The last to have finished, whose caches are warm. Any thread may come here at once."""
@@ -179,43 +179,43 @@ class ForkedTrunk(Adding):
 
     def _fork(self, work: str) -> "_Fork":
         try:
-            return _Fork(self._nursery, work, self._job.batch_size * self.cut.activation_bytes)
+            return _Fork(self._fork_server, work, self._job.batch_size * self.cut.activation_bytes)
         except ConnectionError:
-            _end_without_nursery()
+            _end_without_fork_server()
             raise
 
 
-def _end_without_nursery() -> None:
-    log.error("its nursery of forks has been killed, so it ends, to be started again")
+def _end_without_fork_server() -> None:
+    log.error("its fork server has been killed, so it ends, to be started again")
     signal.raise_signal(signal.SIGKILL)  # an exit status would ask for a person
 
 
 class _Fork:
-    def __init__(self, nursery: socket.socket, work: str, slot_bytes: int) -> None:
-        """Its slot is new, since a fork that was given up may still be writing to its own."""
-        self._line, theirs = socket.socketpair()
-        self.close: Callable[[], object] = weakref.finalize(self, self._line.close)
-        with theirs, os.fdopen(os.memfd_create("slot"), "r+b") as file:
-            file.truncate(slot_bytes)
-            self.memory = memoryview(mmap.mmap(file.fileno(), slot_bytes))
-            socket.send_fds(nursery, [work.encode()], [theirs.fileno(), file.fileno()])
+    def __init__(self, fork_server: socket.socket, work: str, shared_bytes: int) -> None:
+        """Its memory is new, since a fork that was given up may still be writing to its own."""
+        self._socket, theirs = socket.socketpair()
+        self.close: Callable[[], object] = weakref.finalize(self, self._socket.close)
+        with theirs, os.fdopen(os.memfd_create("shared"), "r+b") as file:
+            file.truncate(shared_bytes)
+            self.memory = memoryview(mmap.mmap(file.fileno(), shared_bytes))
+            socket.send_fds(fork_server, [work.encode()], [theirs.fileno(), file.fileno()])
         self._served = b""
 
     def has_ended(self) -> bool:
-        if self._line.fileno() < 0:
+        if self._socket.fileno() < 0:
             return True
-        (line := select.poll()).register(self._line, select.POLLHUP)
-        return bool(line.poll(0))
+        (poll := select.poll()).register(self._socket, select.POLLHUP)
+        return bool(poll.poll(0))
 
     def read(self, verb: str, served: bytes, size_bytes: int) -> bytes:
-        """The features of what is in its slot. It is sent the weights only if they are new."""
+        """The features of what is in its shared memory. It is sent only weights that are new."""
         weights, self._served = b"" if served is self._served else served, served
         return self.ask(Order(verb, size_bytes), weights)[1]
 
     def ask(self, order: Order, *blobs: Buffer) -> tuple[Answer, bytes]:
         try:
-            send(self._line, order, *blobs)
-            answer, [result] = receive(self._line, Answer)
+            send(self._socket, order, *blobs)
+            answer, [result] = receive(self._socket, Answer)
         except (OSError, MemoryError) as error:
             self.close()  # or the next pass could be given this one's answer
             raise ModelError(f"the process that computed it is lost: {error!r}") from error
@@ -226,19 +226,19 @@ class _Fork:
         return answer, result
 
 
-class _Slot(np.ndarray[tuple[int], np.dtype[np.uint8]]):
+class _Shared(np.ndarray[tuple[int], np.dtype[np.uint8]]):
     fork: _Fork
 
 
 class _ForkedPass:
-    def __init__(self, slot: _Slot, served: bytes) -> None:
-        self._slot, self.gradient_norm = slot, 0.0
-        self.features = slot.fork.read("forward", served, len(slot))
+    def __init__(self, shared: _Shared, served: bytes) -> None:
+        self._shared, self.gradient_norm = shared, 0.0
+        self.features = shared.fork.read("forward", served, len(shared))
 
     def backward(self, feature_gradient: Buffer) -> tuple[memoryview, bytes]:
-        answer, gradient = self._slot.fork.ask(Order("backward"), feature_gradient)
+        answer, gradient = self._shared.fork.ask(Order("backward"), feature_gradient)
         self.gradient_norm = answer.gradient_norm
-        return self._slot.data[: answer.size_bytes], gradient
+        return self._shared.data[: answer.size_bytes], gradient
 
 
 def _stopped_in_family(parent: int) -> Iterator[int]:
@@ -257,7 +257,7 @@ def _error_in(answer: Answer, words: bytes) -> Exception:
     return error
 
 
-def _end(nursery: subprocess.Popen[bytes], line: socket.socket) -> None:
-    nursery.kill()
-    nursery.wait()
-    line.close()
+def _end(fork_server: subprocess.Popen[bytes], connection: socket.socket) -> None:
+    fork_server.kill()
+    fork_server.wait()
+    connection.close()

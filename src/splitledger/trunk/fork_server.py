@@ -1,8 +1,8 @@
 """The program at the other end of `forks.py`, and the messages between the two.
 
-The nursery pins the trunk's numerics, checks and builds the network, and from then on only forks.
-It never has a second thread, so it can do that safely, and all its forks share its PyTorch. A fork
-obeys one order after another, until its line is closed.
+The fork server pins the trunk's numerics, checks and builds the network, and from then on only
+forks, as that of `multiprocessing` does. It never has a second thread, so it can fork safely, and
+all its forks share its PyTorch. A fork obeys one order after another, until its socket is closed.
 """
 
 import contextlib
@@ -59,50 +59,50 @@ class Built(msgspec.Struct, tag=True):
 
 class Order(msgspec.Struct):
     verb: str
-    size_bytes: int = 0  # of the activations in the slot
+    size_bytes: int = 0  # of the activations in the shared memory
     facts: RoundFacts | None = None
 
 
 class Answer(msgspec.Struct, tag=True):
     """Comes with the result, or with what went wrong."""
 
-    size_bytes: int = 0  # of the activations' gradient in the slot
+    size_bytes: int = 0  # of the activations' gradient in the shared memory
     gradient_norm: float = 0.0
     error: str = ""
     is_passing: bool = False
 
 
-def send(line: socket.socket, message: msgspec.Struct, *blobs: Buffer) -> None:
+def send(connection: socket.socket, message: msgspec.Struct, *blobs: Buffer) -> None:
     """The blobs follow as they are, so that no thread copies them while it holds Python's lock."""
     head = msgspec.msgpack.encode((message, [memoryview(blob).nbytes for blob in blobs]))
     for part in filter(None, (len(head).to_bytes(8) + head, *blobs)):
-        line.sendall(part)
+        connection.sendall(part)
 
 
-def receive(line: socket.socket, kind: Any) -> tuple[Any, list[bytes]]:
-    head = _read(line, int.from_bytes(_read(line, 8)))
+def receive(connection: socket.socket, kind: Any) -> tuple[Any, list[bytes]]:
+    head = _read(connection, int.from_bytes(_read(connection, 8)))
     message, sizes = msgspec.msgpack.decode(head, type=tuple[kind, list[int]])
-    return message, [_read(line, size) for size in sizes]
+    return message, [_read(connection, size) for size in sizes]
 
 
-def _read(line: socket.socket, size: int) -> bytes:
+def _read(connection: socket.socket, size: int) -> bytes:
     data = b""
     while len(data) < size:
-        if not (more := line.recv(size - len(data), socket.MSG_WAITALL)):
+        if not (more := connection.recv(size - len(data), socket.MSG_WAITALL)):
             raise ConnectionError("it has ended")
         data += more
     return data
 
 
-def _tell(line: socket.socket, error: Exception) -> None:
+def _tell(connection: socket.socket, error: Exception) -> None:
     passes = is_passing(error) or is_passing(error.__cause__)
     if not isinstance(error, ModelError | NonFiniteError | BadInputError | FatalError):
         error = BadInputError(repr(error)) if passes else FatalError(traceback.format_exc())
     words = str(error).encode(errors="replace")
-    send(line, Answer(error=type(error).__name__, is_passing=passes), words)
+    send(connection, Answer(error=type(error).__name__, is_passing=passes), words)
 
 
-def _rear(server: socket.socket) -> None:
+def _serve_forks(server: socket.socket) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     setup, [start] = receive(server, Setup)
     for node, form in setup.log_as:
@@ -118,7 +118,7 @@ def _rear(server: socket.socket) -> None:
         if not work:
             return None
         die_with_us = dying_with_us()
-        with contextlib.suppress(OSError):  # the server will find the line closed, and ask anew
+        with contextlib.suppress(OSError):  # the server will find its socket closed, and ask anew
             if not os.fork():
                 with contextlib.suppress(BaseException):
                     die_with_us()
@@ -151,10 +151,10 @@ def _build(job: Job, start: bytes | None) -> tuple["Trunk", Built]:
 class _Computer:
     """What a fork holds between orders."""
 
-    def __init__(self, job: Job, trunk: "Trunk", line_file: int, slot_file: int) -> None:
+    def __init__(self, job: Job, trunk: "Trunk", socket_file: int, shared_file: int) -> None:
         self._job, self._trunk = job, trunk
-        self._line = socket.socket(fileno=line_file)
-        self._slot = memoryview(mmap.mmap(slot_file, 0))
+        self._socket = socket.socket(fileno=socket_file)
+        self._shared = memoryview(mmap.mmap(shared_file, 0))
         self._served = b""
         self._pass: TrunkPass | None = None
 
@@ -165,17 +165,17 @@ class _Computer:
         os.nice(PASS_NICENESS if work == "passes" else 0)
         numerics.share_passes(self._job.numerics.threads_a_pass)
         while True:
-            order, blobs = receive(self._line, Order)
+            order, blobs = receive(self._socket, Order)
             try:
-                send(self._line, *self._obey(order, *blobs))
+                send(self._socket, *self._obey(order, *blobs))
             except (ModelError, NonFiniteError, BadInputError) as error:
-                _tell(self._line, error)
+                _tell(self._socket, error)
 
     def _obey(self, order: Order, *blobs: bytes) -> tuple[Answer, bytes]:
         held, self._pass = self._pass, None
         if order.verb == "backward" and held:
             packed, gradient = held.backward(blobs[0])
-            self._slot[: len(packed)] = packed
+            self._shared[: len(packed)] = packed
             return Answer(len(packed), held.gradient_norm), gradient
         del held  # a pass that was refused on its way
         if order.facts:
@@ -184,7 +184,7 @@ class _Computer:
             from splitledger.learning.terms import trunk_fingerprint
 
             return Answer(), trunk_fingerprint(self._job, self._trunk).encode()
-        self._served, activations = blobs[0] or self._served, self._slot[: order.size_bytes]
+        self._served, activations = blobs[0] or self._served, self._shared[: order.size_bytes]
         if order.verb == "infer":
             return Answer(), self._trunk.infer(self._served, activations)
         self._pass = self._trunk.forward(self._served, activations)
@@ -193,4 +193,4 @@ class _Computer:
 
 if __name__ == "__main__":
     with contextlib.suppress(ConnectionError):
-        _rear(socket.socket(fileno=int(sys.argv[1])))
+        _serve_forks(socket.socket(fileno=int(sys.argv[1])))
