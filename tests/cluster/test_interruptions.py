@@ -98,7 +98,7 @@ def test_orders_end_when_the_ledger_or_the_servers_go_away(
                 await asyncio.to_thread(orders.give, folder, orders.retire, "hospital-0")
             for name in cluster.job.servers:
                 await faults.enter_async_context(cluster.nodes[name].down())
-            done = await snapshot  # on a slow machine, it had not yet seen its marker land
+            done = await snapshot  # on a slow machine, it had not yet seen its `Mark` land
             assert "pending, without" in done.stdout or "may or may not" in done.stderr
 
     asyncio.run(operate())

@@ -29,7 +29,7 @@ async def test_going_back_for_a_snapshot_leaves_the_checkpoint(bench: Bench) -> 
     for snapshot, state in (0, b"first"), (1, b"second"), (None, b"present"):
         store.state.states = [state]
         await store.checkpoint(snapshot)
-    bench.garble_record("markers", 1)
+    bench.garble_record("snapshots", 1)
     with store.rewound(2):
         assert store.state.states == [b"first"]
         await store.checkpoint(1)
@@ -86,11 +86,11 @@ async def test_a_checkpoint_is_due_every_so_many_facts_but_not_while_rewound(ben
 
 
 @on_both
-async def test_it_knows_which_marker_it_wrote_last(bench: Bench) -> None:
+async def test_it_knows_which_snapshot_it_wrote_last(bench: Bench) -> None:
     store = store_on(bench)
-    assert store.last_marker == -1
+    assert store.last_snapshot == -1
     await store.checkpoint(3)
     await store.checkpoint()
-    assert store.last_marker == 3
+    assert store.last_snapshot == 3
     with store.rewound(3):
-        assert store.last_marker == -1
+        assert store.last_snapshot == -1

@@ -68,8 +68,8 @@ def test_a_share_that_hangs_does_not_keep_a_hospital_from_ending(tmp_path: Path)
         answers.set()
 
 
-def test_a_marker_that_rots_is_written_again_while_the_hospital_trains(tmp_path: Path) -> None:
-    marker = tmp_path / f"run.{SITE}" / "marker-0"
+def test_a_snapshot_that_rots_is_written_again_while_the_hospital_trains(tmp_path: Path) -> None:
+    copy = tmp_path / f"run.{SITE}" / "snapshot-0"
 
     async def train() -> None:
         job, model = mock.Mock(steps_of=lambda _: 9), mock.Mock(initial_state=lambda: b"seed")
@@ -81,11 +81,11 @@ def test_a_marker_that_rots_is_written_again_while_the_hospital_trains(tmp_path:
             store.state.parts[0] = b"digest"
             await store.checkpoint(0)
             await own.finish()
-            whole = marker.read_bytes()
-            marker.write_bytes(whole[:-1])
+            whole = copy.read_bytes()
+            copy.write_bytes(whole[:-1])
             store.state.heard += 1
             await store.checkpoint()
             await own.finish()
-            assert marker.read_bytes() == whole
+            assert copy.read_bytes() == whole
 
     asyncio.run(train())

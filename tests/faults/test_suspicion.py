@@ -68,7 +68,7 @@ async def command(cluster: Cluster, name: str, *more: object) -> None:
 
 
 def test_damage_to_old_snapshots_after_pruning_costs_no_weights(tmp_path: Path) -> None:
-    """Part 0 is lost for good. Part 1 comes from its marker, and part 2 is computed again."""
+    """Part 0 is lost for good. Part 1 comes from its checkpoint, and part 2 is computed again."""
     job = write_job(tmp_path, "studies = [9600]\ntrunk_servers = 1\n[training]\nround_steps = 1")
     folder = RunFolder(tmp_path / "run")
     run, state = Run(folder), folder.state(SITE)
@@ -85,7 +85,7 @@ def test_damage_to_old_snapshots_after_pruning_costs_no_weights(tmp_path: Path) 
                 for snapshot in range(3):
                     flip_part(state, snapshot)
                 for snapshot in (0, 2):
-                    garble_record(state, "markers", snapshot)
+                    garble_record(state, "snapshots", snapshot)
             await cluster.finish()
 
     asyncio.run(harm())

@@ -61,7 +61,7 @@ def test_a_feed_does_not_go_back_in_the_log() -> None:
     assert [standing().can_follow(item, A) for item in items] == [False, True]
 
 
-def test_markers_cannot_fill_its_disk() -> None:
+def test_snapshots_cannot_fill_its_disk() -> None:
     full = standing(parts=dict.fromkeys(range(MOST_SNAPSHOTS), DIGEST))
     assert not full.can_follow(Item(9, DIGEST, Marked(MOST_SNAPSHOTS, 0, False)), A)
 

@@ -80,7 +80,7 @@ def test_a_late_step_is_saved_but_weighs_less(state: State) -> None:
     assert weights == pytest.approx([1, 1, 1, 4 / 9, 1 / 4])
 
 
-def test_no_round_reaches_past_a_marker(state: State) -> None:
+def test_no_round_reaches_past_a_snapshot(state: State) -> None:
     land(state, save(step(0)), Mark(0), save(step(1)))
     assert kinds(state, Part(0, TRUNK, 0, DIGEST), close(1, 2)) == []
     assert kinds(state, close(1, 1), Part(0, TRUNK, 0, DIGEST)) == ["Closed", "Filed"]

@@ -337,11 +337,11 @@ def rebuilt_on_the_newest_weights(patch: Patch) -> None:
 
 
 @breaks("snapshots")
-def round_across_a_marker(patch: Patch) -> None:
+def round_across_a_snapshot(patch: Patch) -> None:
     def only_the_last(self, steps):
         return max(self.saved + self.steps_left, steps + 1)
 
-    patch.setattr(State, "marker_after", only_the_last)
+    patch.setattr(State, "snapshot_after", only_the_last)
 
 
 @breaks("snapshots")
@@ -373,7 +373,7 @@ def hospital_gives_up_while_its_mirror_is_unreachable(patch: Patch) -> None:
 
 
 @breaks("snapshots", seeds=MIRRORED_SEEDS[:1000])
-def mirror_lacks_the_markers(patch: Patch) -> None:
+def mirror_lacks_the_snapshots(patch: Patch) -> None:
     @around(patch, Mirror, "_write")
     async def _(true, self, files, name, data):
         if name.startswith("checkpoint"):

@@ -34,7 +34,7 @@ def serving(job: Job, mirrors: tuple[str, ...] = ()) -> Iterator[Alliance]:
         alliance.end()
 
 
-def test_a_part_whose_marker_is_damaged_before_it_is_mirrored_outlives_the_state_disk() -> None:
+def test_a_part_whose_checkpoint_is_damaged_before_it_is_mirrored_outlives_the_state_disk() -> None:
     disks, training = Disks(history_mib=1), Training(round_steps=1)
     job = Job(studies=(3_200_000,), trunk_servers=3, disks=disks, training=training)
     with serving(job, mirrors=("hospital-0",)) as alliance:
@@ -46,7 +46,7 @@ def test_a_part_whose_marker_is_damaged_before_it_is_mirrored_outlives_the_state
         run_for(alliance, 1)
         hospital.go_down(power=False)
         records = hospital.disk.records
-        records.replace(records.durable | {("markers", 0): Harm.GARBLED})
+        records.replace(records.durable | {("snapshots", 0): Harm.GARBLED})
         hospital.mirror.failing -= 1
         hospital.come_up()
         run_for(alliance, 6)

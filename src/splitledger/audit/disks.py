@@ -79,10 +79,10 @@ def read_hospital_state(state: Path) -> HospitalState | DamagedError | None:
         return DamagedError(f"{records_path(state)}: the checkpoint is unreadable: {error}")
 
 
-def read_markers(state: Path) -> Iterator[HospitalState]:
-    """Where a hospital stood at each snapshot's marker, as far as its records can be read."""
+def read_snapshot_checkpoints(state: Path) -> Iterator[HospitalState]:
+    """Where a hospital stood at each snapshot, as far as its records can be read."""
     with contextlib.suppress(DamagedError), contextlib.closing(RecordReader(state)) as records:
-        for _, _, stored in records.rows("markers"):
+        for _, _, stored in records.rows("snapshots"):
             yield msgspec.msgpack.decode(stored, type=HospitalState)
 
 

@@ -44,7 +44,7 @@ class Log:
         return [item.fact for item in self.items if isinstance(item.fact, kind)]
 
     def hospitals_at(self, snapshot: int) -> list[str]:
-        """Those that had been admitted by its marker. All, if there is no such snapshot."""
+        """Those that had been admitted when it was taken. All, if there is no such snapshot."""
         hospitals = list(self.job.founding)
         for item in self.items:
             match item.fact:

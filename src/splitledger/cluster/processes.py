@@ -224,7 +224,7 @@ def _states(pid: int) -> list[str]:
 
 
 def _forks_bytes(server: int) -> int:
-    """Its fork server's memory, and what each fork has to itself. Each takes milliseconds to read."""
+    """Its fork server's memory, and what each fork has to itself, which is slow to read."""
     total_bytes = 0
     for fork_server in psutil.Process(server).children():
         total_bytes += fork_server.memory_info().rss

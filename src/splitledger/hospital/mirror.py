@@ -1,6 +1,6 @@
 """A second copy of a hospital's checkpoint, in another place inside the hospital.
 
-Every few seconds the checkpoint, and the markers of its snapshots, are copied from the state disk
+Every few seconds the last checkpoint, and the one at each snapshot, are copied from the state disk
 to the mirror. A hospital that starts with less on its state disk than its mirror has copies them
 back, and starts again from there. Training never waits for the mirror.
 
@@ -125,10 +125,10 @@ class Mirror:
                 state.scored = False  # the scores were on the state disk too
                 rows.append(("checkpoint", 0, encode(state)))
         for snapshot, digest in state.parts.items() if state else ():
-            name = f"marker-{snapshot}"
-            is_lacking = name in names and not self._store.marker(snapshot)
+            name = f"snapshot-{snapshot}"
+            is_lacking = name in names and not self._store.checkpoint_at(snapshot)
             if is_lacking and (data := await self._read(files, name)):
-                rows.append(("markers", snapshot, data))
+                rows.append(("snapshots", snapshot, data))
             name = f"part-{snapshot}"
             is_lacking = name in names and not await self._whole_part(snapshot, digest)
             if is_lacking and (data := await self._read(files, name)):
@@ -136,7 +136,7 @@ class Mirror:
         return rows
 
     async def _copy(self, files: MirrorFiles, names: list[str], own: bytes) -> None:
-        """Markers go first, since a checkpoint that is past one cannot make its part again."""
+        """Snapshots go first, since a checkpoint that is past one cannot make its part again."""
         state = _decode(own)
         newest = f"checkpoint-{state.heard}"
         written, self._written = self._written & set(names), set()  # after an error, all again
@@ -144,13 +144,13 @@ class Mirror:
             if name in written and not await self._read(files, name):
                 written.clear()  # what harmed one may have harmed others
         for snapshot, digest in state.parts.items():
-            name, instead = f"marker-{snapshot}", f"part-{snapshot}"
+            name, instead = f"snapshot-{snapshot}", f"part-{snapshot}"
             if name in written or instead in written:
                 continue
-            if marker := self._store.marker(snapshot):
-                await self._write(files, name, encode(marker))
+            if checkpoint := self._store.checkpoint_at(snapshot):
+                await self._write(files, name, encode(checkpoint))
                 written.add(name)
-            elif part := await self._whole_part(snapshot, digest):  # the marker is damaged
+            elif part := await self._whole_part(snapshot, digest):  # that one is damaged
                 await self._write(files, instead, part)
                 written.add(instead)
         if newest not in written:
@@ -169,7 +169,7 @@ class Mirror:
         """One snapshot is read back with each copy, as it is written only once and may rot."""
         snapshots = sorted(state.parts)
         due = snapshots[next(self._turns) % max(1, len(snapshots)) :][:1]
-        return [f"{kind}-{snapshot}" for snapshot in due for kind in ("marker", "part")]
+        return [f"{kind}-{snapshot}" for snapshot in due for kind in ("snapshot", "part")]
 
     async def _write(self, files: MirrorFiles, name: str, data: bytes) -> None:
         await files.write(name, self._seal(name, data) + data)

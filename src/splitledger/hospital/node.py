@@ -416,11 +416,11 @@ class Hospital:
         try:
             with store.rewound(snapshot):
                 async with self._rebuilder:
-                    is_made = self._changed.until(lambda: store.last_marker >= snapshot)
+                    is_made = self._changed.until(lambda: store.last_snapshot >= snapshot)
                     await race(self._follow(), is_made)
         except PrunedError:
             log.warning("its part of snapshot %d is lost, as that history is pruned", snapshot)
-        self._parts.note_all_kept()  # it may have been stopped halfway through a later marker
+        self._parts.note_all_kept()  # it may have been stopped halfway through a later snapshot
         self._is_caught_up = False
 
     async def _report_ahead(self, patience_s: float = 0.0) -> None:

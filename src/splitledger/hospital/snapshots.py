@@ -1,6 +1,6 @@
 """A hospital's parts of snapshots.
 
-At a snapshot's marker in its feed, it writes its weights to a file. It then proposes the file's
+When its feed marks a snapshot, it writes its weights to a file. It then proposes the file's
 digest to the ledger until its feed says that the part is filed. Training goes on meanwhile.
 """
 
@@ -28,7 +28,7 @@ class OwnParts:
     _waits: Waits
 
     def __post_init__(self) -> None:
-        self._unkept: set[int] = set()  # snapshots whose marker's checkpoint is yet to be durable
+        self._unkept: set[int] = set()  # snapshots whose checkpoint is yet to be durable
 
     async def write(self, marked: Marked) -> None:
         state = self._store.state
@@ -48,7 +48,7 @@ class OwnParts:
         self._changed.notify()
 
     def note_all_kept(self) -> None:
-        """Its state is that of a checkpoint on the disk again, and so has no marker that is not."""
+        """Its state is a checkpoint from the disk again, so all its snapshots are on the disk."""
         self._unkept.clear()
 
     async def keep_filing(self) -> None:
@@ -82,21 +82,21 @@ class OwnParts:
             raise FatalError(f"This hospital's weights differ from its snapshot {part.snapshot}.")
 
     async def restore(self, snapshot: int) -> bool:
-        """Writes a bad part again from its marker's record. Returns whether it is now whole."""
+        """Writes a bad part again from the snapshot's checkpoint. Returns whether it is whole."""
         store, expected = self._store, self._store.state.parts[snapshot]
         if store.digest(await self._files.read(snapshot) or b"") == expected:
             return True
         log.warning("its part of snapshot %d is missing or damaged, and is made again", snapshot)
-        marker = store.marker(snapshot)
-        if not marker or store.digest(marker.states[-1]) != expected:
+        checkpoint = store.checkpoint_at(snapshot)
+        if not checkpoint or store.digest(checkpoint.states[-1]) != expected:
             return False
-        await self._files.write(snapshot, marker.states[-1])
+        await self._files.write(snapshot, checkpoint.states[-1])
         return True
 
     async def read(self, snapshot: int) -> bytes | None:
-        """From its marker's record, or else from its file. None only if both are damaged."""
-        store, marker = self._store, self._store.marker(snapshot)
-        part = marker.states[-1] if marker else await self._files.read(snapshot)
+        """From the snapshot's checkpoint, or else from its file. None only if both are damaged."""
+        store, checkpoint = self._store, self._store.checkpoint_at(snapshot)
+        part = checkpoint.states[-1] if checkpoint else await self._files.read(snapshot)
         if part and store.digest(part) == store.state.parts[snapshot]:
             return part
         log.warning("cannot read its part of snapshot %d, and so does not score it", snapshot)

@@ -20,7 +20,7 @@ from splitledger.protocol.signatures import Signer
 from splitledger.protocol.steps import StepId, first_chain_hash, private_digest
 
 CHECKPOINT_FACTS = 32
-TABLES = ("checkpoint", "gradients", "markers")
+TABLES = ("checkpoint", "gradients", "snapshots")
 
 
 class Store:
@@ -41,7 +41,7 @@ class Store:
         self._is_rewound = False
         self.checkpointed_steps = 0  # in the last checkpoint that this process has made durable
         self.is_checkpoint_wanted = False  # sooner than usual, for the mirror
-        self.last_marker = -1  # the snapshot whose marker it last put on the disk
+        self.last_snapshot = -1  # whose checkpoint it last put on the disk
 
     def digest(self, data: bytes) -> bytes:
         """Keyed by the hospital's secret, so it may leave."""
@@ -56,9 +56,9 @@ class Store:
         stored = self._read("gradients", _key(step.incarnation, step.sequence))
         return stored if stored and self.digest(stored) == save.private_digest else None
 
-    def marker(self, snapshot: int) -> HospitalState | None:
-        """Where the hospital stood at this snapshot's marker."""
-        stored = self._read("markers", snapshot)
+    def checkpoint_at(self, snapshot: int) -> HospitalState | None:
+        """Where the hospital stood at this snapshot."""
+        stored = self._read("snapshots", snapshot)
         return msgspec.msgpack.decode(stored, type=HospitalState) if stored else None
 
     @contextlib.contextmanager
@@ -66,7 +66,7 @@ class Store:
         """Stands before this snapshot for a while. Its checkpoint stays as it is meanwhile."""
         present = msgspec.structs.replace(self.state)
         self._stand_at(self._before(snapshot))
-        self._is_rewound, self.last_marker = True, -1
+        self._is_rewound, self.last_snapshot = True, -1
         try:
             yield
         finally:
@@ -80,8 +80,8 @@ class Store:
         self._checkpointed = other.heard
 
     def _before(self, snapshot: int) -> HospitalState:
-        markers = filter(None, map(self.marker, reversed(range(snapshot))))
-        return next(markers, None) or self._seed()
+        earlier = filter(None, map(self.checkpoint_at, reversed(range(snapshot))))
+        return next(earlier, None) or self._seed()
 
     def _read(self, table: str, key: int) -> bytes | None:
         """For what can be made again, so that its damage costs no other record."""
@@ -95,19 +95,19 @@ class Store:
         return self.state.heard - self._checkpointed >= most and not self._is_rewound
 
     async def checkpoint(self, snapshot: int | None = None) -> None:
-        """The one at a snapshot's marker is kept. Once history is pruned, replay begins there."""
+        """The one at a snapshot is kept. Once history is pruned, replay begins there."""
         state = self.state
         self._checkpointed = state.heard
         decided = ("gradients", _key(state.incarnation, state.sequence))
         keys = [] if self._is_rewound else [("checkpoint", 0)]
-        keys += [] if snapshot is None else [("markers", snapshot)]
+        keys += [] if snapshot is None else [("snapshots", snapshot)]
         stored, steps = encode(state), state.applied
         rows = [(*key, stored) for key in keys]
         await self._records.write(rows, drop_below=None if self._is_rewound else decided)
         if not self._is_rewound:
             self.checkpointed_steps, self.is_checkpoint_wanted = steps, False
         if snapshot is not None:
-            self.last_marker = snapshot
+            self.last_snapshot = snapshot
 
 
 def _key(incarnation: int, sequence: int) -> int:

@@ -388,7 +388,7 @@ class Marked(Tagged, frozen=True):
 
 class Filed(Tagged, frozen=True):
     part: Part
-    version: Number | None  # the trunk's at the marker, once its round has closed
+    version: Number | None  # the trunk's in that snapshot, once its round has closed
 
 
 class Begun(Tagged, frozen=True):

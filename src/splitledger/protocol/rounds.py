@@ -81,5 +81,5 @@ def round_facts(version: int, steps: list[Saved], bound: int) -> RoundFacts:
 
 
 def round_span(round_steps: int) -> tuple[int, int]:
-    """The fewest and the most steps in a round that does not end at a snapshot's marker."""
+    """The fewest and the most steps in a round that does not end at a snapshot."""
     return round_steps, 2 * round_steps - 1

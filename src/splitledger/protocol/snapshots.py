@@ -1,4 +1,4 @@
-"""What the log says of one snapshot: where its marker is, and whose parts are in.
+"""What the log says of one snapshot: after which step it was taken, and whose parts are in.
 
 Only the rules in `state.py` change it.
 """
@@ -11,12 +11,12 @@ from splitledger.protocol.steps import Blob
 
 
 class Snapshot(msgspec.Struct):
-    steps: int  # how many were saved before its marker
+    steps: int  # how many were saved before it was taken
     final: bool
-    version: int | None  # of the trunk; known once a round has closed at the marker
+    version: int | None  # of the trunk; known once a round has closed after its last step
     awaited: list[str]  # the parties whose parts are not in yet
     parts: dict[str, bytes] = {}  # the digest that each party has filed
-    oldest_read: int = 0  # no step saved since the marker has read an older version
+    oldest_read: int = 0  # no step saved since then has read an older version
     epochs: int = 0  # which it ends, if the job keeps its best. That and the next two: `epochs.py`
     scores: dict[str, int] = {}  # in thousandths, of the hospitals that have shared one
     is_best: bool = False

@@ -317,7 +317,7 @@ class State(msgspec.Struct):
         """A retired server's disk counts as lost, and its sum may be on just one other."""
         if entry.version != self.version + 1 or entry.server in self.retired:
             return []
-        if not self.applied < entry.steps <= min(self.saved, self.marker_after(self.applied)):
+        if not self.applied < entry.steps <= min(self.saved, self.snapshot_after(self.applied)):
             return []
         count = entry.steps - self.applied
         steps, self.unapplied = self.unapplied[:count], self.unapplied[count:]
@@ -336,10 +336,10 @@ class State(msgspec.Struct):
         """How many saved steps the current version of the trunk contains."""
         return self.newest.steps if self.newest else 0
 
-    def marker_after(self, steps: int) -> int:
+    def snapshot_after(self, steps: int) -> int:
         """No round may reach past this many saved steps, or a snapshot would have no version."""
-        markers = (snapshot.steps for snapshot in self.snapshots if snapshot.steps > steps)
-        return next(markers, self.saved + self.steps_left + 1)
+        later = (snapshot.steps for snapshot in self.snapshots if snapshot.steps > steps)
+        return next(later, self.saved + self.steps_left + 1)
 
     # Snapshots.
 

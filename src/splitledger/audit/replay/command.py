@@ -11,7 +11,7 @@ import itertools
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
-from splitledger.audit.disks import read_markers
+from splitledger.audit.disks import read_snapshot_checkpoints
 from splitledger.audit.log import Log
 from splitledger.audit.models import open_hospital, open_trunk
 from splitledger.audit.replay import claims, tasks
@@ -114,7 +114,9 @@ def _starts(source: Source, gone: set[str]) -> Iterator[tuple[int, HospitalState
     elif source.feed:
         yield 0, None
         [(name, disk)] = source.hospitals.items()
-        kept = itertools.chain(read_markers(source.folder.state(name)), [disk.checkpoint])
+        kept = itertools.chain(
+            read_snapshot_checkpoints(source.folder.state(name)), [disk.checkpoint]
+        )
         yield from ((own.applied, own) for own in kept if isinstance(own, HospitalState))
     else:
         _require_sums(log, gone)

@@ -27,7 +27,7 @@ Expected = dict[Key, tuple[int, bytes]]
 
 def check_archives(folder: RunFolder, log: Log, findings: Findings) -> None:
     expected = _archive_of(log)
-    last_marker = max(
+    last_snapshot = max(
         (item.position for item in log.items if isinstance(item.fact, Marked)), default=0
     )
     checkpoints: dict[Path, bytes] = {}
@@ -46,7 +46,7 @@ def check_archives(folder: RunFolder, log: Log, findings: Findings) -> None:
             wrong = _stray_record(stored, expected, length)
         if wrong:
             findings.problems.append(f"{path}: {wrong}")
-        elif length < max(last_marker, 1):
+        elif length < max(last_snapshot, 1):
             words = f"{path} has {length} of the log's {len(log.rows)} entries"
             findings.lag(words, log.is_settled)
     findings.problems += _false_checkpoints(log, checkpoints)

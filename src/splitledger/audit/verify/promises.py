@@ -122,7 +122,7 @@ def _read_only_what_was_saved(log: Log) -> Iterator[str]:
 
 
 def _rounds_cover_the_steps(log: Log) -> Iterator[str]:
-    saved, ends, markers = 0, [0], {}
+    saved, ends, snapshots = 0, [0], {}
     for item in log.items:
         match item.fact:
             case Saved():
@@ -133,12 +133,12 @@ def _rounds_cover_the_steps(log: Log) -> Iterator[str]:
                     yield f"round {closing.version} does not take the next saved steps"
                 ends.append(closing.steps)
             case Marked(snapshot=snapshot, steps=steps):
-                markers[snapshot] = saved
+                snapshots[snapshot] = saved
                 if steps != saved:
                     yield f"snapshot {snapshot} claims {steps} steps, but {saved} were saved"
-    for snapshot, steps in markers.items():
+    for snapshot, steps in snapshots.items():
         if any(start < steps < end for start, end in itertools.pairwise(ends)):
-            yield f"a round reaches across the marker of snapshot {snapshot}"
+            yield f"a round reaches across snapshot {snapshot}"
     if log.state.finished and ends[-1] != saved:
         yield f"the run ended, but {saved - ends[-1]} saved steps are in no round"
 

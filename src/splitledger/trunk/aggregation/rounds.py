@@ -83,7 +83,7 @@ class Rounds:
     def _is_due(self) -> bool:
         state = self._state
         return state.saved >= min(
-            state.applied + self._round_steps, state.marker_after(state.applied)
+            state.applied + self._round_steps, state.snapshot_after(state.applied)
         )
 
     def _is_overtaken(self) -> bool:
@@ -114,7 +114,7 @@ class Rounds:
         state, (fewest, most) = self._state, round_span(self._round_steps)
 
         def end_at(steps: int) -> int:
-            return min(start + steps, state.marker_after(start))
+            return min(start + steps, state.snapshot_after(start))
 
         def is_due() -> bool:
             is_busy = self._is_computing or any(each.total.done() for each in summing)

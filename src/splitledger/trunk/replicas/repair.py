@@ -169,7 +169,7 @@ class Repair:
         if blob.kind == "gradient":
             return self._state.is_over(blob.step)
         version = int(blob.label)
-        # A marker that this server has yet to read may make a snapshot of the newest version.
+        # A `Mark` that this server has yet to read may make a snapshot of the newest version.
         in_snapshot = version in (self._state.version, *(s.version for s in self._state.snapshots))
         return 0 < version <= self._looked_through and not (blob.kind == "state" and in_snapshot)
 
