@@ -13,6 +13,7 @@ coordinator runs `schedule`, which hands them out by four rules:
    free, or small sites would finish early, with bottoms that fit a trunk long since replaced. The
    spacing follows from how long steps usually take, and not from how far any one site has come.
    The largest site often has the best link, so its own steps count instead if they are quicker.
+   A spacing is at most 2 s or 12 of the largest site's cycles, whichever is longer.
 4. **Where it asked, unless that server is full,** because on a long link only a connection in
    constant use runs at full speed. A server at which steps take longer than most is full sooner.
 
@@ -45,6 +46,7 @@ from splitledger.protocol.steps import StepId
 OVERDUE_TIMES = 3  # as long as steps usually take
 FULL = 1.5  # a server runs up to this many steps for each of its credits, before any is sent away
 HEADROOM = 0.9  # of the usual cycle, so that an estimate that is a little high costs no speed
+LONGEST_SPACING_CYCLES = 12  # about `LONGEST_SPACING_S` at the main job's speed
 EASY = 0.1  # of a lease: going forward or backward in no more than this is no threat to it
 UNBURDENED_SERVERS = 16  # among so many, the coordinator has no time left for passes
 FEWEST_RUNNING = 8  # that a job allows, however little staleness it bears
@@ -126,10 +128,11 @@ def _due(now: Situation, slow: set[str], now_s: float) -> list[Waiting]:
     running = collections.Counter(step.hospital for step in now.running if now.credits[step.server])
     active = {*first, *(step.hospital for step in now.running)}
     largest_left = _left_at_the_largest([now.batches[name] for name in active - slow or active])
+    longest_s = max(LONGEST_SPACING_S, LONGEST_SPACING_CYCLES * now.cycle_s)
     spacings: dict[Waiting, float] = {}
     for hospital, step in first.items():
         left = max(1, now.batches[hospital].left)
-        spacing_s = min(LONGEST_SPACING_S, HEADROOM * now.cycle_s * largest_left / left)
+        spacing_s = min(longest_s, HEADROOM * now.cycle_s * largest_left / left)
         waited_s = now_s - now.started_s.get(hospital, -math.inf)
         if (waited_s >= spacing_s or left >= largest_left) and running[hospital] < now.in_flight:
             spacings[step] = waited_s / spacing_s
