@@ -38,12 +38,23 @@ class HomeServer:
     _waits: Waits
 
     async def news(self, follow: Follow) -> News:
-        what = "a trunk server that is in touch with the ledger"
-        at_home = self.insist(what, lambda server: self._boundary.follow(server, follow))
-        return await race(at_home, self._news_from_anywhere(follow))
+        asked, is_going_round = set[str](), asyncio.Event()
 
-    async def _news_from_anywhere(self, follow: Follow) -> News:
-        """Each silent server costs seconds, so once news is late it asks them all at once."""
+        async def ask(server: str) -> News:
+            if server in asked:
+                is_going_round.set()
+            asked.add(server)
+            return await self._boundary.follow(server, follow)
+
+        at_home = self.insist("a trunk server that is in touch with the ledger", ask)
+        return await race(at_home, self._news_from_anywhere(follow, is_going_round))
+
+    async def _news_from_anywhere(self, follow: Follow, is_going_round: asyncio.Event) -> News:
+        """Each silent server costs seconds, so once news is late it asks them all at once.
+
+        It does so sooner if it is back at a server that has just failed it. The last news may have
+        come from a server that was cut off, and named only others that were cut off too.
+        """
 
         async def ask(server: str) -> tuple[str, News]:
             while True:
@@ -51,7 +62,8 @@ class HomeServer:
                     return server, await self._boundary.follow(server, follow)
                 await asyncio.sleep(ANSWER_S)
 
-        await asyncio.sleep(NO_NEWS_S + timing().silence_s)
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(is_going_round.wait(), NO_NEWS_S + timing().silence_s)
         self._servers.home, news = await race(*map(ask, self._servers.known))
         return news
 
