@@ -89,9 +89,9 @@ class Operator:
         self.network.learn(status.roster.addresses)
         return status
 
-    async def survey(self) -> dict[str, Status | None]:
+    async def survey(self, but: str | None = None) -> dict[str, Status | None]:
         """The status of every server in the node file, and of the later ones that they know."""
-        statuses: dict[str, Status | None] = {}
+        statuses: dict[str, Status | None] = {but: None} if but else {}
         while unasked := [name for name in self.network.servers if name not in statuses]:
             statuses |= zip(unasked, await asyncio.gather(*map(self.inspect, unasked)), strict=True)
         return statuses

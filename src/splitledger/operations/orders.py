@@ -97,8 +97,8 @@ async def admit(operator: Operator, hospital: str, studies: int) -> None:
 
 
 async def retire(operator: Operator, node: str) -> None:
-    statuses = await operator.survey()
-    if not any(status for server, status in statuses.items() if server != node):
+    statuses = await operator.survey(but=node)  # a server that is gone would cost a timeout
+    if not any(statuses.values()):
         raise FatalError(f"No trunk server but {node} answers, so it is still needed.")
     known = filter(None, statuses.values())
     if not any(node in (*each.saved_by_hospital, *each.roster.places) for each in known):
