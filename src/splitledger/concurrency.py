@@ -116,6 +116,7 @@ class Waits:
 
     def __init__(self) -> None:
         self._waits: list[tuple[str | Callable[[], str], float]] = []
+        self.cause: Callable[[], str] = lambda: ""  # of all other waits, while it is known
 
     @contextlib.contextmanager
     def on(self, what: str | Callable[[], str]) -> Iterator[None]:
@@ -129,6 +130,8 @@ class Waits:
 
     def describe(self) -> str:
         """Only the waits that have lasted long enough to be worth a person's notice."""
+        if cause := self.cause():
+            return cause
         long = (what for what, since_s in self._waits if now_s() - since_s >= self.NOTICE_S)
         said = (what() if callable(what) else what for what in long)
         return "; ".join(dict.fromkeys(filter(None, said)))

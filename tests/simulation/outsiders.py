@@ -112,11 +112,21 @@ class Operator:
         alliance.renew_stale_files()
         while alliance.beyond_rebuilding:
             self.retire(alliance.beyond_rebuilding.pop())
+        for name in self._asked_to_retire():
+            self._world.seen["lost server retired as a server asked"] += 1
+            self.retire(name)
         if not all(map(self._replay.can_spare, self._retiring)) and not self._is_adding():
             self._world.seen["server added so that another can be retired"] += 1
             self.add_server(is_on_a_new_host=True)
         if self.is_idle and self._replay.saved_in_pause is not None:
             self._begin(self._give(orders.resume))  # a pause that was cut short has landed
+
+    def _asked_to_retire(self) -> list[str]:
+        """The servers that another names in its wait, and that are indeed lost for good."""
+        servers = self._alliance.servers
+        said = " ".join(each.says() for each in servers if each.process)
+        lost = (each.name for each in servers if each.is_gone and each.name not in self._retiring)
+        return [name for name in lost if f"`splitledger retire DIR {name}`" in said]
 
     def _is_adding(self) -> bool:
         stages, servers = self._replay.stages, self._alliance.in_the_run(self._alliance.servers)

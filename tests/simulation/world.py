@@ -156,12 +156,13 @@ class Process(asyncio.AbstractEventLoop):
 
     @contextlib.contextmanager
     def as_running(self) -> Iterator[None]:
-        """For code that reads this process's clock, from outside any process."""
+        """For code that reads this process's clock, from outside this process."""
+        outer = asyncio._get_running_loop()
         asyncio._set_running_loop(self)
         try:
             yield
         finally:
-            asyncio._set_running_loop(None)
+            asyncio._set_running_loop(outer)
 
     # What asyncio asks of a loop.
 

@@ -49,6 +49,7 @@ NO_NEWS_S = 1.0  # a hospital is told that nothing has happened after this long
 HERE_S = 1.5  # and counts as being at that server for this long
 AVOID_S = 3.0  # it avoids a server that has failed it until the others have noticed too
 SLOW_PATH_S = 60.0  # and one whose path was slow, for this long
+STRANDED_S = 10.0  # it repeats a server's word that a machine is missing for this long
 ANSWER_S = 1.0  # for an entry to be read back, or a server to catch up with its caller
 PROBE_EVERY_S = 2.0  # a payload is sent above its pace, to find out whether the link can do more
 LONGEST_QUEUE_S = 10.0  # that a step's keepalives are allowed on a thin link, beyond `silence_s`

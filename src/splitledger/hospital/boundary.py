@@ -40,6 +40,7 @@ from splitledger.protocol.messages import (
     Redirect,
     Revoked,
     Snapshots,
+    Stranded,
     Vote,
 )
 from splitledger.protocol.models import Buffer, Cut, HospitalModel, HospitalPass
@@ -261,10 +262,17 @@ class Boundary:
             await exchange.upload(activations)
             return bytes(await exchange.features())
 
-    async def follow(self, server: str, follow: Follow) -> News:
+    async def follow(
+        self, server: str, follow: Follow, note: Callable[[Stranded], None] = lambda _: None
+    ) -> News:
         async with self._dial(server, {}) as (outlet, channel):
             await outlet.send(follow)
-            return await channel.receive(News)
+            if isinstance(said := await channel.receive_any(), Stranded):
+                note(said)
+                said = await channel.receive_any()
+            if not isinstance(said, News):
+                raise LinkError(f"{server} does not keep to the protocol")
+            return said
 
     async def propose(self, server: str, entry: Proposal) -> None:
         if isinstance(entry, Score) and not self._policy.share_scores:

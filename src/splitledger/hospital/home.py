@@ -5,17 +5,18 @@ Each request is tried until it works. When the home fails, `servers.py` picks an
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import TypeVar
 
-from splitledger.concurrency import Signal, Waits, race
-from splitledger.config.timing import ANSWER_S, NO_NEWS_S, RETRY_SOON_S, timing
+from splitledger.concurrency import Signal, Waits, now_s, race
+from splitledger.config.timing import ANSWER_S, NO_NEWS_S, RETRY_SOON_S, STRANDED_S, timing
 from splitledger.errors import ClosedError, FatalError
 from splitledger.hospital.boundary import Boundary, Parcel
 from splitledger.hospital.servers import Servers
 from splitledger.protocol.entries import Join, Part, Refuse, Score, Waive
-from splitledger.protocol.messages import Follow, News
+from splitledger.protocol.messages import Follow, News, Stranded
 from splitledger.protocol.models import NonFiniteError
 from splitledger.protocol.ports import DeclinedError, LinkError
 
@@ -37,6 +38,13 @@ class HomeServer:
     _changed: Signal
     _waits: Waits
 
+    def __post_init__(self) -> None:
+        self._stranded, self._stranded_until_s = "", -math.inf
+
+    def missing_machine(self) -> str:
+        """What a server has lately said that it waits for, without which no step is saved."""
+        return self._stranded if now_s() < self._stranded_until_s else ""
+
     async def news(self, follow: Follow) -> News:
         asked, is_going_round = set[str](), asyncio.Event()
 
@@ -44,7 +52,7 @@ class HomeServer:
             if server in asked:
                 is_going_round.set()
             asked.add(server)
-            return await self._boundary.follow(server, follow)
+            return await self._follow(server, follow)
 
         at_home = self.insist("a trunk server that is in touch with the ledger", ask)
         return await race(at_home, self._news_from_anywhere(follow, is_going_round))
@@ -59,13 +67,23 @@ class HomeServer:
         async def ask(server: str) -> tuple[str, News]:
             while True:
                 with contextlib.suppress(LinkError):
-                    return server, await self._boundary.follow(server, follow)
+                    return server, await self._follow(server, follow)
                 await asyncio.sleep(ANSWER_S)
 
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(is_going_round.wait(), NO_NEWS_S + timing().silence_s)
         self._servers.home, news = await race(*map(ask, self._servers.known))
         return news
+
+    async def _follow(self, server: str, follow: Follow) -> News:
+        told = list[Stranded]()
+        try:
+            news = await self._boundary.follow(server, follow, told.append)
+            self._stranded = ""
+            return news
+        finally:  # as a server that is all alone goes on to say that it is not ready
+            if told:
+                self._stranded, self._stranded_until_s = told[0].waiting, now_s() + STRANDED_S
 
     async def propose(self, entry: Join | Refuse | Part, is_settled: Callable[[], bool]) -> None:
         """A timeout means unknown, so this asks again until the feed shows how it ended."""

@@ -120,6 +120,7 @@ class Hospital:
             name, network, ports.egress, model.cut, job.usual_lease_s, policy
         )
         self._home = home = HomeServer(boundary, servers, changed, waits)
+        waits.cause = home.missing_machine
         self._link = link = Link(job.in_flight)
         self._attempts = Attempts(
             job, model, workers, store, boundary, link, servers, home, changed, waits

@@ -154,6 +154,12 @@ class Item(msgspec.Struct, frozen=True, array_like=True):
     fact: Fact
 
 
+class Stranded(Tagged, frozen=True):
+    """Comes before the answer to `Follow`, from a server that lacks a second machine's servers."""
+
+    waiting: Annotated[str, msgspec.Meta(pattern=r"^[^\x00-\x1f\x7f-\x9f]{1,500}\Z")]  # in words
+
+
 class News(Tagged, frozen=True):
     items: list[Item]
     more: bool
@@ -452,6 +458,7 @@ Message = (
     | Vote
     | Propose
     | Follow
+    | Stranded
     | News
     | AskSnapshots
     | Snapshots

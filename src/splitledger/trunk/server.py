@@ -49,6 +49,7 @@ from splitledger.trunk.log.feeds import Feeds
 from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.membership.lifecycle import Lifecycle
 from splitledger.trunk.membership.peers import Peers
+from splitledger.trunk.membership.stranding import Stranding
 from splitledger.trunk.passes.admission import Admission
 from splitledger.trunk.passes.proposals import Proposals
 from splitledger.trunk.passes.serving import Passes
@@ -105,6 +106,7 @@ class TrunkServer:
             archive, reader, peers, self._attendance, self._credits_to_offer
         )
         self._election = Election(state, reader, peers, attachment, network)
+        self._stranding = Stranding(state, peers, lambda: reader.ready, waits)
         self._replicas = replicas = Replicas(peers, blobs, network, waits)
         self._repair = Repair(archive, peers, replicas, blobs, parts, waits)
 
@@ -170,6 +172,7 @@ class TrunkServer:
                 self._repair.run(),
                 self._lifecycle.run(),
                 self._election.run(),
+                self._stranding.run(),
                 self._coordinate_when_elected(),
             )
 
@@ -270,6 +273,8 @@ class TrunkServer:
             case messages.Follow():
                 is_newcomer = not self._attendance.is_here(channel.peer)
                 self._attendance.came(channel.peer)
+                if self._stranding.words:
+                    await channel.send(messages.Stranded(self._stranding.words))
                 await channel.send(await self._feeds.news(channel.peer, opening, is_newcomer))
             case messages.AskSnapshots():
                 await channel.send(await self._feeds.snapshots(channel.peer))

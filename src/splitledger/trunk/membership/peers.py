@@ -12,7 +12,7 @@ import math
 from collections.abc import Iterable
 
 from splitledger.concurrency import now_s
-from splitledger.config.timing import ABSENT_S, SUSPECT_S
+from splitledger.config.timing import ABSENT_S, SUSPECT_S, timing
 from splitledger.protocol.messages import Health, Heartbeat
 from splitledger.protocol.ports import Network
 from splitledger.protocol.roster import Roster
@@ -29,11 +29,13 @@ class Peers:
         self._roster = roster
         self._network = network
         self._healths: dict[str, Health] = {}
+        self._heard_s = -math.inf
         self._missed_since_s: dict[str, float] = {}
         self._suspected_until_s: dict[str, float] = {}  # its own disk may be slow too
 
     def note(self, coordinator: str, heartbeat: Heartbeat) -> None:
         self.coordinator, self._healths = coordinator, heartbeat.servers
+        self._heard_s = now_s()
         self._network.learn(heartbeat.addresses)  # for a server that has yet to read of them
         ready = [server for server, health in self._healths.items() if health.ready]
         self.ready = [server for server in ready if not self.is_draining(server)]
@@ -78,6 +80,11 @@ class Peers:
 
     def is_live(self, server: str) -> bool:
         return server == self.name or server in self._healths
+
+    def is_lately_heard(self, server: str) -> bool:
+        """Like `is_live`, but an old heartbeat does not stand."""
+        is_fresh = now_s() - self._heard_s < timing().failover_s
+        return server == self.name or (is_fresh and server in self._healths)
 
     def is_absent(self, server: str) -> bool:
         return (

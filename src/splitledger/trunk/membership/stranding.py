@@ -1,0 +1,66 @@
+"""Says which machine is missing, when too few are left for a step to be saved.
+
+A step needs replicas on two machines. A server that reads the ledger, but has heard of no live
+server on a second machine for some seconds, is *stranded*. Its steps then fail in ways that look
+like slowness, so it tells the operator and the hospitals the cause. Nothing else rests on this.
+"""
+
+import asyncio
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from splitledger.concurrency import Waits
+from splitledger.config.timing import LOOK_S, timing
+from splitledger.protocol.messages import MAX_WAITING_CHARACTERS
+from splitledger.protocol.state import State
+from splitledger.trunk.membership.peers import Peers
+from splitledger.trunk.replicas.placement import FEWEST_REPLICAS
+
+
+@dataclass
+class Stranding:
+    _state: State
+    _peers: Peers
+    _reads_the_ledger: Callable[[], bool]
+    _waits: Waits
+    words: str = ""  # for what it waits, or none
+
+    async def run(self) -> None:
+        """It counts its looks and not the time, in which it may itself have been paused."""
+        looks = 0
+        with self._waits.on(lambda: self.words):
+            while True:
+                await asyncio.sleep(LOOK_S)
+                # Without the ledger no coordinator is elected, so nobody says who is there.
+                can_tell = self._reads_the_ledger() and not self._state.finished
+                missing = self._missing() if can_tell else []
+                looks = looks + 1 if missing else 0
+                is_lasting = looks * LOOK_S > timing().out_of_touch_s
+                self.words = self._describe(missing) if is_lasting else ""
+
+    def _missing(self) -> list[str]:
+        """The servers of which any one would end the wait."""
+        machines, keepers = self._peers.machines, self._peers.keepers(0)
+        present = list(filter(self._peers.is_lately_heard, keepers))
+        if machines.are_enough(present, FEWEST_REPLICAS, keepers):
+            return []
+        absent = [server for server in keepers if server not in present]
+        apart = [server for server in absent if machines.count([*present, server]) > 1]
+        return apart or absent
+
+    def _describe(self, missing: list[str]) -> str:
+        machines = self._peers.machines
+        hosts = list(dict.fromkeys(map(machines.of, missing)))
+        unit = "machines" if machines.count(self._peers.keepers(0)) > 1 else "servers"
+        which = ", ".join(missing[:4]) + (" and others" if missing[4:] else "")
+        words = (
+            f"a trunk server on the machine {' or '.join(hosts[:4])} ({which}), as every step is "
+            f"kept on two {unit}. Start that server, or mend its link"
+        )
+        if len(hosts) == 1:  # or it is more likely that this server is the one that is cut off
+            retire = f"`splitledger retire DIR {missing[0]}`"
+            if self._state.roster.fewest_machines > 1:
+                retire = f"`splitledger add-server` for a new machine, and then {retire}"
+            likewise = ", and retires the others likewise" if missing[1:] else ""
+            words += f". If it is lost for good, the operator runs {retire}{likewise}"
+        return words[:MAX_WAITING_CHARACTERS]
