@@ -8,6 +8,7 @@ cut off unseats nobody.
 import asyncio
 import contextlib
 import logging
+from asyncio import FIRST_COMPLETED
 from dataclasses import dataclass
 
 from splitledger.concurrency import now_s, stop
@@ -56,10 +57,13 @@ class Election:
         )
         return candidates.index(peers.name)
 
+    def _others(self) -> list[str]:
+        return self._peers.ring(self._peers.name)[1:]
+
     async def _others_agree(self) -> bool:
         """Most of those that answer, or that answer soon after the first."""
         self._network.learn(self._state.roster.addresses)  # no heartbeat may have told them yet
-        others, answers = self._peers.ring(self._peers.name)[1:], list[bool]()
+        others, answers = self._others(), list[bool]()
 
         async def ask(server: str) -> None:
             with contextlib.suppress(LinkError):
@@ -69,8 +73,9 @@ class Election:
 
         asking = {asyncio.create_task(ask(server)) for server in others}
         try:
-            while asking and not answers:
-                _, asking = await asyncio.wait(asking, return_when=asyncio.FIRST_COMPLETED)
+            # The silence of a server that has been retired meanwhile is not waited out.
+            while asking and not answers and others == self._others():
+                _, asking = await asyncio.wait(asking, timeout=RETRY_S, return_when=FIRST_COMPLETED)
             if asking:
                 await asyncio.wait(asking, timeout=RETRY_S)
         finally:
