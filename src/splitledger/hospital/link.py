@@ -100,6 +100,7 @@ class Link:
     def __init__(self, in_flight: int) -> None:
         self._in_flight = in_flight
         self.most_steps = 1  # that may be open
+        self.crossing_s = 0.0  # for which the last step's two payloads were on the link
         self._up, self._down = _Direction(), _Direction()
         self._ask_s = 0.0  # the quickest ever, since all recent ones may have waited for credits
         self._is_thin = False  # the last upload was too long for another step to wait out
@@ -191,6 +192,7 @@ class Link:
 
     def note_crossed(self, crossing: Crossing, upload_s: float, download_s: float) -> None:
         self._is_thin = upload_s > timing().reclaim_s / 2
+        self.crossing_s = upload_s + download_s
         size_bytes = crossing.size_bytes
         crossing.were_slow = (
             self._up.note(size_bytes, upload_s),

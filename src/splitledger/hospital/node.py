@@ -166,7 +166,7 @@ class Hospital:
                 self._follow(),
                 self._take_part(),
                 self._scorer.run(),
-                self._refusals.keep_telling(self._is_training),
+                self._refusals.keep_telling(self._is_training, self._link),
                 self._refusals.keep_explaining(),
             )
             for _, task in self._open.values():

@@ -8,12 +8,13 @@ from collections.abc import Callable
 from splitledger.concurrency import Signal, Waits, now_s
 from splitledger.config.timing import SERVER_SILENCE_S, timing
 from splitledger.errors import FatalError
+from splitledger.hospital.link import Link
 from splitledger.protocol.entries import Refused
 from splitledger.protocol.steps import Reason
 
 NON_FINITE_TRIES = 3
 _WORTH_SAYING = 8  # refusals in a row
-_SLOW = "this machine, its link, a trunk server or the ledger is slow"
+_UNDER_WAY = "none has been refused, and the next is under way or waits its turn"
 
 
 class UntrainableError(FatalError):
@@ -59,8 +60,11 @@ class Refusals:
             with self._waits.on(f"a step that is not refused ({reason}{self._fix_for(reason)})"):
                 await self._changed.until(lambda: not self._is_stuck())
 
-    async def keep_telling(self, is_training: Callable[[], bool]) -> None:
-        """Many short waits and a few refusals can add up to a long time without a saved step."""
+    async def keep_telling(self, is_training: Callable[[], bool], link: Link) -> None:
+        """Many short waits and a few refusals can add up to a long time without a saved step.
+
+        The time that a step's payloads need on a thin link is work, and no wait.
+        """
 
         def has_saved() -> bool:
             return self._saved != saved
@@ -74,13 +78,13 @@ class Refusals:
         saved, quiet_until_s = self._saved, now_s() + Waits.NOTICE_S
         while True:
             if self._saved != saved:  # the time spent catching up or paused counts too
-                saved, quiet_until_s = self._saved, now_s() + Waits.NOTICE_S
+                saved, quiet_until_s = self._saved, now_s() + Waits.NOTICE_S + link.crossing_s
             await self._changed.until(is_training)
             if not await self._changed.until(has_moved_on, quiet_until_s - now_s()):
                 last = self._in_a_row[-1] if self._in_a_row else None
                 # Its head may not have been timed yet, so a value for `reclaim_s` must wait.
                 fix = self._fix_for(last) if last and last != "hospital-silent" else ""
-                why = f"the last was refused as {last}{fix}" if last else _SLOW
+                why = f"the last was refused as {last}{fix}" if last else _UNDER_WAY
                 # The wait outlasts a pause, as a new one would not be told for some seconds.
                 with self._waits.on(functools.partial(words, why)):
                     await self._changed.until(has_saved)
