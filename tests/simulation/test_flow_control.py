@@ -79,6 +79,19 @@ def test_a_link_is_kept_full_and_no_step_is_refused(
         assert outcomes(alliance).keys() == {"saved"}
 
 
+def test_a_hospital_on_a_thin_link_says_that_it_waits_only_once_a_step_is_late(link: Link) -> None:
+    link.alone_s = {"up": 14, "down": 14}
+    with running(replace(JOB, lease_s=None)) as alliance:
+        [hospital] = alliance.hospitals
+        steps_per_s(alliance, 60)
+        for _ in range(60):
+            steps_per_s(alliance, 1)
+            assert not hospital.says()
+        link.alone_s = {"up": 100, "down": 100}
+        steps_per_s(alliance, 50)
+        assert "a step to be saved" in hospital.says()
+
+
 def test_downloads_take_turns_on_a_thin_link(link: Link) -> None:
     """On a real link, those that overlap lose packets, and their servers then seem silent."""
     link.alone_s = {"up": 4.5, "down": 5.0}

@@ -8,13 +8,14 @@ import statistics
 from collections.abc import Iterator
 
 import pytest
+from msgspec.structs import replace
 
 from splitledger.config.job import USUAL_BATCH_SIZE, Job
 from splitledger.config.training import Training
 from splitledger.hospital.boundary import Exchange
 from splitledger.protocol import points, scheduler
 from tests.signing import signing_by_hashes
-from tests.simulation.machines import Alliance
+from tests.simulation.machines import Alliance, FakeWorkers
 from tests.simulation.run import STALL_COST_S
 from tests.simulation.shape import Shape
 from tests.simulation.world import World
@@ -62,6 +63,22 @@ def test_sites_of_uneven_sizes_finish_together(is_scheduled: bool) -> None:
     first_done = min(last.values()) / job.total_steps
     print(f"the first site finishes {first_done:.0%} of the way through the job")
     assert (first_done > 0.8) == is_scheduled
+
+
+def test_they_finish_together_too_when_a_step_takes_seconds(monkeypatch) -> None:
+    """With spacings of at most 2 s, the first finished a third of the way through the job."""
+    run = FakeWorkers.run
+
+    async def slow_backward(self: FakeWorkers, function, *args):
+        await asyncio.sleep(4 if function.__name__ == "backward" else 0)
+        return await run(self, function, *args)
+
+    monkeypatch.setattr(FakeWorkers, "run", slow_backward)
+    with training(job := replace(uneven(steps=15), lease_s=None)) as alliance:
+        steps = alliance.oracle.replay.steps
+        alliance.world.run(lambda: len(steps) == job.total_steps)
+        last = {step.save.step.id.hospital: index for index, step in enumerate(steps)}
+    assert min(last.values()) / job.total_steps > 0.8
 
 
 def test_staleness_stays_within_what_the_job_bears(is_scheduled: bool) -> None:
