@@ -941,12 +941,37 @@ All of these seeds pass now. That says little, as each now draws other faults, s
   failed for other reasons. Another member was away, so the ledger needed this one.
 - **Fix.** The while grows only with the member's own failures to start.
 
-## Three seeds that still miss their time limits
+## A hospital went back and forth between two servers that were cut off
 
-These fail on 009bc8a. None lost a step. We have not found the causes of the first two.
+This and the next two seeds failed on bd379ef, and none lost a step. We checked each fix on that commit with no other change.
 
-| seed | what happens |
-|---|---|
-| 9002046 | A healthy hospital waits 5.02 s, against a limit of 5 s, after servers have lost touch with each other. |
-| 9027380 | The operator is retiring one server when another runs short of memory and then vanishes. The run still waits for that other server 15 s after the faults. |
-| 9074866 | The only server of one of two machines has vanished, and the simulated operator never retires it. The run then saves nothing, even in 300 s, which is [as documented](../docs/how-to/machines.md#nodes-that-share-a-machine) for servers on one machine. So the seed probably asks too much. But the hospitals blame their leases, and no server says that a machine is missing, which is a fault. |
+- **Symptom.** In seed 9002046 a healthy hospital waited 5.02 s for a saved step, against a limit of 5 s.
+- **Cause.** Its last news came from a server that was cut off, and named only that server and one beside it. Both then declined every request.
+  The hospital asks no server that fresh news leaves out, as such a server may be silent. So it asked those two in turn for 3 s, while six others were ready.
+- **Fix.** A hospital that comes back to a server which has just failed to give it news asks all servers at once. The seed's run is the same
+  until that moment, and its longest gap is now 2.57 s.
+
+## A retired server's silence was waited out twice
+
+- **Symptom.** In seed 9027380 the job had not moved on 15 s after the last fault.
+- **Cause.** Nothing was stuck, but four waits added up. The last server took 3.5 s to start again, and the job waits 6 s before it retires an absent
+  hospital. The other two waits were needless. `retire` asked the lost server for its status, and the last server asked the lost one for its vote and went on
+  waiting after it was retired. Each of those took 2 s.
+- **Fix.** `retire` does not ask the server that it retires, and a vote ends when the run's servers change.
+- **What we got wrong.** The first of these fixes made the seed pass, but only because it moved the simulator's draws. When we switched it on only after the
+  last fault, the election came at the same moment as before. Switched on in that way, the two fixes together make the election 1.9 s earlier, and the job moves on after 14 s.
+
+## Nobody said that a machine was missing
+
+- **Symptom.** In seed 9074866 the only server of one of two machines was lost for good, and no step was saved again. That is right, as every step must be on two
+  machines. But the hospitals blamed their leases, and the servers said nothing.
+- **Cause.** Each step failed by itself, after a wait for a replica. No part of a server looked at which machines were left.
+- **Fix.** A server that has heard of no second machine for 3 s says which one is missing, and which command ends the wait (`trunk/membership/stranding.py`). `status`
+  shows those words. The server also sends them to each hospital that asks for news, and the hospital says them in place of its own guesses. A server that misses several machines is probably cut off itself, so it
+  advises no `retire`. The simulated operator now gives the command that a server names, if that server is indeed lost. With only that change to the operator, the seed still fails.
+
+## A healthy hospital on a thin link said that its link was slow
+
+- **Symptom.** A hospital whose steps came more than 6 s apart logged before each one that "this machine, its link, a trunk server or the ledger is slow".
+- **Fix.** The time for which its last step's payloads were on the link no longer counts as waiting. So on a thin link a real fault is told that much later.
+  The message now gives only what the hospital knows, which is that no step has been refused.

@@ -98,3 +98,19 @@ def test_only_a_trial_may_depend_on_one_machine(
     assert not kits.root.exists()
     splitledger("provision", kits.file, "--dir", kits.root, status=2)
     kits.provision("--trial")
+
+
+@pytest.mark.drill
+def test_status_and_the_hospital_say_which_of_two_machines_is_missing(tmp_path: Path) -> None:
+    with Kits(tmp_path, "studies = [32000]", "trunk_servers = 2", *LIGHT) as kits:
+        kits.provision("--trial")
+        start_the_servers(kits)
+        kits.start(SITE)
+        kits.until_more_saved(SITE)
+        wipe(kits, "trunk-0")
+        command = "`splitledger retire DIR trunk-0`"
+        wait_until(lambda: command in kits.waiting(SITE))
+        said = splitledger("status", kits.root, status=None).stdout
+        assert "trunk-1: waiting for a trunk server on the machine" in said and command in said
+        splitledger("retire", kits.root, "trunk-0")
+        kits.until_more_saved(SITE)
