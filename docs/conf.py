@@ -32,7 +32,6 @@ extensions = ["myst_parser", "sphinx.ext.autodoc", "sphinx.ext.napoleon"]
 myst_heading_anchors = 4
 default_role = "literal"  # docstrings mark code with single backticks
 highlight_language = "none"
-smartquotes = False  # which would turn an option's two hyphens into a dash
 autodoc_member_order = "bysource"
 autodoc_typehints = "none"
 autodoc_inherit_docstrings = False

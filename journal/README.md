@@ -118,4 +118,5 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Reading the trunk](reading-the-trunk.md) | the argument for safety in `protocol/__init__.py` | leaving it to the docs; moving files |
 | [Simplifying for 0.1](simplifying.md) | short modules, held to the same bits | fewer lines |
 
-[Earlier results](earlier-results.md) has the main figures of commits before the release. [Bugs](bugs.md) has each bug that was found: its symptom, its cause and its mend.
+[Earlier results](earlier-results.md) has the main figures of commits before the release, and [earlier figures](earlier-figures.md) has those that the guides once gave.
+[Bugs](bugs.md) has each bug that was found: its symptom, its cause and its mend.

@@ -7,7 +7,7 @@ rules out carrying the rounding error over to the next step, which is state, and
 size varies.
 
 **The decision.** A job may choose bfloat16, or 8 bits with a scale for each row (3c75cf6). Both are off
-by default. The figures here are of 2c0958b; [the guide](../docs/how-to/networks.md#thin-links) has this
+by default. The figures here are of 2c0958b; [the guide](../docs/how-to/networks.md#send-less-data) has this
 version's, whose scores are the same to the last digit shown.
 
 ## Formats

@@ -12,7 +12,7 @@ All figures are mean AUROC from `benchmarks/staleness.py` with the real network,
 otherwise. On the main job, settings that should not matter move the mean by about 0.001. They were
 recorded in 51f5a79. The first rule, with Adam for the bottoms, is aa83fd3. The rows without decay or
 look-ahead, with Adam for everything and with a frozen trunk are
-[settings of a job](../docs/reference/job-file.md#the-update-rule) at bceb240; the others were not committed.
+[settings of a job](../docs/reference/job-file.md#optimiser-and-schedule) at bceb240; the others were not committed.
 
 ## The rules compared
 
@@ -88,7 +88,7 @@ setting in a wider search on seed 123 reached 0.893, against 0.910 in the allian
 
 The tables above are from before [Adam's square root changed](numerics.md#another-make-of-processor), and
 were computed without pinned numerics. Repeated at 667b29d,
-[the main job's figures](../docs/explanation/learning.md#the-main-job) moved by 0.002 at most for the mean. The
+[the main job's figures](earlier-figures.md#the-main-job-simulated) moved by 0.002 at most for the mean. The
 smallest site alone moved by up to 0.02, so its 0.796 elsewhere in this journal is now 0.812. The docs had
 also given the frozen trunk's score with the faster head, 0.657, without saying so.
 

@@ -13,6 +13,7 @@ import pytest
 import typer
 from msgspec import inspect
 
+import splitledger
 from splitledger.cli.app import app
 from splitledger.config.alliance import Alliance
 from splitledger.config.job import Action, Job
@@ -28,7 +29,8 @@ each_guide = pytest.mark.parametrize("page", GUIDES, ids=lambda page: str(page.r
 
 def rows_under(heading: str, page: Path) -> list[list[str]]:
     """The rows of its tables that begin with a name."""
-    section = page.read_text().partition(f"\n## {heading}\n")[2].partition("\n## ")[0]
+    _, marks, rest = re.split(rf"(?m)^(#+) {heading}\n", prose(page))
+    section = re.split(rf"(?m)^#{{1,{len(marks)}}} ", rest)[0]
     return [row.strip("| ").split(" | ") for row in re.findall(r"(?m)^\| `.*", section)]
 
 
@@ -66,7 +68,7 @@ def split_command(line: str) -> tuple[str, str]:
 
 @pytest.mark.parametrize(
     ("heading", "schema"),
-    [("The job file", Job), ("The alliance file", Alliance), ("The node file", NodeConfig)],
+    [("Job file", Job), ("The alliance file", Alliance), ("The node file", NodeConfig)],
 )
 def test_the_reference_has_each_key_and_its_default(heading: str, schema: type) -> None:
     keys = dict(keys_of(inspect.type_info(schema)))
@@ -93,8 +95,13 @@ def test_the_reference_has_each_command_and_option() -> None:
     assert written == {name: options_of(name) for name in COMMANDS}
 
 
+def test_the_reference_has_each_name_of_the_python_api() -> None:
+    page = (REFERENCE / "python.md").read_text()
+    assert set(re.findall(r"<!-- auto\w+: splitledger\.(\w+)", page)) == set(splitledger.__all__)
+
+
 def test_each_fault_is_described() -> None:
-    rows = rows_under("Faults", ROOT / "docs/how-to/one-machine.md")
+    rows = rows_under("Rehearse faults", ROOT / "docs/how-to/one-machine.md")
     assert {name for row in rows for name in re.findall(r"\w+", row[0])} == set(Action.__args__)
 
 

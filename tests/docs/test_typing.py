@@ -35,7 +35,8 @@ QUICK_LEAKAGE = {r"(leakage \S+)( --pictures \S+)?": r"\1 --steps 4 --labels-onl
 def test_the_tutorial_and_what_follows_a_run(tmp_path: Path) -> None:
     with Reader(tmp_path, {"1280": "96", "epochs = 20": "epochs = 8"}) as reader:
         shutil.copy(reader.desk / "examples/make_scans.py", reader.desk)
-        printed = reader.follow(TUTORIAL, "Scans", "Network", "Train on one machine")
+        reader.follow(TUTORIAL, "Make some scans", "Write the network")
+        printed = reader.follow(TUTORIAL, "Train on one machine")
         assert "every promise holds: 48 steps" in printed and "identical at every party" in printed
 
         reader.follow(TUTORIAL, "Provision an alliance")
@@ -43,10 +44,10 @@ def test_the_tutorial_and_what_follows_a_run(tmp_path: Path) -> None:
             reader.follow(TUTORIAL, "Start the servers", n=n)
         reader.follow(TUTORIAL, "Start the fourth member")
         reader.type(UNTIL_A_SERVER_IS_UP)
-        reader.follow(TUTORIAL, "Hold the run")
+        reader.follow(TUTORIAL, "Pause the run")
         for n in range(2):
             reader.follow(TUTORIAL, "Enrol a hospital", n=n)
-        reader.follow(TUTORIAL, "Admit another")
+        reader.follow(TUTORIAL, "Admit a third hospital")
         reader.follow(TUTORIAL, "Enrol a hospital", n=2)
         assert "trunk-1: does not answer" in reader.follow(TUTORIAL, "Train, and lose a machine")
         assert "its work is done" in reader.follow(TUTORIAL, "Use the result")

@@ -79,7 +79,7 @@ def evaluate(
         specificities: The specificities at which to report sensitivity, by default 0.9 and 0.95.
 
     Returns:
-        The metrics with their 95% intervals, as `{hospital: {finding: {...}}}`.
+        The metrics with their 95% intervals, as `result[hospital][finding]`.
     """
     given = [("--hospital", hospital), ("--snapshot", snapshot)]
     options = [*given, *(("--specificity", each) for each in specificities)]
