@@ -1,13 +1,16 @@
 """A label that would stop a hospital is found beforehand, and unread studies may be corrected."""
 
+import asyncio
 import shutil
 import signal
 import subprocess
+import threading
 from pathlib import Path
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from PIL import Image
 
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import load_job
@@ -16,7 +19,7 @@ from splitledger.data.opening import open_held, open_studies, open_unchanged
 from splitledger.errors import BadInputError
 from splitledger.protocol.accounts import Batches
 from tests.alliance.kits import Kits
-from tests.clusters import splitledger
+from tests.clusters import splitledger, wait_until
 from tests.faults.strikes import Strikes
 from tests.repository import ROOT
 from tests.scans.sites import make_scans, small_site
@@ -68,6 +71,22 @@ def test_only_the_batches_that_are_saved_hold_their_studies(tmp_path: Path) -> N
     open_unchanged(job, NAME, b"secret", kept)
 
 
+def test_a_change_to_what_is_noted_as_read_is_refused_at_once(tmp_path: Path) -> None:
+    job, kept = small_site(tmp_path), tmp_path / "studies.fingerprint"
+    _, fingerprint = open_held(job, NAME, b"secret", kept)
+    fingerprint.accept(Batches(1))
+
+    async def note() -> None:
+        noting = asyncio.create_task(fingerprint.keep_noting(Batches(1, below=1), 1))
+        await asyncio.to_thread(wait_until, (tmp_path / "studies-saved").exists)
+        noting.cancel()
+
+    asyncio.run(note())
+    Image.new("L", (20, 30), 255).save(tmp_path / "scans/1.png")
+    with pytest.raises(BadInputError, match=r"Put them back.*\n  1.png: has another picture"):
+        open_held(job, NAME, b"secret", kept)
+
+
 def test_the_log_decides_what_may_be_corrected_and_not_the_hospitals_disk(tmp_path: Path) -> None:
     job = make_scans(tmp_path, "--hospitals", 1, "--studies", 96, "--epochs", 1)
     with Kits(tmp_path, "trunk_servers = 1", "in_flight = 1", job.read_text()) as kits:
@@ -91,9 +110,32 @@ def test_the_log_decides_what_may_be_corrected_and_not_the_hospitals_disk(tmp_pa
             said = splitledger("start", kit.root, status=2).stderr
             assert f"{read}: has other labels" in said and unread not in said
             shutil.rmtree(kit.state(NAME))
+            credentials.studies.with_suffix(".saved").unlink(missing_ok=True)
 
         flip_label(table, read)
         assert f"no saved step has read it: {unread}" in splitledger("start", kit.root).stderr
         splitledger("replay", kit.root)
         flip_label(table, unread)
         assert f"{unread}: has other labels" in splitledger("start", kit.root, status=2).stderr
+
+
+def test_a_note_that_is_being_written_does_not_spoil_the_fingerprint(tmp_path, monkeypatch) -> None:
+    job, kept = small_site(tmp_path), tmp_path / "studies.fingerprint"
+    _, fingerprint = open_held(job, NAME, b"secret", kept)
+    real_open, is_accepted = Path.open, threading.Event()
+
+    def accept_meanwhile(*arguments):
+        monkeypatch.setattr(Path, "open", real_open)
+        draft = real_open(*arguments)
+        fingerprint.accept(Batches(1))
+        is_accepted.set()
+        return draft
+
+    async def note() -> None:
+        noting = asyncio.create_task(fingerprint.keep_noting(Batches(1, below=1), 1))
+        await asyncio.to_thread(wait_until, is_accepted.is_set)
+        noting.cancel()
+
+    monkeypatch.setattr(Path, "open", accept_meanwhile)
+    asyncio.run(note())
+    open_unchanged(job, NAME, b"secret", kept)

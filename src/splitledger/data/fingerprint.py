@@ -10,8 +10,13 @@ A study that no saved step has read may be corrected. Only the log knows which t
 hospital's disk may be old or empty, and a step that was open when it stopped may yet be saved. So a
 correction is accepted once the hospital has heard of its own `Join`, which decides every earlier
 step, and before it submits another. Until then no pass may read the study.
+
+Beside the fingerprint lies a note of batches that are known to be saved. It may lag or be lost, and
+never lets a change through. It lets most be refused before the hospital speaks to anyone.
 """
 
+import asyncio
+import contextlib
 import dataclasses
 import logging
 from collections.abc import Callable, Iterable
@@ -28,6 +33,8 @@ from splitledger.protocol.steps import private_digest
 from splitledger.storage.files import write_durably
 
 log = logging.getLogger(__name__)
+
+_NOTE_EVERY_S = 1.0
 
 
 class _Place(NamedTuple):
@@ -53,6 +60,9 @@ class Fingerprint:
         self._require_as_many()
         pairs = enumerate(zip(self._kept, self._now, strict=False))
         self.changes = {place: how for place, pair in pairs if (how := _change(*pair))}
+        self._note = path.with_name(f"{path.stem}-saved")  # or the two would share a draft
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            self.require_unread(msgspec.json.decode(self._note.read_bytes(), type=Batches))
 
     def guarding(self, studies: Studies) -> Studies:
         """Before the changes are accepted, only a saved step has cause to read a study."""
@@ -75,6 +85,17 @@ class Fingerprint:
         for change in self.changes.values():
             log.info("accepted, as no saved step has read it: %s", change)
         self._kept, self.changes = self._now, {}
+
+    async def keep_noting(self, saved: Batches, epoch_batches: int) -> None:
+        """Follows `saved` through the first epoch, by whose end every study has been read."""
+        noted, is_whole = 0, False
+        while True:
+            if saved.saved > noted and not is_whole:
+                now = saved.saved, saved.below >= epoch_batches
+                with contextlib.suppress(OSError):
+                    await asyncio.to_thread(write_durably, self._note, msgspec.json.encode(saved))
+                    noted, is_whole = now
+            await asyncio.sleep(_NOTE_EVERY_S)
 
     def names_in(self, batch: int) -> list[str]:
         return sorted(self._now[place].name for place in self._places_in(batch))

@@ -91,9 +91,11 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
             hospital = Hospital(
                 config.name, config.run, job, terms, model, secret, voucher, ports, policy
             )
-            if fingerprint:  # now, as a hospital that has finished does not join again
-                fingerprint.require_unread(hospital.state.batches)
             work = [hospital.run(), keep_up(network, waits, hospital.boundary.revoked)]
+            if fingerprint:
+                saved = hospital.state.batches
+                fingerprint.require_unread(saved)  # as one that has finished does not join again
+                work.append(fingerprint.keep_noting(saved, job.batches_of(config.name)))
             if metrics_file:
                 from splitledger.hospital.gauges import Gauges  # Prometheus is slow to import
 
