@@ -3,13 +3,19 @@
 import asyncio
 import contextlib
 import threading
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 from unittest import mock
+
+import pytest
 
 from splitledger.concurrency import Signal, Waits
 from splitledger.errors import StartAgainError
 from splitledger.hospital import mirror
+from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import Store
+from splitledger.protocol.accounts import Batches
+from splitledger.protocol.entries import encode
 from splitledger.storage.mirror import MirrorFolder
 from splitledger.storage.records import SqliteRecords
 
@@ -89,3 +95,48 @@ def test_a_snapshot_that_rots_is_written_again_while_the_hospital_trains(tmp_pat
             assert copy.read_bytes() == whole
 
     asyncio.run(train())
+
+
+def heard_after_a_restart(
+    root: Path, meanwhile: Callable[[Store], Awaitable[None]], marker: bytes | None = None
+) -> int:
+    """A hospital without a checkpoint reads its mirror, which has heard 7 facts and is slow."""
+    visit(root, "lost", heard=7)
+
+    async def restore() -> int:
+        job, model = mock.Mock(steps_of=lambda _: 9), mock.Mock(initial_state=lambda: b"seed")
+        with contextlib.closing(SqliteRecords(root, Waits())) as records:
+            await records.write([("markers", 0, marker)] if marker else [])
+            store, files = Store(SITE, "run", job, model, b"secret", records), files_in(root)
+
+            async def read(name: str) -> bytes:
+                await meanwhile(store)
+                return await files.read(name)
+
+            slow = mock.Mock(wraps=files, read=read)
+            own = mirror.Mirror(
+                SITE, "run", job, slow, records, mock.Mock(), store, mock.Mock(), Signal(), Waits()
+            )
+            with contextlib.suppress(StartAgainError):
+                await own.finish()
+            return Store(SITE, "run", job, model, b"secret", records).state.heard
+
+    return asyncio.run(restore())
+
+
+@pytest.mark.parametrize("rebuilt", [3, 40])
+def test_a_mirror_that_answers_late_never_takes_a_hospital_back(
+    tmp_path: Path, rebuilt: int
+) -> None:
+    """The history between the two checkpoints may have been pruned by then."""
+
+    async def rebuild(store: Store) -> None:
+        store.state.heard = rebuilt
+        await store.checkpoint()
+
+    assert heard_after_a_restart(tmp_path, rebuild) == max(7, rebuilt)
+
+
+def test_a_mirror_never_takes_a_hospital_back_from_a_later_snapshot(tmp_path: Path) -> None:
+    at_snapshot = HospitalState(Batches(9), [b"weights"], b"", heard=40)
+    assert heard_after_a_restart(tmp_path, mock.AsyncMock(), encode(at_snapshot)) == 40

@@ -123,7 +123,6 @@ class Mirror:
             if heard > (state.heard if state else 0) and (data := await self._read(files, name)):
                 state = _decode(data)
                 state.scored = False  # the scores were on the state disk too
-                rows.append(("checkpoint", 0, encode(state)))
         for snapshot, digest in state.parts.items() if state else ():
             name = f"snapshot-{snapshot}"
             is_lacking = name in names and not self._store.checkpoint_at(snapshot)
@@ -133,6 +132,9 @@ class Mirror:
             is_lacking = name in names and not await self._whole_part(snapshot, digest)
             if is_lacking and (data := await self._read(files, name)):
                 await self._parts.write(snapshot, data)
+        # This comes after every wait, as the hospital may overtake a mirror that is slow to answer.
+        if state and state.heard > self._store.most_heard:
+            rows.append(("checkpoint", 0, encode(state)))
         return rows
 
     async def _copy(self, files: MirrorFiles, names: list[str], own: bytes) -> None:

@@ -39,9 +39,15 @@ class Store:
             self.state = self._before(MOST_SNAPSHOTS)
         self._checkpointed = self.state.heard
         self._is_rewound = False
+        self._rewound_from = 0  # facts heard
         self.checkpointed_steps = 0  # in the last checkpoint that this process has made durable
         self.is_checkpoint_wanted = False  # sooner than usual, for the mirror
         self.last_snapshot = -1  # whose checkpoint it last put on the disk
+
+    @property
+    def most_heard(self) -> int:
+        """No checkpoint of this hospital, on its disk or on the way there, has heard more facts."""
+        return max(self.state.heard, self._rewound_from)
 
     def digest(self, data: bytes) -> bytes:
         """Keyed by the hospital's secret, so it may leave."""
@@ -66,7 +72,7 @@ class Store:
         """Stands before this snapshot for a while. Its checkpoint stays as it is meanwhile."""
         present = msgspec.structs.replace(self.state)
         self._stand_at(self._before(snapshot))
-        self._is_rewound, self.last_snapshot = True, -1
+        self._is_rewound, self._rewound_from, self.last_snapshot = True, present.heard, -1
         try:
             yield
         finally:
