@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -175,6 +176,28 @@ def test_a_ledger_that_is_only_down_is_left_alone(kits: Kits) -> None:
     kits.start(*kits.job.members[:2])
     kits.until_more_saved(HOSPITAL)
     assert all(each["generation"]["ends"] == [] for each in kits.status().values())
+
+
+def test_an_empty_log_does_not_hide_the_servers_that_were_added(tmp_path: Path) -> None:
+    """One disk is lost. Its server was once the only one asked, and every saved step was lost."""
+    with Kits(tmp_path, "studies = [32]", "trunk_servers = 1") as kits:
+        kits.hosts["trunk-1"] = kits.hosts["ledger-0"]
+        kits.provision("--trial")
+        kits.start("trunk-0", *kits.job.members)
+        wait_until(lambda: "trunk-0: ready" in splitledger("status", kits.root, status=None).stdout)
+        splitledger("add-server", kits.root, "trunk-1")
+        kits.start("trunk-1")
+        until_all_serve(kits)
+        written = asyncio.run(append(kits, 3))
+        wait_until(lambda: durable(kits, "trunk-1") >= written)
+        kill(kits, "trunk-0", "trunk-1")
+        asyncio.run(append(kits, 1, trim=written))
+        shutil.rmtree(state(kits, "trunk-0"))
+        kits.start("trunk-0")
+        wait_until(lambda: AWAITED_LOG in kits.waiting("trunk-0"))
+        assert "trunk-1 did not answer" in recover(kits, status=1)
+        kits.start("trunk-1")
+        wait_until(lambda: durable(kits, "trunk-0") >= written)
 
 
 def test_a_recovery_that_is_killed_loses_nothing_when_the_old_ledger_returns(kits: Kits) -> None:

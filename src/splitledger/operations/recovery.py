@@ -5,18 +5,21 @@ steps that no server has, and comes back by itself.
 
 1. The operator declares that the ledger's generation is ending. Each server then stops reading the
    ledger for good, and writes what it has read to its disk.
-2. When every server in the run has done so, none has acted on an entry beyond the longest of their
-   logs. The operator declares a new generation that begins there.
+2. When every server has done so, none has acted on an entry beyond the longest of their logs. The
+   operator declares a new generation that begins there.
 3. The members hear of it from the servers, and bootstrap an empty cluster at that position. The
    other servers copy what they lack from the one that has it.
 
 So it loses nothing that a server's disk holds, even if the old ledger comes back meanwhile. It may
 be cut short at any point and given again.
+
+A log that is old or empty cannot say which servers have been added since. So every server that has
+an address must be heard, unless a log shows that it has left, or the operator goes without it.
 """
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -37,7 +40,10 @@ from splitledger.protocol.generations import (
     Generation,
 )
 from splitledger.protocol.messages import Revoked, Status
+from splitledger.protocol.roster import Roster
 from splitledger.storage.files import exclusive
+
+Survey = Mapping[str, Status | None]
 
 
 async def recover_ledger(
@@ -52,6 +58,22 @@ async def recover_ledger(
     with exclusive(folder.authorities), contextlib.closing(Operator(config)) as operator:
         authorities = Authorities(folder.authorities, Credentials(Path(config.credentials)).job)
         return await _Recovery(operator, authorities, without).run(start_s)
+
+
+def _latest_roster(survey: Survey) -> Roster:
+    return max(filter(None, survey.values()), key=lambda status: status.position).roster
+
+
+def _not_gone(survey: Survey) -> list[str]:
+    """The servers that may hold the longest log."""
+    roster = _latest_roster(survey)
+    gone = roster.at("drained", "retired")
+    return [server for server in dict.fromkeys([*roster.places, *survey]) if server not in gone]
+
+
+def _counted(survey: Survey) -> list[str]:
+    """The servers that are ready whenever the ledger works."""
+    return _latest_roster(survey).at("serving", "draining")
 
 
 @dataclass
@@ -96,7 +118,7 @@ class _Recovery:
                 AWAITED_LOG in said.get(server, "") for server in statuses
             ):
                 return True
-            if all(status.ready for status in statuses.values()):
+            if all(statuses[server].ready for server in _counted(statuses) if server in statuses):
                 return False
             if now_s() >= until_s:
                 waits = "".join(
@@ -138,6 +160,7 @@ class _Recovery:
             "has yet to hear from the new ledger. It will go on by itself once three members run. "
             "`splitledger status` says more.",
             self._authorities.declare(new),
+            _counted,
         )
         return max(statuses.values(), key=lambda status: status.position)
 
@@ -147,20 +170,17 @@ class _Recovery:
         within_s: float,
         otherwise: str,
         news: Revoked | None = None,
+        among: Callable[[Survey], list[str]] = _not_gone,
     ) -> dict[str, Status]:
-        """Tells the servers the news, until the condition holds for each that is in the run."""
+        """Tells the servers the news, until the condition holds for each of those `among` them."""
         operator, until_s = self._operator, now_s() + within_s
         while True:
             if news:
                 await operator.revoke(news)
-            heard = {
-                server: status
-                for server, status in (await operator.survey()).items()
-                if status and server not in self._without
-            }
-            furthest = max(heard.values(), key=lambda status: status.position, default=None)
-            in_run = furthest.roster.at("serving", "draining") if furthest else []
-            needed = [server for server in in_run if server not in self._without]
+            survey = await operator.survey()
+            heard = {name: of for name, of in survey.items() if of and name not in self._without}
+            named = among(dict.fromkeys(survey) | heard) if heard else []
+            needed = [server for server in named if server not in self._without]
             late = [server for server in needed if not (server in heard and holds(heard[server]))]
             if needed and not late:
                 return {server: heard[server] for server in needed}
