@@ -65,6 +65,25 @@ async def test_a_server_of_another_job_takes_nothing_from_the_ledger(tmp_path: P
 
 
 @waited
+async def test_carried_entries_are_read_however_long_that_takes(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """On a thin link every try once ran out of time, so no server that was behind caught up."""
+    read_constant = Gateway.read_constant
+
+    async def slowly(member: Gateway, key: bytes, cluster_id: int) -> bytes:
+        await asyncio.sleep(1.5 if key == layout.CARRIED_KEY else 0)
+        return await read_constant(member, key, cluster_id)
+
+    async with running_rig(tmp_path) as rig:
+        await rig.commit(b"carried")
+        await black_out(rig)
+        monkeypatch.setattr(Gateway, "read_constant", slowly)
+        monkeypatch.setattr("splitledger.ledger.client.GIVE_UP_S", 1)
+        assert await asyncio.wait_for(read(rig.client(), 0, 1), 60) == [b"carried"]
+
+
+@waited
 async def test_positions_and_trimming_carry_over_from_cluster_to_cluster(tmp_path: Path) -> None:
     async with running_rig(tmp_path) as rig:
         ledger = rig.client()

@@ -33,6 +33,7 @@ from splitledger.protocol.messages import Ask, Message, News, Recompute, Status
 from splitledger.protocol.models import Scores
 from splitledger.protocol.ports import Row
 from splitledger.protocol.steps import Blob, StepId, first_chain_hash, next_chain_hash
+from splitledger.trunk.log import reader
 from splitledger.trunk.log.archive import Logged
 from tests.simulation.disk import Disk
 from tests.simulation.model import ACTIVATIONS, FEATURE_GRADIENT, HELD_OUT, PRIVATE
@@ -74,7 +75,7 @@ class Oracle:
         self._chain_hashes = [first_chain_hash(RUN)]
         self._entries: list[bytes] = []  # the one log
         self._tails: dict[int, bytes] = {}  # carried over before their own cluster committed them
-        self._trimmed = 0  # the furthest position that the ledger has given up
+        self.trimmed_through = 0  # the furthest position that the ledger has given up
         self._epochs: dict[int, int | None] = {}  # by cluster, in the order of their first leaders
         self._grants: dict[StepId, tuple[Process, float]] = {}
         self._in_time: set[StepId] = set()  # whose Save the ledger took while the lease ran
@@ -320,21 +321,22 @@ class Oracle:
         self._world.note("ledger", "is trimmed through", through)
         servers = self.replay.servers_at("serving", "draining", "drained", "retired")
         holders = [name for name in servers if self.disks[name][0].records.kept(("log", through))]
+        is_long_past = len(self._entries) - through >= reader.KEPT_FOR_A_THIRD
         self._require(
-            self.are_enough(holders, 3),
+            self.are_enough(holders, 2 if is_long_past else 3),
             f"durable: the ledger is trimmed through {through}, which only {holders} have",
         )
-        self._trimmed = max(self._trimmed, through)
+        self.trimmed_through = max(self.trimmed_through, through)
         self._check_trimmed_stay()
 
     def _check_trimmed_stay(self, leaving: str = "") -> None:
         """A server that has drained takes its copy of the log with it, and that is no fault."""
         servers = self.replay.servers_at("serving", "draining", "retired")
-        last = "log", self._trimmed
+        last = "log", self.trimmed_through
         holders = [s for s in servers if s != leaving and self.disks[s][0].records.kept(last)]
         self._require(
-            not self._trimmed or self.are_enough(holders, 2),
-            f"durable: of the servers that stay, only {holders} have trimmed entry {self._trimmed}",
+            not self.trimmed_through or self.are_enough(holders, 2),
+            f"durable: of the servers that stay, only {holders} have trimmed entry {last[1]}",
         )
 
     def _check_records(self, save: Save) -> None:

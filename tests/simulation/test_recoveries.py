@@ -85,6 +85,27 @@ def test_a_server_copies_the_log_as_fast_as_it_can_write_it(
         assert server.disk.records.whole(("log", 600))
 
 
+def test_the_ledger_stays_small_while_one_of_three_machines_is_away(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """It once grew until no bootstrap could carry it, and then nothing could mend the ledger."""
+    small = {"TRIM_ENTRIES": 10, "KEPT_FOR_A_THIRD": 50, "TRIM_EVERY_S": 0.2}
+    for name, value in small.items():
+        monkeypatch.setattr(reader, name, value)
+    with training_at_length(servers=3) as alliance:
+        first, _, away = alliance.servers
+        run_for(alliance, 1)
+        away.go_down(power=True)
+        alliance.world.run(lambda: alliance.oracle.replay.position > 600)
+        assert alliance.oracle.trimmed_through > 450
+        first.go_down(power=True)
+        first.disk.restore([{}, {}, {}])
+        first.come_up()
+        away.come_up()
+        run_for(alliance, 5)
+        assert all(server.disk.records.whole(("log", 600)) for server in alliance.servers)
+
+
 def test_a_bootstrap_of_three_outlives_one_etcd_that_exits() -> None:
     """Its member once turned invitations down, after another guest had already accepted them."""
     with training_at_length(servers=3) as alliance:

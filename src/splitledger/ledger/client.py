@@ -68,6 +68,7 @@ class EtcdLedger:
         self._spoilt: dict[str, str] = {}  # how members have seemed so, since the last entry
         self._bootstraps: dict[int, Bootstrap] = {}  # by cluster ID
         self._highest = 0  # the furthest position that a write has shown to exist
+        self._carried_patience_s = GIVE_UP_S
 
     async def append(self, proposal: bytes) -> int:
         """Returns the proposal's position. `LedgerUnavailableError` means unknown: ask again."""
@@ -193,14 +194,23 @@ class EtcdLedger:
         self._addresses.sort(key=lambda address: address != written.member.address)
         self._highest = max(self._highest, written.position)
 
+    async def _carried(self, member: Gateway, cluster_id: int) -> list[bytes]:
+        """They are one large value, which every server may be reading over one thin link."""
+        try:
+            async with asyncio.timeout(self._carried_patience_s):
+                value = await member.read_constant(layout.CARRIED_KEY, cluster_id)
+        except TimeoutError:
+            self._carried_patience_s *= 2
+            raise
+        self._carried_patience_s = GIVE_UP_S
+        return layout.read_carried(value)
+
     async def _entries(self, source: _Written, position: int) -> AsyncGenerator[list[bytes], None]:
         member, cluster_id, bootstrap, _ = source
         if position < bootstrap.trimmed:
             raise TrimmedError(through=bootstrap.trimmed)
         if position < bootstrap.position:
-            async with asyncio.timeout(GIVE_UP_S):
-                value = await member.read_constant(layout.CARRIED_KEY, cluster_id)
-            yield layout.read_carried(value)[position - bootstrap.trimmed :]
+            yield (await self._carried(member, cluster_id))[position - bootstrap.trimmed :]
             position = bootstrap.position
         async with contextlib.AsyncExitStack() as stack:
             async with asyncio.timeout(WATCH_QUIET_S):

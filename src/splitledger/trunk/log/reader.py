@@ -56,6 +56,7 @@ from splitledger.trunk.membership.peers import Peers
 
 MAX_UNWRITTEN = 5000  # entries held in memory for a slow disk
 TRIM_ENTRIES = 1000  # the ledger keeps this many that are archived, for servers just behind
+KEPT_FOR_A_THIRD = 2000  # and at most this many more, which only two machines have archived
 _PAGE_ENTRIES = 500
 _PAGE_BYTES = 1 << 19
 _RETIRED = "This server has been retired from the run."
@@ -286,12 +287,17 @@ class LogReader:
                     await self.propose(None)
 
     async def keep_trimming(self) -> None:
-        """On the coordinator: deletes from the ledger what three machines have."""
-        trimmed = 0
+        """On the coordinator: deletes from the ledger what three machines have.
+
+        Two will do once the third is far behind, as they do for a blob. A bootstrap must carry all
+        that is not trimmed, so a ledger that waited for the third would grow until none could.
+        """
+        trimmed, archived_on = 0, self._peers.archived_on
         while True:
             await asyncio.sleep(TRIM_EVERY_S)
+            archived = max(archived_on(replicas=3), archived_on(replicas=2) - KEPT_FOR_A_THIRD)
             # No further than it has read, since a later entry may drain a server that it counts.
-            through = min(self._peers.archived_on(replicas=3), self._state.position) - TRIM_ENTRIES
+            through = min(archived, self._state.position) - TRIM_ENTRIES
             if self.ready and through >= trimmed + TRIM_ENTRIES:
                 with contextlib.suppress(LedgerUnavailableError):
                     await self._ledger.trim(through)
