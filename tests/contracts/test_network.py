@@ -13,6 +13,7 @@ from splitledger.config.timing import timing
 from splitledger.identity.authorities import Authorities
 from splitledger.protocol.entries import encode
 from splitledger.protocol.messages import (
+    Addresses,
     Attach,
     Content,
     Credits,
@@ -247,6 +248,24 @@ async def test_an_oversized_frame_costs_only_its_own_connection(bench: RealBench
                 await channel.receive(Content)
         assert "silent" not in str(raised.value)
         assert await echoed(network)
+
+
+@on_real
+async def test_an_operator_takes_a_longer_answer_than_a_hospital_does(bench: RealBench) -> None:
+    """A status names every part of every snapshot. A long one once shut every operator out."""
+    long = Addresses({f"trunk-{n}": "x" * 256 + ":1" for n in range(MAX_MESSAGE_BYTES // 256)})
+
+    async def ask(network: Network) -> Addresses:
+        async with network.dial(SERVER) as channel:
+            await channel.send(Inspect())
+            return await channel.receive(Addresses)
+
+    async with bench.served_by(lambda channel, _: channel.send(long)) as hospital:
+        with pytest.raises(LinkError, match="oversized"):
+            await ask(hospital)
+        credentials = bench.authorities.issue("operator", bench.folder / "operator")
+        with contextlib.closing(TlsNetwork(credentials, {SERVER: bench.address})) as operator:
+            assert await ask(operator) == long
 
 
 @on_real

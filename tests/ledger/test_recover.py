@@ -196,6 +196,7 @@ def test_an_empty_log_does_not_hide_the_servers_that_were_added(tmp_path: Path) 
         kits.start("trunk-0")
         wait_until(lambda: AWAITED_LOG in kits.waiting("trunk-0"))
         assert "trunk-1 did not answer" in recover(kits, status=1)
+        assert "trunk-1: does not answer" in splitledger("status", kits.root).stdout
         kits.start("trunk-1")
         wait_until(lambda: durable(kits, "trunk-0") >= written)
 

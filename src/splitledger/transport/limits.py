@@ -30,6 +30,7 @@ FAILED_HANDSHAKES_SHARE = 0.2  # of the event loop's time, for each address
 _MOST_OWED_S = 2.0  # so it may use this many seconds' share at once
 SITE_CONNECTIONS = 192  # for 64 steps in flight, and as many that a restart has left behind
 SITE_MESSAGE_BYTES = 5120  # a hospital's longest is a `Join` with 64 steps, each under its name
+CORE_ANSWER_BYTES = 1 << 27  # a `Status` has about 30 bytes for each party in each snapshot
 TELL_EVERY_S = 60.0
 MOST_TOLD = 20  # rejections in that time
 

@@ -13,6 +13,7 @@ import socket
 from collections.abc import AsyncIterator, Mapping
 
 from splitledger.concurrency import first_cause, now_s
+from splitledger.config.node import role_of
 from splitledger.config.timing import LOOK_S, OPENING_S, SERVER_SILENCE_S, timing
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.credentials import Credentials
@@ -20,7 +21,7 @@ from splitledger.protocol.messages import AskRevoked, Failure, OtherJob, OtherRe
 from splitledger.protocol.ports import DamagedError, DeclinedError, Handler, LinkError
 from splitledger.protocol.release import RELEASE, job_in, label_of
 from splitledger.transport.channel import TlsChannel
-from splitledger.transport.limits import ConnectionLimits
+from splitledger.transport.limits import CORE_ANSWER_BYTES, ConnectionLimits
 from splitledger.transport.routes import (
     Routes,
     accept,
@@ -64,6 +65,7 @@ class TlsNetwork:
         self._routes = Routes(proxy)
         self._limits = ConnectionLimits()
         self.trust = Trust(credentials, job)
+        self._is_of_the_core = role_of(self.trust.own.name) != "hospital"
         # The connections that are kept for reuse, each with the time since when it has been idle.
         self._idle: dict[str, list[tuple[TlsChannel, float]]] = {name: [] for name in servers}
 
@@ -129,6 +131,8 @@ class TlsNetwork:
                 secure = self._tls.secure(unless_connected.enter_context(plain))
                 channel = TlsChannel(secure, timing().silence_s)
                 unless_connected.callback(channel.close)
+                if self._is_of_the_core:
+                    channel.most_message_bytes = CORE_ANSWER_BYTES
                 await self._greet(channel, peer)
             except LinkError as error:
                 self.trust.note_unreached(peer, error)

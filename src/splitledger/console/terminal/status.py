@@ -37,6 +37,9 @@ def describe(
             state = "ready" if status.ready else "not ready"
             held = f"{status.held_bytes >> 20} of {job.trunk_memory_mib} MiB"
             yield f"{name}: {stage}{state}, at position {status.position:,}, holds {held}"
+    for name in statuses if not newest.ready else ():  # whose log may be old or empty
+        if name not in newest.roster.places and not statuses[name]:
+            yield f"{name}: does not answer, and may have been added"
     for name in job.members:
         raft_role = "unknown" if raft_roles is None else raft_roles.get(name, "does not answer")
         yield f"{name}: {raft_role}"
