@@ -84,6 +84,7 @@ class Server:
 class Rig:
     def __init__(self, folder: Path, server_count: int) -> None:
         self.folder = folder
+        self.run = "test"
         # A loopback address of its own, so that tests that run side by side cannot share a port.
         host = ".".join(["127", *(str(1 + secrets.randbelow(250)) for _ in range(3))])
         self.addresses = {f"trunk-{i}": f"{host}:{7100 + i}" for i in range(server_count)}
@@ -119,7 +120,7 @@ class Rig:
     def config(self, name: str) -> NodeConfig:
         return NodeConfig(
             name=name,
-            run="test",
+            run=self.run,
             job="unread",
             credentials=str(self.credentials(name).folder),
             state=str(self.state(name)),

@@ -6,8 +6,8 @@ from pathlib import Path
 
 from splitledger.ledger.member.disk import Disk, read_copy
 from splitledger.protocol.generations import AWAITED_RECOVERY_WITHOUT
-from tests.ledger.rig import MEMBERS, A, B, C, D, running_rig, until, waited
-from tests.ledger.test_client import append, read, trim
+from tests.ledger.rig import MEMBERS, A, B, C, D, idle_rig, running_rig, until, waited
+from tests.ledger.test_client import append, black_out, read, trim
 
 
 @waited
@@ -105,3 +105,28 @@ async def test_a_log_with_a_hole_is_a_lost_disk_and_one_with_a_torn_end_is_not(
         assert AWAITED_RECOVERY_WITHOUT.format(D) in rig.waiting(A)
         rig.start(D)
         await rig.assert_log(*entries)
+
+
+@waited
+async def test_a_disk_from_an_earlier_run_gives_this_run_no_entry(tmp_path: Path) -> None:
+    """Its cluster had a higher epoch, so its log once took the place of this run's."""
+    async with idle_rig(tmp_path) as rig:
+        rig.run = "earlier"
+        rig.start(*MEMBERS)
+        await append(rig.client(), b"foreign")
+        await black_out(rig)
+        await append(rig.client(), b"foreign")
+        await rig.until_repaired()
+        rig.kill(*MEMBERS)
+        rig.back_up(A)
+        for name in MEMBERS:
+            rig.wipe(name)
+
+        rig.run = "later"
+        rig.start(*MEMBERS)
+        position = await append(rig.client(), b"saved")
+        await rig.until_repaired()
+        rig.kill(*MEMBERS)
+        rig.roll_back(A)
+        rig.start(A, B, C)
+        assert await read(rig.client(), position - 1, position) == [b"saved"]

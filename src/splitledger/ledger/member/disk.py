@@ -2,8 +2,8 @@
 
 Each etcd process gets a fresh folder. The earlier ones are kept until it has caught up, and are
 only ever read: they are the evidence from which the ledger is bootstrapped again. A damaged one is
-then moved to `set-aside/`, for people to look at. What an earlier generation has left is never
-read or removed.
+then moved to `set-aside/`, for people to look at. What another run or an earlier generation has
+left is never read or removed.
 
 Only etcd's write-ahead log is read. Its database has no checksums, so nothing may rest on that.
 
@@ -52,9 +52,10 @@ class Disk:
 
     def __init__(self, config: NodeConfig, generation: int) -> None:
         self._state_dir = Path(config.state)
-        self._prefix = f"etcd-{generation}-"
-        self._epoch_path = self._state_dir / f"epoch-{generation}"
-        self._reached_path = Path(config.credentials) / f"reached-{config.run}-{generation}"
+        ledger = f"{config.run}-{generation}"  # epochs and positions mean nothing in any other
+        self._prefix = f"etcd-{ledger}-"
+        self._epoch_path = self._state_dir / f"epoch-{ledger}"
+        self._reached_path = Path(config.credentials) / f"reached-{ledger}"
         self._ranks: dict[Path, tuple[int, ...]] = {}  # of the folders that were last read whole
         self._damaged: set[Path] = set()
 
