@@ -98,7 +98,7 @@ def test_a_snapshot_that_rots_is_written_again_while_the_hospital_trains(tmp_pat
 
 
 def heard_after_a_restart(
-    root: Path, meanwhile: Callable[[Store], Awaitable[None]], marker: bytes | None = None
+    root: Path, meanwhile: Callable[[Store], Awaitable[None]], snapshot: bytes = b""
 ) -> int:
     """A hospital without a checkpoint reads its mirror, which has heard 7 facts and is slow."""
     visit(root, "lost", heard=7)
@@ -106,7 +106,7 @@ def heard_after_a_restart(
     async def restore() -> int:
         job, model = mock.Mock(steps_of=lambda _: 9), mock.Mock(initial_state=lambda: b"seed")
         with contextlib.closing(SqliteRecords(root, Waits())) as records:
-            await records.write([("markers", 0, marker)] if marker else [])
+            await records.write([("snapshots", 0, snapshot)] if snapshot else [])
             store, files = Store(SITE, "run", job, model, b"secret", records), files_in(root)
 
             async def read(name: str) -> bytes:
