@@ -11,21 +11,28 @@ from msgspec import Meta
 from splitledger.config.files import Section
 
 # Waiting for what gives no signal.
+RETRY_AT_ONCE_S = 0.01  # only so that a loop does not hold the processor
 RETRY_SOON_S = 0.05  # on a step's path
 RETRY_S = 0.1
 LOOK_S = 0.5  # at what changes seldom
 
-# A disk that is filling.
+# A state folder, and a disk that is filling.
+FOLDER_LOCK_S = 2.0  # for the process that had the folder to end
 ROOM_EVERY_S = 10.0
 ROOM_NOTICE_S = 7200.0  # a node warns this long before it expects its disk to be full
 
 # Connections.
 KEEPALIVE_S = 0.25  # both ends of a conversation show that they are alive this often
 SERVER_SILENCE_S = 30.0  # whoever answered is patient: leases and the budget do the hurrying
+REUSE_S = SERVER_SILENCE_S - 5  # so that the other end never drops a connection as we take it
 HANDSHAKE_S = 10.0
+HANDSHAKES_OWED_S = 2.0  # an address may use this many seconds' share of failed handshakes at once
+LINGER_S = 0.5  # closed at once, a rejected caller's connection would be reset before it read why
+REJECTIONS_EVERY_S = 60.0  # the same rejection is logged no more often
 NAME_FRESH_S = 5.0  # a host that has moved is found again after this long
 CORE_REVOCATIONS_EVERY_S = 2.0
 HOSPITAL_REVOCATIONS_EVERY_S = 10.0
+REVOCATIONS_RETRY_S = 1.0  # after a server has not answered
 REVOCATIONS_DELAY_S = 0.1  # so that asking over and over cannot keep a server busy
 EXPIRY_WARNING_EVERY_S = 3600.0
 

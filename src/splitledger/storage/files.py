@@ -12,7 +12,7 @@ from typing import TypeVar
 import filelock
 
 from splitledger.concurrency import Waits
-from splitledger.config.timing import LOOK_S
+from splitledger.config.timing import FOLDER_LOCK_S, LOOK_S
 from splitledger.errors import BadInputError
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.steps import digest
@@ -94,7 +94,7 @@ def exclusive(folder: Path) -> Iterator[None]:
     """Keeps a second process out of `folder`. The lock dies with its holder, however that ends."""
     lock = filelock.FileLock(make_folder(folder) / "lock")
     try:
-        lock.acquire(timeout=2)
+        lock.acquire(timeout=FOLDER_LOCK_S)
     except filelock.Timeout:
         raise BadInputError(
             f"{folder} is in use by another process. Stop that one, or name another folder."

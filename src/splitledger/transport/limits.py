@@ -19,7 +19,7 @@ from collections.abc import AsyncIterator, Iterator
 
 from splitledger.concurrency import now_s
 from splitledger.config.node import role_of
-from splitledger.config.timing import HANDSHAKE_S
+from splitledger.config.timing import HANDSHAKE_S, HANDSHAKES_OWED_S, REJECTIONS_EVERY_S
 from splitledger.protocol.ports import LinkError
 from splitledger.transport.channel import TlsChannel
 
@@ -27,12 +27,10 @@ log = logging.getLogger(__name__)
 
 MOST_STRANGERS = 256
 FAILED_HANDSHAKES_SHARE = 0.2  # of the event loop's time, for each address
-_MOST_OWED_S = 2.0  # so it may use this many seconds' share at once
 SITE_CONNECTIONS = 192  # for 64 steps in flight, and as many that a restart has left behind
 SITE_MESSAGE_BYTES = 5120  # a hospital's longest is a `Join` with 64 steps, each under its name
 CORE_ANSWER_BYTES = 1 << 27  # a `Status` has about 30 bytes for each party in each snapshot
-TELL_EVERY_S = 60.0
-MOST_TOLD = 20  # rejections in that time
+MOST_TOLD = 20  # rejections in `REJECTIONS_EVERY_S`
 
 
 class ConnectionLimits:
@@ -44,7 +42,7 @@ class ConnectionLimits:
         self._told_since_s = -math.inf
 
     def turns_away(self, address: str) -> bool:
-        if is_over := self._paid_off_s.get(address, -math.inf) > now_s() + _MOST_OWED_S:
+        if is_over := self._paid_off_s.get(address, -math.inf) > now_s() + HANDSHAKES_OWED_S:
             self.tell(address, "too many of its handshakes fail")
         return is_over
 
@@ -90,7 +88,7 @@ class ConnectionLimits:
 
     def tell(self, address: str, reason: str) -> None:
         """Logs why a caller is turned away: once a minute, and never enough to fill a disk."""
-        if now_s() - self._told_since_s > TELL_EVERY_S:
+        if now_s() - self._told_since_s > REJECTIONS_EVERY_S:
             self._told, self._told_since_s = set(), now_s()
         has_left = re.search("hung up|reset by peer", reason)
         if not has_left and (address, reason) not in self._told and len(self._told) < MOST_TOLD:

@@ -14,7 +14,15 @@ from collections.abc import AsyncIterator, Mapping
 
 from splitledger.concurrency import first_cause, now_s
 from splitledger.config.node import role_of
-from splitledger.config.timing import LOOK_S, OPENING_S, SERVER_SILENCE_S, timing
+from splitledger.config.timing import (
+    LINGER_S,
+    LOOK_S,
+    OPENING_S,
+    RETRY_AT_ONCE_S,
+    REUSE_S,
+    SERVER_SILENCE_S,
+    timing,
+)
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.messages import AskRevoked, Failure, OtherJob, OtherRelease, Revoked
@@ -34,9 +42,7 @@ from splitledger.transport.trust import Trust, handshake_failure
 
 log = logging.getLogger(__name__)
 
-_REUSE_S = SERVER_SILENCE_S - 5  # so that the other end never drops a connection as we take it
 _MAX_IDLE = 8  # connections kept to each peer
-_LINGER_S = 0.5  # closed at once, a rejected caller's connection would be reset before it read why
 
 
 class _OpeningError(LinkError):
@@ -111,7 +117,7 @@ class TlsNetwork:
     def _reuse(self, peer: str) -> TlsChannel | None:
         while self._idle[peer]:
             channel, since_s = self._idle[peer].pop()
-            if now_s() - since_s < _REUSE_S and self.trust.holds(channel) and channel.is_idle():
+            if now_s() - since_s < REUSE_S and self.trust.holds(channel) and channel.is_idle():
                 return channel
             channel.close()
         return None
@@ -174,7 +180,7 @@ class TlsNetwork:
                             connections.create_task(self._take(plain, address, handler))
                     except OSError as error:
                         log.warning("could not accept a connection: %s", error)
-                        await asyncio.sleep(0.01)
+                        await asyncio.sleep(RETRY_AT_ONCE_S)
                     await asyncio.sleep(0)  # a flood of callers must not hold the event loop
 
     def _open_listener(self) -> socket.socket:
@@ -211,7 +217,7 @@ class TlsNetwork:
                     if channel.peer_release == self._label:
                         await self._answer(channel, handler)
                     else:
-                        await asyncio.sleep(_LINGER_S)
+                        await asyncio.sleep(LINGER_S)
         except Exception as error:
             if isinstance(first_cause(error), FatalError | DamagedError):
                 raise  # which is news of this server, and not of its caller
@@ -232,7 +238,7 @@ class TlsNetwork:
                 await channel.send(self._other_job(channel.peer, job))
         except LinkError as error:
             self._limits.tell(address, str(error))
-            await asyncio.sleep(_LINGER_S)
+            await asyncio.sleep(LINGER_S)
             raise
 
     async def _answer(self, channel: TlsChannel, handler: Handler) -> None:

@@ -16,7 +16,7 @@ from urllib.parse import unquote, urlsplit
 
 from splitledger.concurrency import now_s
 from splitledger.config.node import split_address
-from splitledger.config.timing import NAME_FRESH_S, timing
+from splitledger.config.timing import NAME_FRESH_S, RETRY_AT_ONCE_S, timing
 from splitledger.protocol.ports import LinkError
 
 _MAX_ANSWER_BYTES = 1 << 14
@@ -127,7 +127,7 @@ async def hand_over(connection: socket.socket, inbox: str) -> bool:
             while True:
                 with contextlib.suppress(BlockingIOError):
                     return bool(socket.send_fds(way, [b"."], [connection.fileno()]))
-                await asyncio.sleep(0.01)
+                await asyncio.sleep(RETRY_AT_ONCE_S)
         except OSError:
             return False
 

@@ -18,6 +18,7 @@ from splitledger.config.timing import (
     EXPIRY_WARNING_EVERY_S,
     HOSPITAL_REVOCATIONS_EVERY_S,
     LOOK_S,
+    REVOCATIONS_RETRY_S,
     timing,
 )
 from splitledger.identity.credentials import RENEW
@@ -48,7 +49,7 @@ async def _keep_asking(network: TlsNetwork, ask: Asking, every_s: float) -> None
     for turn in itertools.count(random.randrange(1 << 16)):
         pause_s = every_s
         if others := [server for server in network.servers if server != name]:
-            pause_s = 1.0
+            pause_s = REVOCATIONS_RETRY_S
             with contextlib.suppress(LinkError, TimeoutError):
                 async with asyncio.timeout(5 * timing().silence_s):
                     lists = await ask(others[turn % len(others)])

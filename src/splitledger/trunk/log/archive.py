@@ -17,7 +17,7 @@ import msgspec
 
 from splitledger.concurrency import Signal, now_s
 from splitledger.config.job import Job
-from splitledger.config.timing import FLUSH_S
+from splitledger.config.timing import FLUSH_S, RETRY_AT_ONCE_S
 from splitledger.protocol.entries import Admitted, Closed, Fact, concerned, encode
 from splitledger.protocol.generations import FIRST_GENERATION, Generation
 from splitledger.protocol.messages import Item
@@ -168,7 +168,7 @@ class Archive:
         for count, (table, key) in enumerate(self._keys()):
             self._raw(table, key)
             if count % 100 == 99:
-                await asyncio.sleep(0.01)
+                await asyncio.sleep(RETRY_AT_ONCE_S)
 
     def _keys(self) -> Iterator[tuple[str, int]]:
         spans = {hospital: range(length) for hospital, length in self.feed_lengths.items()}

@@ -10,6 +10,7 @@ import collections
 import math
 
 from splitledger.concurrency import now_s
+from splitledger.config.timing import RETRY_AT_ONCE_S
 
 
 class Allowance:
@@ -26,7 +27,7 @@ class Allowance:
 
     async def until_some_is_left(self, hospital: str) -> None:
         while (wait_s := self._next_s[hospital] - now_s()) > 0:
-            await asyncio.sleep(max(wait_s, 0.01))
+            await asyncio.sleep(max(wait_s, RETRY_AT_ONCE_S))
 
     def spend(self, hospital: str) -> None:
         self._next_s[hospital] = max(self._next_s[hospital], now_s() - self._burst_s) + self._each_s
