@@ -49,7 +49,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Memory](memory.md) | tcmalloc where it is installed | a heap of our own in C; keeping all freed memory, or an allowance |
 | [Resuming](resuming.md), since deleted | the ledger comes back while servers import PyTorch | one after the other |
 | [Holding](holding.md) | hold the autograd graph | computing it again |
-| [Slots](slots.md) | a gradient is written over an old one, for one sync | a file each; one file with `O_DIRECT` and a sync for many |
+| [Slots](slots.md), since deleted | a gradient is written over an old one, for one sync | a file each; one file with `O_DIRECT` and a sync for many |
 | [etcd as a log](etcd-as-a-log.md) | its JSON gateway | gRPC |
 | [Bundles](bundles.md) | one server writes many steps to the ledger at once | a write for each step |
 | [Rounds](rounds.md) | one server closes them, and they stretch | fixed rounds, closed in turn |
@@ -117,6 +117,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Documentation](documentation.md) | a test types the pages into shells | generated pages |
 | [The docs' site](docs-site.md) | Sphinx with MyST, given the whole repository | Zensical; MkDocs |
 | [Reading the trunk](reading-the-trunk.md) | the argument for safety in `protocol/__init__.py` | leaving it to the docs; moving files |
+| [Fewer concepts in the servers](fewer-concepts.md) | a file for each gradient; one order of servers; the field's words | slots; removing `drain`, feeds or the memory budget |
 | [Simplifying for 0.1](simplifying.md) | short modules, held to the same bits | fewer lines |
 
 [Earlier results](earlier-results.md) has the main figures of commits before the release, and [earlier figures](earlier-figures.md) has those that the guides once gave.

@@ -6,7 +6,7 @@ replica took three renames, an `fsync` and two syncs of the folder. The threads 
 
 **The decision.** A gradient lies in a *slot*: a file that is written over, with a header that names what
 is in it (665ad90). To store one is a write and an `fdatasync`. To drop one costs no system call.
-That takes two fifths off. We had hoped for two thirds.
+That takes two fifths off. We had hoped for two thirds. Slots [have since been deleted](fewer-concepts.md).
 
 ## Three designs
 
