@@ -127,9 +127,9 @@ class Hospital:
         )
         recomputer = Recomputer(name, job, model, workers, boundary, home)
         self._rebuilder = Rebuilder(job, state, recomputer, waits)
-        self._refusals = Refusals(changed, waits, lambda: self._attempts.head_s, bool(job.lease_s))
         self._gauge = LeaseGauge(job.lease_s)
-        self._overruns = Overruns(job, state, recomputer, waits)
+        self._overruns = Overruns(job, state, recomputer)
+        self._refusals = Refusals(changed, waits, lambda: self._attempts.head_s, self._overruns)
         self._parts = OwnParts(name, ports.parts, store, home, changed, waits)
         self._mirror = Mirror(
             name, run, job, ports.mirror, ports.records, ports.parts, store, home, changed, waits
@@ -167,7 +167,6 @@ class Hospital:
                 self._take_part(),
                 self._scorer.run(),
                 self._refusals.keep_telling(self._is_training, self._link),
-                self._refusals.keep_explaining(),
             )
             for _, task in self._open.values():
                 task.cancel()
@@ -181,8 +180,7 @@ class Hospital:
         while not self._has_joined:
             await self._join(self.state.incarnation)
         self._ports.accept_studies(self.state.batches)
-        with self._overruns:
-            await race(self._submit(), self._parts.keep_filing(), self._mirror.keep_waiving())
+        await race(self._submit(), self._parts.keep_filing(), self._mirror.keep_waiving())
 
     # Joining.
 

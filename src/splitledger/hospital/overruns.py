@@ -9,7 +9,7 @@ import collections
 import contextlib
 from dataclasses import dataclass
 
-from splitledger.concurrency import Waits, now_s
+from splitledger.concurrency import now_s
 from splitledger.config.job import Job
 from splitledger.config.timing import LONGEST_LEASE_S, TOO_SLOW_AT_FIRST_S, TOO_SLOW_LATER_S
 from splitledger.errors import FatalError
@@ -23,27 +23,28 @@ _TRIALS = 3  # in a row, before it stops
 
 
 @dataclass
-class Overruns(contextlib.AbstractContextManager["Overruns"]):
+class Overruns:
     _job: Job
     _state: HospitalState
     _recomputer: Recomputer
-    _waits: Waits
 
     def __post_init__(self) -> None:
         self._longest_s = self._job.lease_s or LONGEST_LEASE_S  # that a lease can become
         self._in_a_row = 0  # those that were open together count as one
         self._slow_passes_s = collections.deque[float](maxlen=_TRIALS)
         self._slow_since_s = 0.0
-        self._advice = ""
-        self._wait = contextlib.ExitStack()
+        self._found = ""  # by the last trial
 
-    def __exit__(self, *_: object) -> None:
-        self._advise("")
+    @property
+    def advice(self) -> str:
+        """For `refusals.py` to give, while steps are refused for their leases."""
+        untried = "if that lasts, remove or raise `lease_s` in every job file"
+        return self._found or (untried if self._job.lease_s else "")
 
     def note_saved(self) -> None:
         self._in_a_row = 0
         self._slow_passes_s.clear()
-        self._advise("")
+        self._found = ""
 
     def note_overrun(self, lease_s: float, was_last_open: bool) -> None:
         self._in_a_row += was_last_open and lease_s >= self._longest_s
@@ -63,7 +64,7 @@ class Overruns(contextlib.AbstractContextManager["Overruns"]):
         lease_s, slow_s = self._longest_s, self._slow_passes_s
         if not is_tight(lease_s, pass_s):
             slow_s.clear()
-            self._advise(
+            self._found = (
                 "a pass fits the lease, so the servers' or the ledger's disks or links are slow. "
                 "Remove `lease_s` from every job file, and leases will allow for that"
             )
@@ -71,8 +72,7 @@ class Overruns(contextlib.AbstractContextManager["Overruns"]):
         if not slow_s:
             self._slow_since_s = now_s()
         slow_s.append(pass_s)
-        fix = f"raise `lease_s` in every job file to {lease_for(max(slow_s))}"
-        self._advise(fix)
+        self._found = fix = f"raise `lease_s` in every job file to {lease_for(max(slow_s))}"
         # The first batch is as large as any. If that was saved, what is slow now may recover.
         # And if a pass does fit, a passing fault may be what the steps lost their time to.
         is_hopeless = not self._state.batches.below and min(slow_s) >= lease_s
@@ -84,11 +84,3 @@ class Overruns(contextlib.AbstractContextManager["Overruns"]):
                 f"{' or remove it' if self._job.lease_s else ''}, and start the trunk servers and "
                 "this hospital again."
             )
-
-    def _advise(self, advice: str) -> None:
-        if advice != self._advice:
-            self._advice = advice
-            self._wait.close()
-            if advice:
-                what = f"a step that is not refused (lease-expired: {advice})"
-                self._wait.enter_context(self._waits.on(what))

@@ -1,7 +1,6 @@
-"""Watches why a hospital's steps are refused, so that it never tries for ever in silence."""
+"""Says why a hospital saves no step, so that it never tries for ever in silence."""
 
 import collections
-import functools
 import math
 from collections.abc import Callable
 
@@ -9,11 +8,12 @@ from splitledger.concurrency import Signal, Waits, now_s
 from splitledger.config.timing import SERVER_SILENCE_S, timing
 from splitledger.errors import FatalError
 from splitledger.hospital.link import Link
+from splitledger.hospital.overruns import Overruns
 from splitledger.protocol.entries import Refused
 from splitledger.protocol.steps import Reason
 
 NON_FINITE_TRIES = 3
-_WORTH_SAYING = 8  # refusals in a row
+_REMEMBERED = 8  # refusals in a row
 _UNDER_WAY = "none has been refused, and the next is under way or waits its turn"
 
 
@@ -29,14 +29,14 @@ class UntrainableError(FatalError):
 
 class Refusals:
     def __init__(
-        self, changed: Signal, waits: Waits, head_s: Callable[[], float], is_lease_set: bool
+        self, changed: Signal, waits: Waits, head_s: Callable[[], float], overruns: Overruns
     ) -> None:
-        self._is_lease_set = is_lease_set
+        self._overruns = overruns
         self._head_s = head_s
         self._changed = changed
         self._waits = waits
         self._saved = 0
-        self._in_a_row: collections.deque[Reason] = collections.deque(maxlen=_WORTH_SAYING)
+        self._in_a_row: collections.deque[Reason] = collections.deque(maxlen=_REMEMBERED)
         self._non_finite: collections.Counter[int] = collections.Counter()  # by batch
 
     def note_saved(self) -> None:
@@ -52,14 +52,6 @@ class Refusals:
             if self._non_finite[batch] == NON_FINITE_TRIES:
                 raise UntrainableError(batch)
 
-    async def keep_explaining(self) -> None:
-        """While every step is refused, the hospital says so, with the commonest reason."""
-        while True:
-            await self._changed.until(self._is_stuck)
-            reason = collections.Counter(self._in_a_row).most_common(1)[0][0]
-            with self._waits.on(f"a step that is not refused ({reason}{self._fix_for(reason)})"):
-                await self._changed.until(lambda: not self._is_stuck())
-
     async def keep_telling(self, is_training: Callable[[], bool], link: Link) -> None:
         """Many short waits and a few refusals can add up to a long time without a saved step.
 
@@ -72,27 +64,27 @@ class Refusals:
         def has_moved_on() -> bool:
             return has_saved() or not is_training()
 
-        def words(why: str) -> str:
-            return f"a step to be saved ({why})" if is_training() else ""
-
         saved, quiet_until_s = self._saved, now_s() + Waits.NOTICE_S
         while True:
             if self._saved != saved:  # the time spent catching up or paused counts too
                 saved, quiet_until_s = self._saved, now_s() + Waits.NOTICE_S + link.crossing_s
             await self._changed.until(is_training)
             if not await self._changed.until(has_moved_on, quiet_until_s - now_s()):
-                last = self._in_a_row[-1] if self._in_a_row else None
-                # Its head may not have been timed yet, so a value for `reclaim_s` must wait.
-                fix = self._fix_for(last) if last and last != "hospital-silent" else ""
-                why = f"the last was refused as {last}{fix}" if last else _UNDER_WAY
                 # The wait outlasts a pause, as a new one would not be told for some seconds.
-                with self._waits.on(functools.partial(words, why)):
+                with self._waits.on(lambda: self._words() if is_training() else ""):
                     await self._changed.until(has_saved)
 
+    def _words(self) -> str:
+        if not self._in_a_row:
+            return f"a step to be saved ({_UNDER_WAY})"
+        reason = collections.Counter(self._in_a_row).most_common(1)[0][0]
+        return f"a step that is not refused ({reason}{self._fix_for(reason)})"
+
     def _fix_for(self, reason: Reason) -> str:
-        if reason == "lease-expired" and self._is_lease_set:  # `overruns.py` then finds a value
-            return ": if that lasts, remove or raise `lease_s` in every job file"
-        if reason == "hospital-silent":
+        if reason == "lease-expired" and (advice := self._overruns.advice):
+            return f": {advice}"
+        # After fewer refusals, its head may not have been timed yet.
+        if reason == "hospital-silent" and len(self._in_a_row) == _REMEMBERED:
             needed_s = min(math.ceil(2 * max(self._head_s(), timing().reclaim_s)), SERVER_SILENCE_S)
             return (
                 ": it keeps a server waiting while memory is short there. Raise "
@@ -102,6 +94,3 @@ class Refusals:
         if reason == "model-failed":
             return ": the trunk cannot take this batch, and the servers' logs say why"
         return ""
-
-    def _is_stuck(self) -> bool:
-        return len(self._in_a_row) == _WORTH_SAYING
