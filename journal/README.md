@@ -80,6 +80,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 |---|---|---|
 | [Reading](reading.md) | to treat activations as patient data | trusting the U shape to hide them |
 | [Egress](egress.md) | one way out, with a sealed record | syncing every line of it, or none |
+| [Syncing the egress record](egress-syncs.md) | every line, before its message leaves | only the payloads' lines; writing ahead what may be sent |
 | [Label protection](label-protection.md) | randomised response, fitted by likelihood | noise on the gradient; secret heads; a second head |
 | [Leakage](leakage.md) | attack what servers really received; noise on scans | noise on activations |
 | [Hostile peers](hostile-peers.md) | weigh a gradient by its size; a share for each site | clipping at a fixed size |
@@ -91,6 +92,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 |---|---|---|
 | [Kits](kits.md) | a folder for each node, and keys made on site | a script that made every key |
 | [Packaging](packaging.md) | an extra for each role; a range of PyTorch, and a short lock file | one version for all; a full lock; tensorboardX; python-socks |
+| [Refusing release 0.1](first-release.md) | recognise its folders wherever one is read | a mark in every folder; reading its log |
 | [Deploying](deploying.md) | a drill under podman and systemd-nspawn; a container that waits to be mended | a limit on restarts; hiding the exit status |
 | [Scans](scans.md) | decode first, in processes, and fingerprint the result | threads; a digest of each file |
 | [Tasks](tasks.md) | one object, given with the network's code | a table in the job |
@@ -114,6 +116,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Relays](relays.md) | processes that slow and cut links | packet filters, which need root |
 | [Checking apart](checking-apart.md) | each party replays its own part | one joint replay |
 | [One verify, one replay](one-check.md) | one judge over three sources | one way to compute for all three |
+| [One engine for replay](one-engine.md) | the same tasks for a folder, an operator and a hospital | a hospital's own loop |
 | [Documentation](documentation.md) | a test types the pages into shells | generated pages |
 | [The docs' site](docs-site.md) | Sphinx with MyST, given the whole repository | Zensical; MkDocs |
 | [Reading the trunk](reading-the-trunk.md) | the argument for safety in `protocol/__init__.py` | leaving it to the docs; moving files |

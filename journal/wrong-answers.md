@@ -39,6 +39,7 @@ The question is which batches are saved, or ever will be, with the old studies.
 At first that was all, and the audit's drill on own scans failed: it wants a hospital with no disk and a changed
 scan to stop before it speaks to anyone. So the hospital also notes, every second of its first epoch, the batches
 that it has heard are saved. The note can only refuse, so it need not be current, and `preflight` reads it too.
+We later deleted the note as needless (bdfb987), and brought it back for this reason.
 
 Before the `Join`, a pass that would read a changed study stops and names it, as only a rebuild can be asking. The
 fingerprint is by place in the training list, because that is what a batch reads. It no longer has the
