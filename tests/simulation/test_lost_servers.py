@@ -84,6 +84,20 @@ def test_all_say_which_of_two_machines_is_lost_and_what_ends_the_wait(
         assert not any("machine" in node.says() for node in left)
 
 
+@pytest.mark.parametrize("hosts", ["aab", "baa"])
+def test_no_refusals_fill_the_ledger_while_one_of_two_machines_is_away(hosts: str) -> None:
+    """One machine's copy lets nothing be trimmed, and no bootstrap could carry days of them."""
+    with training_on(*hosts) as alliance:
+        away, history = alliance.servers[hosts.index("b")], alliance.oracle.histories["hospital-0"]
+        away.go_down(power=True)
+        run_for(alliance, 12)
+        submitted = len(history.submitted)
+        run_for(alliance, 60)
+        assert len(history.submitted) == submitted
+        away.come_up()
+        assert saves_within(alliance, 3)
+
+
 def test_a_server_that_is_cut_off_from_two_machines_has_nobody_retired() -> None:
     with training_on(*"abc") as alliance:
         alliance.wires.cuts.update((f"trunk-{n}", "trunk-2") for n in range(2))

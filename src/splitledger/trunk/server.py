@@ -330,6 +330,9 @@ class TrunkServer:
 
     def _credits_to_offer(self) -> int:
         state, peers = self._state, self._peers
+        # A server that has had no coordinator cannot tell, and must not hold up its next one.
+        if self._stranding.is_stranded and self._attachment.is_in_touch:
+            return 0
         own = Means(
             self._credits,
             self._most_passes,

@@ -1,8 +1,9 @@
 """Says which machine is missing, when too few are left for a step to be saved.
 
 A step needs replicas on two machines. A server that reads the ledger, but has heard of no live
-server on a second machine for some seconds, is *stranded*. Its steps then fail in ways that look
-like slowness, so it tells the operator and the hospitals the cause. Nothing else rests on this.
+server on a second machine for some seconds, is *stranded*. It tells the operator and the hospitals
+the cause, and starts no step. Each step would be refused, and the refusals would fill a ledger that
+cannot be trimmed meanwhile. No step's safety rests on this.
 """
 
 import asyncio
@@ -24,6 +25,11 @@ class Stranding:
     _reads_the_ledger: Callable[[], bool]
     _waits: Waits
     words: str = ""  # for what it waits, or none
+
+    @property
+    def is_stranded(self) -> bool:
+        """It ends with the first news of a second machine, and not only at the next look."""
+        return bool(self.words and self._missing())
 
     async def run(self) -> None:
         """It counts its looks and not the time, in which it may itself have been paused."""
