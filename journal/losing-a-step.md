@@ -15,10 +15,14 @@ then mended it. Each mend has a test that failed before it.
 | `recover` lost all 307 saved steps of a run that had lost one disk. | It took its list of servers from the longest log that answered. That log was empty, so it did not name the two added servers, which were slow to return. | Every server that has an address must answer, unless a log shows that it has left. `status` now shows such servers too. | `tests/ledger/test_recover.py` |
 | A hospital that had a mirror could never train again. | The mirror hung in one read. The hospital meanwhile rebuilt its weights, and the operator pruned. The mirror's old checkpoint then overwrote the new one. | The mirror's checkpoint is compared with where the hospital stands when it is written, and not with what the disk held before the read. | `tests/contracts/test_mirror.py` |
 | With one of three trunk machines away, no step was saved in the 240 s after a blackout. | Nothing was trimmed, so the ledger had grown to 56 MB. No bootstrap could carry that in time over links of at most 100 Mbit/s. Even `retire` needs the ledger. | The ledger keeps at most 2,000 entries for a third machine. The same schedule then saved steps again after 35 s. | `tests/simulation/test_recoveries.py` |
+| With one of two machines away, each hospital added 8 entries a second to a ledger that cannot then be trimmed. | The two servers of the other machine granted steps, and refused each as `not-durable`. Forty hospitals would reach the size above within an hour. | Such servers start no step until they hear of a second machine. | `tests/simulation/test_lost_servers.py` |
 | A server that was behind never caught up on a slow link. | It had a fixed 5 s to read all the entries that a bootstrap had carried. | The time doubles with each try. | `tests/ledger/test_client.py`, which slows that read |
 | After 199 snapshots of 400 hospitals, every command said that no server answers. | A status names every party of every snapshot, and had outgrown the 1 MiB of a message. | Operators and servers accept answers of 128 MiB. | `tests/contracts/test_network.py` |
 
-The first three have one shape: a decision trusted a record without asking whose it was, or how old.
+One more was only read, and shown on a single simulated server. A coordinator that was making the trunk's part of a snapshot waited for ever for
+pruned sums, if an earlier coordinator's part landed meanwhile. It now stops work on a part as soon as the log has one.
+
+The table's first three findings have one shape: a decision trusted a record without asking whose it was, or how old.
 
 ## Bounding the ledger
 

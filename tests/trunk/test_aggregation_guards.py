@@ -311,6 +311,23 @@ async def test_a_part_is_proposed_only_once_its_trunk_is_on_two_disks(
 
 
 @alone
+async def test_a_part_that_another_server_has_filed_holds_up_no_later_one(server: Lone) -> None:
+    """Its history may then be pruned, and this server would wait for those sums for ever."""
+
+    async def state_at(_: Versions, version: int) -> bytes:
+        return INITIAL if server.state.snapshots[0].trunk_blob else await asyncio.Future()
+
+    server.ledger.entries += encoded(Mark(0))
+    await server.follows_the_ledger()
+    with mock.patch.object(Versions, "state_at", state_at):
+        await started(snapshots_of(server).keep_filing(), 3)
+        await server.reader.propose(Part(0, TRUNK, 0, digest(INITIAL)))
+        await server.reader.propose(Mark(1))
+        await asyncio.sleep(3)
+    assert server.state.snapshots[1].trunk_blob
+
+
+@alone
 async def test_a_part_is_held_only_once_the_trunk_that_was_filed_is_on_the_disk(
     server: Lone,
 ) -> None:

@@ -46,7 +46,12 @@ class Snapshots:
             ]
 
         while await self._log.until(unfiled):
-            await self._file(*unfiled()[0])
+            # Once another server has filed a part, what it is made from may be pruned.
+            number, snapshot = unfiled()[0]
+            await race(self._file(number, snapshot), self._until_filed(snapshot))
+
+    async def _until_filed(self, snapshot: Snapshot) -> None:
+        await self._log.until(lambda: snapshot.trunk_blob)
 
     async def _file(self, number: int, snapshot: Snapshot) -> None:
         assert snapshot.version is not None
