@@ -45,7 +45,8 @@ from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles, make_folder
 from splitledger.storage.records import SqliteRecords
 from splitledger.transport.network import TlsNetwork
-from splitledger.trunk.server import ServerPorts, TrunkServer
+from splitledger.trunk.keeper import ServerPorts
+from splitledger.trunk.server import TrunkServer
 from tests.signing import AUTHORITY, secret_of, voucher_of
 from tests.simulation.model import HospitalHashes, Overflows, TrunkHashes
 

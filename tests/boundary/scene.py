@@ -25,7 +25,8 @@ from splitledger.protocol.steps import Step, StepId
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles
 from splitledger.transport.network import TlsNetwork
-from splitledger.trunk.server import ServerPorts, TrunkServer
+from splitledger.trunk.keeper import ServerPorts
+from splitledger.trunk.server import TrunkServer
 from tests.fuzzing.frames import Desk, ListLedger
 from tests.protocol.scripts import DIGEST
 from tests.simulation.model import HospitalHashes, Overflows, TrunkHashes

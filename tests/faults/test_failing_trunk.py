@@ -38,7 +38,8 @@ from splitledger.protocol.steps import Blob, digest
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles
 from splitledger.transport.network import TlsNetwork
-from splitledger.trunk.server import ServerPorts, TrunkServer
+from splitledger.trunk.keeper import ServerPorts
+from splitledger.trunk.server import TrunkServer
 from tests.boundary.scene import Scene, play
 from tests.fuzzing.frames import Desk, ListLedger
 from tests.simulation.model import TrunkHashes

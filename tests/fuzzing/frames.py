@@ -33,7 +33,8 @@ from splitledger.storage.records import SqliteRecords
 from splitledger.transport.channel import TlsChannel
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.upkeep import keep_up
-from splitledger.trunk.server import ServerPorts, TrunkServer
+from splitledger.trunk.keeper import ServerPorts
+from splitledger.trunk.server import TrunkServer
 from tests.fuzzing.mutation import Mutator
 from tests.signing import AUTHORITY, secret_of, voucher_of
 from tests.simulation.model import HospitalHashes, Overflows, TrunkHashes

@@ -5,6 +5,7 @@ import shutil
 from pathlib import Path
 
 from splitledger.config.folder import RunFolder
+from splitledger.config.job import MEMBERS
 from splitledger.identity.credentials import Credentials
 from tests.clusters import splitledger, wait_until
 from tests.installation.served import OWN_NETWORK, Served
@@ -107,3 +108,40 @@ def test_a_job_that_fails_or_is_cancelled_makes_way_for_the_next(tmp_path: Path)
         splitledger("certificate", "revoke", kits.root, "mercy")
         refused = splitledger("verify", kits.folder("changed", "mercy"), status=1)
         assert "revoked" in refused.stderr
+
+
+def test_a_job_whose_code_has_broken_is_repaired_and_never_begins_afresh(tmp_path: Path) -> None:
+    two = "studies = { charite = 64, mercy = 64 }"
+    with Served(tmp_path, two, "trunk_servers = 2", OWN_NETWORK) as kits:
+        kits.serve()
+        kits.until("first", "finished")
+        kits.submit("long", two, "epochs = 100000", OWN_NETWORK, approved_by=("charite", "mercy"))
+        kits.until_saved("long", 40)
+        kits.kill()
+        history = RunFolder(kits.folder("long", "mercy")).history("mercy")
+        told = history.read_text().count('"saved"')
+        for server in kits.job.servers:
+            (kits.folder("long", server) / "broken").touch()
+        kits.serve()
+        assert kits.until("long", "failed")["saved_steps"] > 0
+
+        states = [RunFolder(kits.folder("long", name)).state(name) for name in kits.job.servers]
+        wait_until(lambda: all((state / "whole").exists() for state in states))
+        for server, state in zip(kits.job.servers, states, strict=True):
+            kits.kill(server)
+            shutil.rmtree(state)
+            kits.serve(server)
+            wait_until(lambda state=state: (state / "whole").exists())
+        kits.kill()
+        for member in MEMBERS:  # which do not repair a job that is not running
+            shutil.rmtree(kits.folder("long", member))
+        for server in kits.job.servers:
+            (kits.folder("long", server) / "broken").unlink()
+        kits.serve()
+        wait_until(lambda: not splitledger("retry", kits.root, "long", status=None).returncode)
+        for member in MEMBERS:
+            wait_until(lambda member=member: "the log had reached" in kits.said_by(member))
+        splitledger("recover", kits.folder("long"))
+        assert "has a final snapshot" in splitledger("cancel", kits.root, "long").stdout
+        assert history.read_text().count('"saved"') >= told > 0
+        kits.check("long", "mercy")

@@ -20,7 +20,7 @@ from splitledger.protocol.notices import (
     key_of,
     rank_of,
 )
-from splitledger.protocol.queue import CANCELLED, NO_SITE, Queue
+from splitledger.protocol.queue import CANCELLED, NO_SITE, NO_START, REMOVED, Queue, Queued
 from splitledger.protocol.steps import Blob
 
 FIRST, SITES = "0" * 8, ("mercy", "st-marys")
@@ -32,7 +32,7 @@ def plan(name: str) -> Plan:
 
 
 A, B = plan("a"), plan("b")
-FIRST_ENDS: Said = "trunk-0", Ended(FIRST, 0, "", 4, SITES, 9, has_final_snapshot=True)
+FIRST_ENDS: Said = "trunk-0", Ended(FIRST, 0, "", SITES, final_position=9)
 OFFERS: list[Said] = [("operator", Offer(A.run, 1, A)), ("operator", Offer(B.run, 2, B))]
 
 
@@ -88,7 +88,7 @@ def test_a_retry_keeps_the_answers_and_forgets_the_failure() -> None:
         *(FIRST_ENDS, *OFFERS, *answers(A, "approved", "approved")),
         ("trunk-0", Began(A.run, 1, 1)),
         ("operator", Cancelled(A.run, 1)),
-        ("trunk-0", Ended(A.run, 1, CANCELLED, 2, SITES)),
+        ("trunk-0", Ended(A.run, 1, CANCELLED, SITES)),
     ]
     assert states(queue_of(*failed))[1] == "a failed" and queue_of(*failed).open is None
     again = queue_of(*failed, ("operator", Offer(A.run, 3, A)))
@@ -97,16 +97,22 @@ def test_a_retry_keeps_the_answers_and_forgets_the_failure() -> None:
     )
 
 
-def test_a_removal_counts_for_nothing_while_the_job_is_needed() -> None:
+def test_a_removal_counts_for_nothing_once_a_job_that_needs_the_removed_one_has_begun() -> None:
     start = Inheritance(A.run, 0, Blob("state", "1", bytes(16)), {})
     heir, removal = replace(B, start=start), ("operator", Removed(A.run, 1))
-    offered = "operator", Offer(heir.run, 3, heir)
+    offered = ("operator", Offer(heir.run, 3, heir)), ("trunk-0", Began(heir.run, 3, 2))
+    retried = ("operator", Offer(A.run, 3, A)), ("trunk-0", Began(A.run, 3, 2))
 
-    def is_removed(*more: Said) -> bool:
-        return queue_of(*OFFERS, removal, *more).by_run[A.run].is_removed
+    def job(run: str, *more: Said) -> Queued:
+        return queue_of(*OFFERS, removal, *more).by_run[run]
 
-    assert is_removed() and is_removed(offered, ("operator", Removed(heir.run, 3)))
-    assert not is_removed(offered) and not is_removed(("operator", Offer(A.run, 3, A)))
+    assert job(A.run).is_removed
+    assert job(A.run, *offered, ("operator", Removed(heir.run, 3))).is_removed
+    assert not job(A.run, *offered).is_removed and not job(heir.run, *offered).failure
+    assert not job(A.run, *retried).is_removed
+    # Until then the servers may have deleted it, so the other job must never begin.
+    assert job(A.run, offered[0]).is_removed and job(heir.run, offered[0]).failure == NO_START
+    assert job(A.run, retried[0]).is_removed and job(A.run, retried[0]).failure == REMOVED
 
 
 def test_nodes_that_have_heard_the_same_in_any_order_run_the_same_job() -> None:
@@ -116,7 +122,7 @@ def test_nodes_that_have_heard_the_same_in_any_order_run_the_same_job() -> None:
         ("trunk-2", Began(A.run, 1, 2)),
         *answers(A, "approved"),
         *answers(A, "declined"),
-        ("trunk-1", Ended(FIRST, 0, CANCELLED, 3, SITES)),
+        ("trunk-1", Ended(FIRST, 0, CANCELLED, SITES)),
     ]
     for order in itertools.permutations(rivals):
         queue = queue_of(*OFFERS, *order, FIRST_ENDS)

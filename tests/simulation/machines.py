@@ -20,7 +20,8 @@ from splitledger.protocol.entries import Begin
 from splitledger.protocol.models import Scores
 from splitledger.protocol.ports import Args, DamagedError, Departure, HistoryLine, R
 from splitledger.storage.blobs import BlobStore
-from splitledger.trunk.server import ServerPorts, TrunkServer
+from splitledger.trunk.keeper import ServerPorts
+from splitledger.trunk.server import TrunkServer
 from tests.signing import AUTHORITY, secret_of, voucher_of
 from tests.simulation.disk import Disk, FakeBlobFiles, FakeMirror, FakeParts, FakeRecords
 from tests.simulation.ledger import FakeLedger

@@ -48,8 +48,8 @@ def versions_of(server: Lone) -> Versions:
 
 
 def snapshots_of(server: Lone) -> Snapshots:
-    versions = versions_of(server)
-    return Snapshots(server.archive, server.reader, server.replicas, versions, server.parts)
+    state_at = versions_of(server).state_at
+    return Snapshots(server.archive, server.reader, server.replicas, state_at, server.parts)
 
 
 def another_closes(server: Lone, before: bytes, served_digest: bytes | None = None) -> bytes:

@@ -51,16 +51,17 @@ def jobs(
 ) -> None:
     """List the jobs and how they stand, or show what one job asks of a site."""
     from splitledger.console.terminal import jobs as shown
+    from splitledger.console.terminal.status import describe_waiting
     from splitledger.installation import commands
 
     copy = commands.open_copy(place)
-    saved = asyncio.run(commands.look(copy, name))
+    saved, waiting = asyncio.run(commands.look(copy, name))
     chosen = [commands.job_named(copy, name)] if name else copy.queue.jobs
     if as_json:
         print(json.dumps([shown.as_json(copy, job, saved) for job in chosen]))
     else:
         lines = shown.in_full(copy, chosen[0], saved) if name else shown.listed(copy, saved)
-        print(*lines, sep="\n")
+        print(*lines, *describe_waiting(waiting), sep="\n")
 
 
 @app.command(rich_help_panel=_PANEL)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import tempfile
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
@@ -19,12 +20,14 @@ from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.installation.folders import fetch_trunk, folder_of, lay_out, policy_of
 from splitledger.operations.operator import Operator
-from splitledger.protocol.machines import FEWEST_MACHINES, Machines
+from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import Revoked
 from splitledger.protocol.notices import Cancelled, LeftOut, Offer, Removed, Statement
-from splitledger.protocol.queue import Queued
+from splitledger.protocol.queue import NO_START, Queued
 from splitledger.protocol.release import QUEUE
 from splitledger.storage.files import make_folder
+
+log = logging.getLogger(__name__)
 
 _RIGHTS = {"operator": "an operator", "hospital": "a hospital"}
 
@@ -73,8 +76,11 @@ def job_named(copy: Copy, name: str) -> Queued:
             raise BadInputError(f"Several jobs are called {name}. Give one's run ID: {runs}.")
 
 
-async def look(copy: Copy, name: str | None = None) -> dict[str, int]:
-    """Brings the copy and the jobs' folders up to date. Returns each run's saved steps."""
+async def look(copy: Copy, name: str | None = None) -> tuple[dict[str, int], dict[str, str]]:
+    """Brings the copy and the jobs' folders up to date.
+
+    Returns each run's saved steps, and what each server waits for.
+    """
     async with up_to_date(copy) as contacts:
         own = copy.config.name
         for job in [job_named(copy, name)] if name else copy.queue.jobs:
@@ -84,8 +90,9 @@ async def look(copy: Copy, name: str | None = None) -> dict[str, int]:
                     await contacts.fetch_code(job.plan, folder_of(copy, job).code)
         if name and role_of(own) == "operator":
             await _keep_start(copy, job_named(copy, name))
-        ended = {job.run: job.last_end.saved for job in copy.queue.jobs if job.last_end}
-        return ended | {run: max(n, ended.get(run, 0)) for run, n in contacts.saved.items()}
+        live = contacts.saved
+        saved = {job.run: max(job.reached.saved, live.get(job.run, 0)) for job in copy.queue.jobs}
+        return saved, contacts.waiting
 
 
 async def _keep_start(copy: Copy, job: Queued) -> None:
@@ -128,7 +135,10 @@ def submit(copy: Copy, path: Path, name: str) -> Queued:
                         lambda s: contacts.store_code(s, plan, folder)
                     )
                 _require_kept(copy, holders)
-                return copy.queue.by_run[plan.run]
+                await contacts.compare_with_all()
+                if (queued := copy.queue.by_run[plan.run]).lacks_its_start:
+                    raise FatalError(f"Job {name} cannot run, as {NO_START}.")
+                return queued
 
         return asyncio.run(offer())
 
@@ -208,6 +218,8 @@ async def retry(copy: Copy, name: str) -> Queued:
             raise BadInputError(
                 f"Job {name} has ended with a final snapshot. Submit a job that starts from it."
             )
+        if job.lacks_its_start:
+            raise BadInputError(f"Job {name} cannot run, as {NO_START}. Submit a new job.")
         if job.has_no_site:
             raise BadInputError(f"No site takes part in job {name}. Submit it under a new name.")
         attempt = copy.queue.next_attempt if job.is_over else job.attempt
@@ -248,16 +260,19 @@ async def revoke(place: Path, lists: Revoked) -> dict[str, bool] | None:
 
 
 async def _say(copy: Copy, contacts: Contacts, statement: Statement) -> None:
-    _require_kept(copy, await contacts.say(statement))
+    _require_kept(copy, holders := await contacts.say(statement))
+    if silent := sorted(copy.config.servers.keys() - holders):
+        log.warning(
+            "%s did not answer. A server that is running but cut off goes on as before, until it "
+            "hears of this command. `splitledger jobs` shows the outcome.",
+            ", ".join(silent),
+        )
 
 
 def _require_kept(copy: Copy, holders: list[str]) -> None:
     """Like a saved step, a notice must be on two machines."""
     servers = copy.config.servers
-    machines = Machines.at(servers)
-    if machines.count(set(holders) & servers.keys()) < min(
-        FEWEST_MACHINES, machines.count(servers)
-    ):
+    if not Machines.at(servers).survive_a_loss(servers.keys() & holders, among=servers):
         takers = f"only {', '.join(holders)} has" if holders else "no trunk server has"
         raise FatalError(
             f"That is noted here, but {takers} taken it, so it may yet take effect or be lost. "

@@ -28,12 +28,16 @@ def answer(copy: Copy, job: Queued, says: Literal["approved", "declined"]) -> An
 
 
 def require_acceptable(copy: Copy, job: Queued, policy: Policy) -> None:
-    """Of all that the site's policy asks, but for whose code it is.
+    """Of all that the site's policy asks, but for whose code it is."""
+    policy.require_privacy(job.job)
+    require_within_total(copy, job, policy)
 
-    A job that has failed before it began counts too, as the operator can try it again.
+
+def require_within_total(copy: Copy, job: Queued, policy: Policy) -> None:
+    """A job that has failed before it began counts too, as the operator can try it again.
+
     The site gets that share back by declining the job.
     """
-    policy.require_privacy(job.job)
     if (most := policy.max_total_label_epsilon) is None:
         return
     own = copy.config.name
@@ -44,7 +48,8 @@ def require_acceptable(copy: Copy, job: Queued, policy: Policy) -> None:
             raise BadInputError(
                 f"With job {job.name}, the jobs that this site has approved would spend "
                 f"{_in_words(totals[finding])} on {finding}, but `policy.max_total_label_epsilon` "
-                f"of its node file is {most:g}. Ask for a smaller `privacy.label_epsilon`."
+                f"of its node file is {most:g}. Ask for a job with a smaller "
+                "`privacy.label_epsilon`, or decline an approved job that has not begun."
             )
 
 

@@ -17,9 +17,9 @@ from pathlib import Path
 
 import msgspec
 
-from splitledger.concurrency import Waits
+from splitledger.concurrency import Waits, now_s
 from splitledger.config.node import role_of
-from splitledger.config.timing import QUEUE_GOSSIP_S, QUEUE_HOLD_S, QUEUE_LOOK_S, timing
+from splitledger.config.timing import ABSENT_S, QUEUE_GOSSIP_S, QUEUE_HOLD_S, QUEUE_LOOK_S, timing
 from splitledger.hospital.boundary import Outlet
 from splitledger.hospital.egress import EgressFile
 from splitledger.identity.credentials import CORE_ROLES
@@ -71,8 +71,11 @@ class Contacts(contextlib.ExitStack):
         self.network = network or TlsNetwork(own, config.servers, proxy=config.proxy, job=QUEUE)
         self.callback(self.network.close)
         self.saved: dict[str, int] = {}  # the most steps that any server has told of, by run
+        self.waiting: dict[str, str] = {}  # what each server last said that it waits for
         self._copy, self._name = copy, config.name
         self._heard: dict[str, _Heard] = {}
+        self._missed_since_s: dict[str, float] = {}
+        self._absent: set[str] = set()
         self._egress = None
         if role_of(config.name) == "hospital":
             self._egress = EgressFile(egress_path, own.secret(), Waits())
@@ -83,6 +86,11 @@ class Contacts(contextlib.ExitStack):
         for job in self._copy.queue.jobs:
             self.network.learn(job.plan.servers if job.plan else {})
         return [server for server in self.network.servers if server != self._name]
+
+    @property
+    def absent(self) -> tuple[str, ...]:
+        """The servers that have failed to answer for so long that they may be gone for good."""
+        return tuple(sorted(self._absent))
 
     async def say(self, statement: Statement) -> list[str]:
         """Returns the servers that have it on their disks."""
@@ -109,10 +117,16 @@ class Contacts(contextlib.ExitStack):
         is_server = role_of(self._name) == "trunk"
         for turn in itertools.count(random.randrange(1 << 16)):
             if servers := self.servers:
-                with contextlib.suppress(LinkError, OSError):
-                    await self._compare(server := servers[turn % len(servers)])
+                server = servers[turn % len(servers)]
+                try:
+                    await self._compare(server)
+                    self._missed_since_s.pop(server, None)
+                    self._absent.discard(server)
                     if not is_server:
                         await self._compare(server, may_wait=True)
+                except (LinkError, OSError):
+                    if now_s() > self._missed_since_s.setdefault(server, now_s()) + ABSENT_S:
+                        self._absent.add(server)
             await asyncio.sleep(QUEUE_GOSSIP_S if is_server else QUEUE_LOOK_S)
 
     async def fetch_code(self, plan: Plan, folder: Path) -> bool:
@@ -152,6 +166,7 @@ class Contacts(contextlib.ExitStack):
             if told[key].statement == (ours := copy.held[key].statement):
                 shared[key] = ours
         self._heard[server] = _Heard(news.process, news.heard, shared)
+        self.waiting[server] = news.waiting
         for run in news.saved.keys() & copy.queue.by_run.keys():
             self.saved[run] = max(news.saved[run], self.saved.get(run, 0))
         for notice in self._lacking_in(shared):

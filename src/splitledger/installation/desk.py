@@ -5,6 +5,7 @@ import collections
 import logging
 import secrets
 
+from splitledger.concurrency import Waits
 from splitledger.config.node import role_of
 from splitledger.config.timing import QUEUE_HOLD_S, QUEUE_LOOK_S
 from splitledger.errors import BadInputError
@@ -14,6 +15,7 @@ from splitledger.installation.copy import Copy
 from splitledger.installation.folders import folder_of
 from splitledger.protocol.entries import encode
 from splitledger.protocol.messages import (
+    MAX_WAITING_CHARACTERS,
     AskQueue,
     Done,
     FetchCode,
@@ -30,6 +32,7 @@ log = logging.getLogger(__name__)
 class Desk:
     def __init__(self, copy: Copy) -> None:
         self.saved: dict[str, int] = {}  # steps, by run, as this server's own processes have said
+        self.waits = Waits()  # of `serve`, which `splitledger jobs` shows
         self._copy = copy
         self._process = secrets.token_bytes(8)
         self._turns = collections.defaultdict[str, asyncio.Lock](asyncio.Lock)
@@ -57,7 +60,9 @@ class Desk:
         heard = asked.heard if asked.process == self._process else 0
         await copy.changed.until(lambda: copy.count > heard, QUEUE_HOLD_S if asked.may_wait else 0)
         told = encode(copy.since(heard))
-        await channel.send(QueueNews(self._process, copy.count, self.saved, len(told)), told)
+        waiting = self.waits.describe()[:MAX_WAITING_CHARACTERS]
+        news = QueueNews(self._process, copy.count, self.saved, len(told), waiting)
+        await channel.send(news, told)
 
     async def _take(self, channel: Channel, told: Notice | SiteNotice) -> None:
         notice = Notice(told.statement, told.certificate, told.proof)

@@ -47,7 +47,7 @@ class Duty(NamedTuple):
     attempt: int
     is_closed: bool = False
     end: int = 0  # which a closed job's log is known to have reached
-    without: tuple[str, ...] = ()  # the servers that are gone since it was closed
+    without: tuple[str, ...] = ()  # the absent servers, for whose replicas it must make up
 
 
 class Node:
@@ -86,10 +86,10 @@ class Node:
         job = self._copy.queue.open
         return [Duty(job.run, job.attempt)] if job else []
 
-    async def _prepare(self, job: Queued) -> bool:
-        """Returns False while something has yet to come from another node."""
+    async def _prepare(self, job: Queued) -> str:
+        """Returns what has yet to come from another node, if anything."""
         remind_member(lay_out(self._copy, job), job)
-        return True
+        return ""
 
     def _arguments(self, duty: Duty) -> list[object]:
         return []
@@ -182,9 +182,11 @@ class Node:
             await asyncio.sleep(FAILING_APART_S if is_failing else LOOK_S)
 
     async def _run_once(self, duty: Duty) -> Exit:
+        awaited = ""
         try:
-            while not await self._prepare(self._job(duty)):
-                await asyncio.sleep(2 * LOOK_S)
+            with self._waits.on(lambda: awaited):
+                while awaited := await self._prepare(self._job(duty)):
+                    await asyncio.sleep(2 * LOOK_S)
         except BadInputError as error:
             if is_passing(error):
                 raise
@@ -205,6 +207,14 @@ class Party(Node):
         self._scrubbed_s: dict[Duty, float] = {}
         self._begun = "", -math.inf  # the last job to run here, and since when
 
+    async def run(self, *beside: Work) -> None:
+        def repairs() -> str:
+            names = ", ".join(job.name for job in self._kept() if job.run in self._lacking)
+            return names and f"its share of these jobs to be checked and repaired: {names}"
+
+        with self._waits.on(repairs):
+            await super().run(*beside)
+
     def _kept(self) -> list[Queued]:
         """The jobs that are not running, and of which this node should hold its part."""
         raise NotImplementedError
@@ -224,7 +234,7 @@ class Party(Node):
             return False
         if self._role == "hospital":
             return earlier not in self._kept() or self._is_failing(run)
-        return earlier.is_removed  # as a server can also fetch the trunk from the others
+        return earlier.removal is not None  # as a server can also fetch the trunk from the others
 
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
         return [*super()._chores(), self._fetch_code, self._scrub]
@@ -239,16 +249,15 @@ class Party(Node):
                 self._tell(f"code of {job.run}", str(error))
         await asyncio.sleep(LOOK_S)
 
-    async def _prepare(self, job: Queued) -> bool:
+    async def _prepare(self, job: Queued) -> str:
         config, plan = lay_out(self._copy, job), job.plan
         if job is self._copy.queue.running and job.run != self._begun[0]:
             self._begun = job.run, now_s()
         if plan is None:
-            return True
+            return ""
         folder, heir = folder_of(self._copy, job).code, Credentials(Path(config.credentials))
         if not await self._contacts.fetch_code(plan, folder):
-            self._tell("needs", f"waits for a trunk server with the code of job {job.name}")
-            return False
+            return f"a trunk server that has the code of job {job.name}"
         await asyncio.to_thread(code.require_as_offered, plan, folder)
         if plan.start and not await inherit(self._copy, plan.start, heir):
             if self._cannot_get(plan.start.run):
@@ -257,10 +266,9 @@ class Party(Node):
                     "and cannot make it again. Restore the earlier job's state folder or mirror, "
                     "or have the operator leave this node out."
                 )
-            self._tell("needs", f"waits for its part of the snapshot that {job.name} starts from")
             self._lacking.setdefault(plan.start.run, REFILL_TURN_S)
-            return False
-        return True
+            return f"its part of the snapshot that job {job.name} starts from"
+        return ""
 
     async def _scrub(self) -> None:
         """Finds the jobs of which this node has lost something."""

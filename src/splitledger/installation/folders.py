@@ -54,7 +54,7 @@ def lay_out(copy: Copy, job: Queued) -> NodeConfig:
     own = own.for_job(job.run, folder.credentials(name)) if job.plan else own
     # A closed job's servers no longer tell each other of a `recover`.
     signed = SignedGeneration(own.core_authority, own.generation, job.label)
-    if job.last_end and signed.take(job.last_end.generation):
+    if signed.take(job.reached.signed_generation):
         write_private(own.generation, signed.content)
     if job.plan is None:
         return copy.config
@@ -69,11 +69,7 @@ def remind_member(config: NodeConfig, job: Queued) -> None:
 
     So all of them may since have been replaced, and must not then begin its ledger afresh.
     """
-    if job.last_end:
-        own = Credentials(Path(config.credentials))
-        then = SignedGeneration(own.core_authority, Path(os.devnull), job.label)
-        then.take(job.last_end.generation)
-        Disk(config, then.generation.number).note_reached(job.last_end.position)
+    Disk(config, job.reached.generation).note_reached(job.reached.position)
 
 
 def policy_of(copy: Copy) -> Policy:

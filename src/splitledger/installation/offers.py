@@ -23,7 +23,7 @@ from splitledger.learning.network.user_code import code_digest, copy_code, is_co
 from splitledger.operations.operator import Operator
 from splitledger.operations.provision import tried
 from splitledger.protocol.entries import TRUNK
-from splitledger.protocol.machines import FEWEST_MACHINES, Machines
+from splitledger.protocol.machines import Machines
 from splitledger.protocol.notices import JOB_NAME, Inheritance, Plan
 from splitledger.protocol.queue import Queued
 from splitledger.protocol.snapshots import usual_snapshot
@@ -73,8 +73,7 @@ def _check_fit(copy: Copy, path: Path, job: Job) -> None:
             f"{path}: `trunk_servers` is {job.trunk_servers}, but the alliance has {len(servers)}. "
             "Lower it, or remove it to use them all."
         )
-    machines = Machines.at(servers)
-    if machines.count(job.servers) < min(FEWEST_MACHINES, machines.count(servers)):
+    if not Machines.at(servers).survive_a_loss(job.servers, among=servers):
         raise BadInputError(
             f"{path}: `trunk_servers` is {job.trunk_servers}, which puts all the job's servers on "
             "one machine, whose loss would lose saved steps. Raise it, or remove it."

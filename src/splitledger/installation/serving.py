@@ -23,7 +23,7 @@ from splitledger.installation.copy import Copy
 from splitledger.installation.desk import Desk
 from splitledger.installation.duties import Duty, Node, Party
 from splitledger.installation.folders import folder_of, policy_of
-from splitledger.installation.steward import keep_jobs_going, tell_who_is_gone
+from splitledger.installation.steward import keep_jobs_going, look_at_log
 from splitledger.installation.wishes import Wishes
 from splitledger.protocol.notices import MOST_WORDS, ServerReport, SiteReport
 from splitledger.protocol.queue import Queued
@@ -61,7 +61,8 @@ class _Site(Party):
 
     def _takes_part_in(self, job: Queued) -> bool:
         is_retired = Duty(job.run, job.attempt) in self._given_up
-        return job.takes_part(self._name) and self._name in job.hospitals and not is_retired
+        consents = job.is_approved_by(self._name) and self._name not in job.declined
+        return consents and self._name in job.hospitals and not is_retired
 
     def _kept(self) -> list[Queued]:
         whole = (job for job in self._copy.queue.jobs if job.has_final_snapshot)
@@ -74,6 +75,12 @@ class _Site(Party):
         running = filter(self._takes_part_in, filter(None, [self._copy.queue.running]))
         undone = (job for job in running if not job.site_is(self._name, "done"))
         return [Duty(job.run, job.attempt) for job in [*undone, *self._to_refill()]]
+
+    async def _prepare(self, job: Queued) -> str:
+        """The site may have approved the job while its copy of the queue lacked other approvals."""
+        if not job.is_over:
+            consent.require_within_total(self._copy, job, policy_of(self._copy))
+        return await super()._prepare(job)
 
     def _arguments(self, duty: Duty) -> list[object]:
         is_measured = self._metrics_file and not self._job(duty).is_over
@@ -123,7 +130,7 @@ class _Server(Party):
     def __init__(self, copy: Copy, contacts: Contacts, log_format: str, desk: Desk) -> None:
         super().__init__(copy, contacts, log_format)
         self._desk, self._inboxes = desk, f"@splitledger-{secrets.token_hex(8)}-"
-        self._wishes = Wishes()
+        self._wishes, self._waits = Wishes(), desk.waits
 
     def inbox_of(self, label: str) -> str:
         return f"{self._inboxes}{label}"
@@ -133,18 +140,20 @@ class _Server(Party):
         run = label or self._copy.config.run
         if all(job.run != run for job in self._kept()) or self._is_failing(run):
             return False
-        self._wishes.note(caller, run)
+        if caller != self._name:
+            self._wishes.note(caller, run)
         return True
 
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
-        return [*super()._chores(), self._keep_jobs_going, self._tell_who_is_gone]
+        return [*super()._chores(), self._keep_jobs_going, self._look_at_logs]
 
     async def _keep_jobs_going(self) -> None:
-        await keep_jobs_going(self._copy, self._contacts, self._desk.saved)
+        await keep_jobs_going(self._copy, self._contacts, self._desk)
 
-    async def _tell_who_is_gone(self) -> None:
-        await asyncio.sleep(4 * LOOK_S)
-        await tell_who_is_gone(self._copy, self._contacts)
+    async def _look_at_logs(self) -> None:
+        await asyncio.sleep(2 * LOOK_S)
+        for job in [*map(self._job, self._children)]:
+            await look_at_log(self._copy, self._contacts, job)
 
     def _is_in(self, job: Queued) -> bool:
         """A server that was added to the first job is in no job file."""
@@ -158,11 +167,8 @@ class _Server(Party):
         return [job for job in closed if self._is_in(job) and not job.is_removed]
 
     def _keeping(self, job: Queued) -> Duty:
-        end, without = (
-            job.last_end.position if job.last_end else 0,
-            self._copy.queue.gone_since(job),
-        )
-        return Duty(job.run, job.attempt, True, end, without)
+        end = (job.ended and job.ended.final_position) or job.reached.position
+        return Duty(job.run, job.attempt, True, end, self._contacts.absent)
 
     def _wants_code_of(self, job: Queued) -> bool:
         return not job.is_removed

@@ -23,34 +23,45 @@ from splitledger.identity.credentials import Credentials
 from splitledger.installation import code
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
+from splitledger.installation.desk import Desk
 from splitledger.installation.folders import folder_of, lay_out
 from splitledger.operations.operator import Operator
 from splitledger.protocol.entries import Retire, Stop
-from splitledger.protocol.machines import FEWEST_MACHINES, Machines
 from splitledger.protocol.messages import Done, Propose, Status
-from splitledger.protocol.notices import MOST_WORDS, Began, Ended, Gone
+from splitledger.protocol.notices import MOST_WORDS, Began, Ended, Reached
 from splitledger.protocol.queue import CANCELLED, NO_SITE, Queued
 
 
-async def keep_jobs_going(copy: Copy, contacts: Contacts, saved: dict[str, int]) -> None:
+async def keep_jobs_going(copy: Copy, contacts: Contacts, desk: Desk) -> None:
     while True:
         queue = copy.queue
         ready = (job for job in queue.ready if code.is_here(job.plan, folder_of(copy, job).code))
         if job := next(ready, None):
             await contacts.say(Began(job.run, job.attempt, queue.next_place))
         elif job := queue.running:
-            await _see_out(copy, contacts, job, saved)
+            await _see_out(copy, contacts, job, desk)
         else:
             await asyncio.sleep(QUEUE_LOOK_S)
 
 
-async def tell_who_is_gone(copy: Copy, contacts: Contacts) -> None:
-    if job := copy.queue.open:
-        with _asking(lay_out(copy, job)) as operator:
-            status = await operator.inspect(copy.config.name)
-        for server in status.roster.at("drained", "retired") if status else ():
-            if server not in job.gone:
-                await contacts.say(Gone(job.run, server))
+async def look_at_log(copy: Copy, contacts: Contacts, job: Queued) -> None:
+    """Tells the queue how far this server's process for the job has read, if that is news."""
+    with _asking(lay_out(copy, job)) as operator:
+        status = await operator.inspect(copy.config.name)
+    if status:
+        await _tell_how_far(copy, contacts, job, status, is_growing=job is copy.queue.running)
+
+
+async def _tell_how_far(
+    copy: Copy, contacts: Contacts, job: Queued, status: Status, is_growing: bool
+) -> None:
+    """Every node writes each notice to its disk, so a growing log is told of as it doubles."""
+    known, number = copy.queue.by_run[job.run].reached, status.generation.number
+    bar = 2 * known.position if is_growing else known.position
+    if (number, status.durable) > (known.generation, bar):
+        path = Credentials(Path(lay_out(copy, job).credentials)).generation
+        signed = path.read_bytes() if path.exists() else b""
+        await contacts.say(Reached(job.run, number, status.durable, status.saved, signed))
 
 
 def _asking(config: NodeConfig) -> contextlib.closing[Operator]:
@@ -59,7 +70,7 @@ def _asking(config: NodeConfig) -> contextlib.closing[Operator]:
     return contextlib.closing(Operator(replace(config, servers=config.servers | here)))
 
 
-async def _see_out(copy: Copy, contacts: Contacts, job: Queued, saved: dict[str, int]) -> None:
+async def _see_out(copy: Copy, contacts: Contacts, job: Queued, desk: Desk) -> None:
     def is_past() -> bool:
         now = copy.queue.running
         return not now or (now.run, now.attempt) != (job.run, job.attempt)
@@ -67,9 +78,13 @@ async def _see_out(copy: Copy, contacts: Contacts, job: Queued, saved: dict[str,
     async def until_past() -> None:
         await copy.changed.until(is_past)
 
-    with _asking(config := lay_out(copy, job)) as operator:
-        watch = _Watch(config, operator, lambda: copy.queue.by_run[job.run], saved)
-        if ended := await race(until_past(), watch.until_ended()):
+    with _asking(lay_out(copy, job)) as operator:
+        watch = _Watch(copy.config.name, operator, lambda: copy.queue.by_run[job.run], desk.saved)
+        with desk.waits.on(lambda: watch.awaited):
+            ended = await race(until_past(), watch.until_ended())
+        if ended:
+            if watch.last:
+                await _tell_how_far(copy, contacts, job, watch.last, is_growing=False)
             await contacts.say(ended)
 
 
@@ -77,38 +92,30 @@ class _Watch:
     """Of one attempt at one job."""
 
     def __init__(
-        self,
-        config: NodeConfig,
-        operator: Operator,
-        job: Callable[[], Queued],
-        saved: dict[str, int],
+        self, name: str, operator: Operator, job: Callable[[], Queued], saved: dict[str, int]
     ) -> None:
-        self._config, self._operator, self._job, self._saved = config, operator, job, saved
-        self._name = config.name
+        self.last: Status | None = None  # the furthest that this server's process has reported
+        self.awaited = ""  # before the job can be declared finished
+        self._name, self._operator, self._job, self._saved = name, operator, job, saved
         self._since_s: dict[object, float] = {}
 
     async def until_ended(self) -> Ended:
-        last: Status | None = None
         while True:
             status, job = await self._operator.inspect(self._name), self._job()
-            if status and status.position >= (last.position if last else 0):
-                last, self._saved[job.run] = status, status.saved
-            is_in_job = last or self._name in job.job.servers  # or it knows nothing of it
+            if status and status.position >= (self.last.position if self.last else 0):
+                self.last, self._saved[job.run] = status, status.saved
+            is_in_job = self.last or self._name in job.job.servers  # or it knows nothing of it
             if status and status.ready:
                 await self._give_orders(job, status)
             if status and status.finished:
                 if end := await self._end_of_log(job, status):
                     is_cut_short = status.stopped and _was_cancelled(job)
-                    return self._ended(job, status, CANCELLED if is_cut_short else "", end)
+                    return _ended(job, status, CANCELLED if is_cut_short else "", end)
             elif is_in_job and (failure := self._failure(job, status)):
-                return self._ended(job, await self._furthest(last), failure)
+                return _ended(job, self.last, failure)
             if job.is_cancelled and self._has_held("cancelled", 2 * STOPPING_S):
-                return self._ended(job, await self._furthest(last), CANCELLED)
+                return _ended(job, self.last, CANCELLED)
             await asyncio.sleep(LOOK_S)
-
-    async def _furthest(self, own: Status | None) -> Status | None:
-        statuses = filter(None, [own, *(await self._operator.survey()).values()])
-        return max(statuses, key=lambda status: status.durable, default=None)
 
     def _has_held(self, what: object, for_s: float) -> bool:
         return now_s() - self._since_s.setdefault(what, now_s()) >= for_s
@@ -156,27 +163,22 @@ class _Watch:
         await asyncio.sleep(2 * LOOK_S)
         after = (await self._operator.survey()).items()
         holders = [name for name, of in after if of and of.settled and of.durable >= end]
-        machines, serving = status.roster.machines, status.roster.at("serving")
-        return end if _count(machines, holders) >= _count(machines, serving) else None
-
-    def _ended(self, job: Queued, status: Status | None, failure: str, end: int = 0) -> Ended:
-        """`end` is where a log with a final snapshot may be closed."""
-        before = job.last_end or Ended(job.run, 0, "", 0, ())
-        sites = [site for site in job.job.hospitals if not job.stays_away(site)]
-        if status:
-            sites = [site for site in _unretired(status) if end or not job.stays_away(site)]
-        signed = Credentials(Path(self._config.credentials)).generation
-        return Ended(
-            job.run,
-            job.attempt,
-            failure[:MOST_WORDS],
-            saved=max(before.saved, status.saved if status else 0),
-            hospitals=tuple(sites),
-            position=end or max(before.position, status.durable if status else 0),
-            has_final_snapshot=bool(end),
-            generation=signed.read_bytes() if signed.exists() else b"",
-            known=tuple(status.saved_by_hospital if status and end else ()),
+        roster = status.roster
+        if roster.machines.survive_a_loss(holders, serving := roster.at("serving")):
+            return end
+        self.awaited = (
+            f"a second machine to hold all of job {job.name}, which has trained all its steps. "
+            f"Start or replace one of: {', '.join(s for s in serving if s not in holders)}"
         )
+        return None
+
+
+def _ended(job: Queued, status: Status | None, failure: str, end: int = 0) -> Ended:
+    """`end` is where a log with a final snapshot may be closed."""
+    sites = _unretired(status) if status else job.job.hospitals
+    hospitals = tuple(site for site in sites if end or not job.stays_away(site))
+    known = tuple(status.saved_by_hospital if status and end else ())
+    return Ended(job.run, job.attempt, failure[:MOST_WORDS], hospitals, end, known)
 
 
 def _unretired(status: Status) -> list[str]:
@@ -185,11 +187,7 @@ def _unretired(status: Status) -> list[str]:
 
 def _was_cancelled(job: Queued) -> bool:
     """A log that was stopped stays so, also if the job is tried again for its final snapshot."""
-    return job.is_cancelled or bool(job.last_end and job.last_end.failure == CANCELLED)
-
-
-def _count(machines: Machines, servers: list[str]) -> int:
-    return min(FEWEST_MACHINES, machines.count(servers))
+    return job.is_cancelled or bool(job.last_ended and job.last_ended.failure == CANCELLED)
 
 
 def _awaited(job: Queued, status: Status | None) -> list[str]:

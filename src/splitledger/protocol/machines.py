@@ -43,6 +43,10 @@ class Machines(msgspec.Struct):
         servers, machines = min(copies, len(among)), min(copies, self.count(among))
         return len(holders) >= servers and self.count(holders) >= machines
 
+    def survive_a_loss(self, holders: Collection[str], among: Collection[str]) -> bool:
+        """Whether the holders are on two machines, as far as the servers `among` could be."""
+        return self.count(holders) >= min(FEWEST_MACHINES, self.count(among))
+
     def would_add(self, server: str, holders: Collection[str], copies: int) -> bool:
         """Whether a copy on this server would bring the holders nearer to so many."""
         return len(holders) < copies or self.count(holders) < min(

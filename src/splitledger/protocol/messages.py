@@ -349,6 +349,7 @@ class QueueNews(Tagged, frozen=True):
     heard: Number
     saved: dict[RunId, Number]  # steps, as this server has last seen each job
     size_bytes: Annotated[int, msgspec.Meta(ge=0, le=1 << 28)]
+    waiting: Waiting  # its `serve`
 
 
 class FetchCode(Tagged, frozen=True):

@@ -134,22 +134,22 @@ class ServerReport(Tagged, frozen=True):
     error: Words  # with which the job's process keeps ending, if it does
 
 
-class Gone(Tagged, frozen=True):
-    """A job has retired or drained this server, so the earlier jobs should not count on it."""
+class Reached(Tagged, frozen=True):
+    """How far a job's log has come. The nodes go by this while the job has no ledger."""
 
     run: RunId
-    server: Annotated[str, msgspec.Meta(pattern=r"^trunk-[0-9]{1,3}\Z")]
+    generation: Number = 0
+    position: Number = 0
+    saved: Number = 0
+    signed_generation: bytes = b""  # by the operator
 
 
 class Ended(Tagged, frozen=True):
     run: RunId
     attempt: Number
     failure: Words  # empty if the job has finished
-    saved: Number
     hospitals: tuple[str, ...]
-    position: Number = 0  # that the log is known to have reached
-    has_final_snapshot: bool = False  # by that position
-    generation: bytes = b""  # of its ledger, as the operator has signed it
+    final_position: Number = 0  # with a final snapshot: two machines have the log so far
     known: tuple[str, ...] = ()  # with a final snapshot: every site in its log, retired or not
 
 
@@ -162,14 +162,14 @@ Statement = (
     | SiteReport
     | Began
     | ServerReport
-    | Gone
+    | Reached
     | Ended
 )
 
 _MAY_SAY: dict[str, tuple[type[Statement], ...]] = {
     "operator": (Offer, LeftOut, Cancelled, Removed),
     "hospital": (Answer, SiteReport),
-    "trunk": (Began, ServerReport, Gone, Ended),
+    "trunk": (Began, ServerReport, Reached, Ended),
 }
 
 
@@ -230,7 +230,6 @@ Key = tuple[str, str, str]  # the run, the kind of statement, and whom it is abo
 def key_of(statement: Statement, author: str) -> Key:
     about = author if isinstance(statement, Answer | SiteReport | ServerReport) else ""
     about = statement.site if isinstance(statement, LeftOut) else about
-    about = statement.server if isinstance(statement, Gone) else about
     kind = statement.says if isinstance(statement, Answer) else type(statement).__name__
     return statement.run, kind, about
 
@@ -246,8 +245,9 @@ def rank_of(statement: Statement) -> tuple[tuple[int, ...], bytes]:
         case Began():
             rank = statement.attempt, statement.place  # a server that is behind gives a lower one
         case Ended():
-            is_whole = statement.has_final_snapshot
-            rank = not statement.failure, is_whole, statement.attempt, statement.position
-        case Answer() | LeftOut() | Gone():
+            rank = not statement.failure, statement.final_position, statement.attempt
+        case Reached():
+            rank = statement.generation, statement.position
+        case Answer() | LeftOut():
             rank = ()
     return rank, encode(statement)

@@ -16,11 +16,11 @@ from splitledger.protocol.notices import (
     Began,
     Cancelled,
     Ended,
-    Gone,
     Key,
     LeftOut,
     Offer,
     Plan,
+    Reached,
     Removed,
     ServerReport,
     SiteReport,
@@ -30,6 +30,8 @@ from splitledger.protocol.notices import (
 FIRST = "first"  # the name of the job that was provisioned
 CANCELLED = "the operator has cancelled it"
 NO_SITE = "no site takes part"
+REMOVED = "the operator has removed it"
+NO_START = "the job that it starts from has been removed"
 
 JobState = Literal["waiting", "running", "finished", "failed"]
 
@@ -45,15 +47,16 @@ class Queued:
     approved: set[str] = field(default_factory=set)
     declined: set[str] = field(default_factory=set)
     left_out: set[str] = field(default_factory=set)
-    place: int | None = None  # in the order in which jobs have begun
-    last_place: int | None = None  # also of an earlier attempt
     is_cancelled: bool = False
-    is_removed: bool = False
+    removal: Removed | None = None
+    is_removed: bool = False  # unless that removal has come too late
+    lacks_its_start: bool = False
     sites: dict[str, SiteReport] = field(default_factory=dict)
     servers: dict[str, ServerReport] = field(default_factory=dict)
-    gone: set[str] = field(default_factory=set)  # servers
-    ended: Ended | None = None
-    last_end: Ended | None = None  # also of an earlier attempt
+    # These three may be of an earlier attempt.
+    last_begun: Began | None = None
+    last_reached: Reached | None = None
+    last_ended: Ended | None = None
 
     @property
     def name(self) -> str:
@@ -61,7 +64,27 @@ class Queued:
 
     @property
     def has_begun(self) -> bool:
-        return self.last_place is not None
+        return self.last_begun is not None
+
+    @property
+    def is_waiting(self) -> bool:
+        """Its latest attempt has not begun."""
+        return self.last_begun is None or self.last_begun.attempt != self.attempt
+
+    @property
+    def place(self) -> int:
+        """In the order in which jobs have begun."""
+        return self.last_begun.place if self.last_begun else 0
+
+    @property
+    def reached(self) -> Reached:
+        return self.last_reached or Reached(self.run)
+
+    @property
+    def ended(self) -> Ended | None:
+        """A final snapshot ends the job for every attempt."""
+        last = self.last_ended
+        return last if last and (last.attempt == self.attempt or last.final_position) else None
 
     @property
     def label(self) -> str:
@@ -99,11 +122,13 @@ class Queued:
         """Why it has failed, if it has. Only a trunk server ends a job that has begun."""
         if self.ended:
             return self.ended.failure
-        if self.is_removed or (self.is_cancelled and self.place is None):
-            return CANCELLED
-        if self.place is not None:
-            return ""
-        return NO_SITE if self.has_no_site else ""
+        reasons = {
+            CANCELLED: self.is_cancelled,
+            NO_SITE: self.has_no_site,
+            NO_START: self.lacks_its_start,
+        }
+        found = (reason for reason, holds in reasons.items() if holds and self.is_waiting)
+        return next(found, REMOVED if self.is_removed else "")
 
     @property
     def is_over(self) -> bool:
@@ -111,7 +136,7 @@ class Queued:
 
     @property
     def has_final_snapshot(self) -> bool:
-        return bool(self.ended and self.ended.has_final_snapshot)
+        return bool(self.ended and self.ended.final_position)
 
     def site_is(self, site: str, says: str) -> bool:
         return site in self.sites and self.sites[site].says == says
@@ -126,17 +151,14 @@ class Queued:
                 (self.approved if statement.says == "approved" else self.declined).add(about)
             case LeftOut():
                 self.left_out.add(about)
-            case Removed() if statement.attempt == self.attempt:
-                self.is_removed = True
-            case Gone():
-                self.gone.add(about)
+            case Removed():
+                self.removal = statement
             case Began():
-                self.last_place = statement.place
-                self.place = statement.place if statement.attempt == self.attempt else self.place
+                self.last_begun = statement
+            case Reached():
+                self.last_reached = statement
             case Ended():
-                self.last_end = statement
-                is_in_force = statement.attempt == self.attempt or statement.has_final_snapshot
-                self.ended = statement if is_in_force else None
+                self.last_ended = statement
             case Cancelled() if statement.attempt == self.attempt:
                 self.is_cancelled = True
             case SiteReport() if statement.attempt == self.attempt:
@@ -147,25 +169,40 @@ class Queued:
 
 class Queue:
     def __init__(self, first_run: str, first_job: Job, said: Mapping[Key, Statement]) -> None:
-        jobs = {first_run: Queued(first_run, first_job, place=0)}
+        jobs = {first_run: Queued(first_run, first_job)}
         for offer in (each for each in said.values() if isinstance(each, Offer)):
             job = offer.plan.job if offer.plan else first_job
             jobs[offer.run] = Queued(offer.run, job, offer.plan, offer.attempt)
-        jobs[first_run].last_place = 0
+        jobs[first_run].last_begun = Began(first_run, attempt=0, place=0)
         for (run, _, about), statement in said.items():
             jobs[run]._note(about, statement)
         self.jobs = sorted(jobs.values(), key=lambda each: (each.attempt, each.run))
         self.by_run = jobs
-        # Whoever removed a job may not have heard of one that starts from it.
-        while needed := [job for job in self.jobs if job.is_removed and self.heirs_of(job)]:
-            needed[0].is_removed = False
+        self._settle_removals()
         begun = [each for each in self.jobs if each.has_begun]
-        self._begun = sorted(begun, key=lambda each: each.last_place or 0)
+        self._begun = sorted(begun, key=lambda each: each.place)
+
+    def _settle_removals(self) -> None:
+        """A removal may cross a `retry`, or the offer of a job that starts from the removed one.
+
+        Nothing that is deleted comes back, so the removal wins unless that other job has begun.
+        """
+        for job in self.jobs:
+            begun = job.last_begun.attempt if job.last_begun else 0
+            job.is_removed = job.removal is not None and job.removal.attempt >= begun
+        while needed := [
+            job
+            for job in self.jobs
+            if job.is_removed and any(heir.has_begun for heir in self.heirs_of(job))
+        ]:
+            needed[0].is_removed = False
+        for removed in (job for job in self.jobs if job.is_removed):
+            for heir in self.heirs_of(removed):
+                heir.lacks_its_start = True
 
     @property
     def running(self) -> Queued | None:
-        begun = (each for each in self._begun if each.place is not None)
-        return next((each for each in begun if not each.is_over), None)
+        return next((each for each in self._begun if not (each.is_waiting or each.is_over)), None)
 
     @property
     def open(self) -> Queued | None:
@@ -176,7 +213,7 @@ class Queue:
     @property
     def ready(self) -> list[Queued]:
         """The jobs that could begin now. One that waits for an answer holds up no other."""
-        waiting = (each for each in self.jobs if each.place is None and not each.is_over)
+        waiting = (each for each in self.jobs if each.is_waiting and not each.is_over)
         return [] if self.running else [each for each in waiting if not each.unanswered]
 
     @property
@@ -185,12 +222,7 @@ class Queue:
 
     @property
     def next_place(self) -> int:
-        return 1 + max((each.last_place or 0 for each in self._begun), default=0)
-
-    def gone_since(self, job: Queued) -> tuple[str, ...]:
-        """The servers that later jobs have given up. A closed job's own log cannot say so."""
-        later = (each for each in self._begun if (each.last_place or 0) > (job.last_place or 0))
-        return tuple(sorted({server for each in later for server in each.gone}))
+        return 1 + self._begun[-1].place
 
     def heirs_of(self, job: Queued) -> list[Queued]:
         """The jobs that start from it, and need it to make up for a lost disk."""

@@ -7,6 +7,7 @@
     coordination/  the one server that schedules steps and commits them, and the others' link to it
     membership/    which servers there are, and how this one comes and goes
 
+`keeper.py` is the part of a server that needs no network to compute with: the log and the replicas.
 `status.py` answers an operator, and `probes.py` answers `preflight`.
 
 The rules that they carry out are in `protocol/`, which says when a step may start and why it is

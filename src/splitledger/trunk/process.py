@@ -1,24 +1,26 @@
 """What `splitledger trunk` runs: a trunk server on real sockets, disks and etcd."""
 
 import contextlib
+import functools
 import logging
 import math
 import random
-from collections.abc import Collection
+from collections.abc import Callable, Collection, Coroutine
 from pathlib import Path
+from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
 from splitledger.concurrency import Waits, race
 from splitledger.config.job import Job, load_job
 from splitledger.config.node import NodeConfig
-from splitledger.errors import BadInputError, DrainedError
+from splitledger.errors import BadInputError, DrainedError, FatalError
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials
 from splitledger.ledger.client import EtcdLedger
 from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in
 from splitledger.protocol.machines import FEWEST_MACHINES, Machines
-from splitledger.protocol.models import TrunkModel
+from splitledger.protocol.models import ModelError, TrunkModel
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles
 from splitledger.storage.ownership import own_records
@@ -26,9 +28,13 @@ from splitledger.storage.room import Gauge
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.upkeep import keep_up, watch
 from splitledger.trunk.forks import ROUNDS_FORK_BYTES, ForkedTrunk
-from splitledger.trunk.server import ServerPorts, TrunkServer
+from splitledger.trunk.keeper import Keeper, ServerPorts
+from splitledger.trunk.server import TrunkServer
 
 log = logging.getLogger(__name__)
+
+K = TypeVar("K", bound=Keeper)
+Work = Coroutine[Any, Any, None]
 
 
 def check_budget(job: Job, path: Path, model: TrunkModel) -> None:
@@ -42,24 +48,51 @@ def check_budget(job: Job, path: Path, model: TrunkModel) -> None:
 
 
 async def run_server(
-    config: NodeConfig, closed_at: int | None = None, gone: Collection[str] = ()
+    config: NodeConfig, closed_at: int | None = None, absent: Collection[str] = ()
 ) -> None:
     """`closed_at` is where the log ends, if the job has given the ledger up to another."""
-    job = load_job(Path(config.job))
+    job, credentials = load_job(Path(config.job)), Credentials(Path(config.credentials))
+
+    async def compute(model: ForkedTrunk) -> None:
+        terms = replace(
+            model.terms(),
+            authority=Certificate.read(credentials.edge_authority).der,
+            hosts=Machines.at(config.servers).hosts,
+            fewest_machines=1 if config.trial else FEWEST_MACHINES,
+        )
+        check_budget(job, Path(config.job), model)
+        credits = config.credits or 2 * job.numerics.passes_at_once(config.threads)
+        make = functools.partial(TrunkServer, config.name, config.run, job, terms, model, credits)
+
+        def run(server: TrunkServer) -> Work:
+            work = server.run() if closed_at is None else server.run_closed(closed_at, absent)
+            return race(work, model.keep_ending_the_stopped())
+
+        await _live(config, job, make, run, is_open=closed_at is None)
+
+    try:
+        with contextlib.closing(ForkedTrunk(job, credentials.starting_weights())) as model:
+            await compute(model)
+    except (BadInputError, FatalError, ModelError, MemoryError) as error:
+        if closed_at is None:
+            raise
+        log.warning("only keeps this job's log and replicas, as it cannot compute: %s", error)
+        make = functools.partial(Keeper, config.name, config.run, job, None)
+        await _live(config, job, make, lambda it: it.run_closed(closed_at, absent), is_open=False)
+
+
+async def _live(
+    config: NodeConfig,
+    job: Job,
+    make: Callable[[ServerPorts], K],
+    run: Callable[[K], Work],
+    is_open: bool,
+) -> None:
+    """Makes a server for each generation of the ledger, and runs it."""
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
-    model = ForkedTrunk(job, credentials.starting_weights())
-    authority = Certificate.read(credentials.edge_authority).der
-    terms = replace(
-        model.terms(),
-        authority=authority,
-        hosts=Machines.at(config.servers).hosts,
-        fewest_machines=1 if config.trial else FEWEST_MACHINES,
-    )
-    check_budget(job, Path(config.job), model)
     members = [member.client for member in config.members.values()]
     random.shuffle(members)  # so that the servers spread over them
-    at_once = job.numerics.passes_at_once(config.threads)
-    passes = ThreadWorkers(at_once, "passes", PASS_NICENESS)
+    passes = ThreadWorkers(job.numerics.passes_at_once(config.threads), "passes", PASS_NICENESS)
     rounds, gauge = ThreadWorkers(2, "rounds"), Gauge(state)
     log.info("starting in run %s, on %s", config.run, config.listen)
 
@@ -67,7 +100,6 @@ async def run_server(
     owner = f"a trunk server of run {config.run}"
 
     async def serve_a_generation(network: TlsNetwork, waits: Waits) -> None:
-        is_open = closed_at is None
         revocations = network.trust.revocations
         generation, tls = revocations.generation, revocations.guard(credentials.client_context())
         async with contextlib.AsyncExitStack() as stack:
@@ -89,13 +121,11 @@ async def run_server(
                 gauge.read,
                 ROUNDS_FORK_BYTES,
             )
-            credits = config.credits or 2 * at_once
-            server = TrunkServer(config.name, config.run, job, terms, model, credits, ports)
+            server = make(ports)
             network.trust.has_left = lambda name: name in server.archive.state.retired
             later = revocations.until_later_than(*generation.rank)
             await race(
-                server.run() if closed_at is None else server.run_closed(closed_at, gone),
-                model.keep_ending_the_stopped(),
+                run(server),
                 keep_up(network, waits) if is_open else watch(network, waits),
                 gauge.run(),
                 later,

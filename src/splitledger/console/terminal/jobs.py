@@ -26,7 +26,7 @@ def as_json(copy: Copy, job: Queued, saved: dict[str, int]) -> dict[str, Any]:
         "label_epsilon": job.job.privacy.label_epsilon,
         "unanswered": job.unanswered,
         "declined": _declined(job),
-        "left_out": sorted(job.left_out),
+        "left_out": _left_out(job),
         "failing": _failing(job),
         "failure": job.failure or None,
         "removed": job.is_removed,
@@ -124,10 +124,15 @@ def _remarks(job: Queued) -> Iterator[str]:
         yield "The operator has removed it from the trunk servers and the ledger."
     if declined := _declined(job):
         yield f"Declined by {_named(declined)}."
-    if job.left_out:
-        yield f"The operator has left out {_named(sorted(job.left_out))}."
+    if left_out := _left_out(job):
+        yield f"The operator has left out {_named(left_out)}."
     if not job.is_over and (failing := _failing(job)):
         yield f"It keeps stopping with an error at {_named(failing)}, whose logs say why."
+
+
+def _left_out(job: Queued) -> list[str]:
+    """An order may have come too late, and the job's log then has the site to its end."""
+    return sorted(job.left_out.difference(job.hospitals))
 
 
 def _declined(job: Queued) -> list[str]:

@@ -59,9 +59,14 @@ def describe_waits(
 ) -> Iterator[str]:
     """What these nodes wait for, as the servers or their own state folders say."""
     told = {name: words for status in statuses for name, words in status.waiting.items()}
+    return describe_waiting({n: told.get(n) or waiting_for(folder.state(n)) for n in names})
+
+
+def describe_waiting(said: dict[str, str]) -> Iterator[str]:
+    """One line for all the nodes that wait for the same thing."""
     waiting = collections.defaultdict(list)
-    for name in names:
-        if words := told.get(name) or waiting_for(folder.state(name)):
+    for name, words in said.items():
+        if words:
             waiting[words].append(name)
     for words, nodes in waiting.items():
         yield f"{some_of(nodes)}: waiting for {words}"

@@ -1,6 +1,8 @@
 """The trunk's part of each snapshot. The coordinator files it, and then every server keeps it."""
 
+from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
+from typing import Any
 
 from splitledger.concurrency import race
 from splitledger.errors import FatalError
@@ -9,7 +11,6 @@ from splitledger.protocol.points import reach
 from splitledger.protocol.ports import Parts
 from splitledger.protocol.snapshots import Snapshot
 from splitledger.protocol.steps import Blob, digest
-from splitledger.trunk.aggregation.versions import Versions
 from splitledger.trunk.log.archive import LogView
 from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.replicas.placement import Replicas
@@ -20,7 +21,7 @@ class Snapshots:
     _log: LogView
     _reader: LogReader
     _replicas: Replicas
-    _versions: Versions
+    _compute_state: Callable[[int], Coroutine[Any, Any, bytes]]  # of a version
     _parts: Parts
 
     def __post_init__(self) -> None:
@@ -55,7 +56,7 @@ class Snapshots:
 
     async def _file(self, number: int, snapshot: Snapshot) -> None:
         assert snapshot.version is not None
-        trunk = await self._versions.state_at(snapshot.version)
+        trunk = await self._compute_state(snapshot.version)
         await self._replicas.keep_for_good(
             Blob("state", str(snapshot.version), digest(trunk)), trunk
         )
@@ -69,7 +70,7 @@ class Snapshots:
         if digest(await self._parts.read(number) or b"") == blob.digest:
             return
         trunk = await self._replicas.fetch(blob) or await race(
-            self._versions.state_at(snapshot.version), self._replicas.until_fetched(blob)
+            self._compute_state(snapshot.version), self._replicas.until_fetched(blob)
         )
         if digest(trunk) != blob.digest:
             raise FatalError(

@@ -64,7 +64,7 @@ _RETIRED = "This server has been retired from the run."
 
 @dataclass
 class LogReader:
-    _terms: Begin
+    _terms: Begin | None  # on which this server computes, if it does
     _archive: Archive
     _peers: Peers
     _ledger: Ledger
@@ -74,7 +74,7 @@ class LogReader:
 
     def __post_init__(self) -> None:
         self._state = self._archive.state
-        if self._state.terms is not None:  # before any round is computed from the log on its disk
+        if self._state.terms and self._terms:  # before it computes a round from the log on its disk
             self._state.terms.require(self._terms)
         self._heard_s = -math.inf  # from the ledger
         self._caught_up = False
@@ -221,7 +221,7 @@ class LogReader:
     async def _take(self, entries: list[bytes]) -> None:
         archive, state = self._archive, self._state
         archive.extend(entries)
-        if state.terms is not None:
+        if state.terms and self._terms:
             state.terms.require(self._terms)
             state.roster.require_apart(self._peers.name, self._terms.hosts)
         if state.roster.stage_of(self._peers.name) == "drained":
@@ -270,8 +270,10 @@ class LogReader:
             await channel.send(FetchLog(self._state.position))
             page = await channel.receive(Log)
         chain_hash = functools.reduce(next_chain_hash, page.entries, self._state.chain_hash)
-        if (page.generation, page.chain_hash) != (self._generation.number, chain_hash):
+        if not page.entries and page.generation == self._generation.number:
             return False
+        if (page.generation, page.chain_hash) != (self._generation.number, chain_hash):
+            raise LinkError(f"{peer} has a log of another generation, or another log")
         await self._take(page.entries)
         return True
 

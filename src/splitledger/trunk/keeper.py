@@ -1,0 +1,153 @@
+"""The part of a trunk server that keeps the log and the replicas. It runs none of a job's code.
+
+`TrunkServer` adds everything that computes. A `Keeper` runs by itself only for a job that has given
+the ledger up, and whose network this machine can no longer build. Its saved steps are promised all
+the same, so its lost replicas must still be replaced.
+"""
+
+import asyncio
+import functools
+import itertools
+from collections.abc import Callable, Collection
+from dataclasses import dataclass
+
+from splitledger.concurrency import Waits, now_s, race
+from splitledger.config.job import Job
+from splitledger.config.node import role_of
+from splitledger.config.timing import CLOSED_FOR_PEERS_S, CLOSED_IDLE_S, LOOK_S
+from splitledger.protocol import messages
+from splitledger.protocol.budget import Budget
+from splitledger.protocol.entries import Begin
+from splitledger.protocol.generations import FIRST_GENERATION, Generation
+from splitledger.protocol.messages import Message
+from splitledger.protocol.ports import (
+    Blobs,
+    Channel,
+    DeclinedError,
+    Ledger,
+    Network,
+    Parts,
+    Records,
+    Workers,
+)
+from splitledger.protocol.rights import may_open
+from splitledger.trunk.aggregation.snapshots import Snapshots
+from splitledger.trunk.log.archive import Archive
+from splitledger.trunk.log.reader import LogReader
+from splitledger.trunk.membership.peers import Peers
+from splitledger.trunk.replicas.placement import Replicas
+from splitledger.trunk.replicas.repair import Repair
+from splitledger.trunk.status import Inspection
+
+_WRITES = messages.Ask | messages.Propose | messages.Attach | messages.Store
+
+
+@dataclass(frozen=True)
+class ServerPorts:
+    network: Network
+    ledger: Ledger
+    records: Records
+    blobs: Blobs
+    parts: Parts
+    passes: Workers
+    rounds: Workers  # apart from `passes`, so that the next version never queues behind a step
+    waits: Waits
+    generation: Generation = FIRST_GENERATION  # of the ledger
+    disk: Callable[[], messages.Disk | None] = lambda: None  # as it was lately, for the console
+    rounds_bytes: int = 0  # that computing rounds takes, whatever the trunk's size
+
+
+class Keeper:
+    def __init__(
+        self, name: str, run: str, job: Job, terms: Begin | None, ports: ServerPorts
+    ) -> None:
+        """`terms` are those on which this server computes, if it does."""
+        network, blobs, waits = ports.network, ports.blobs, ports.waits
+        self._name, self._job, self._network, self._ports = name, job, network, ports
+        self.archive = archive = Archive(job, run, ports.records, ports.generation)
+        self._state = archive.state
+        self._peers = peers = Peers(name, archive.state.roster, network)
+        self._reader = reader = LogReader(
+            terms, archive, peers, ports.ledger, network, waits, ports.generation
+        )
+        self._replicas = replicas = Replicas(peers, blobs, network, waits)
+        self._repair = Repair(archive, peers, replicas, blobs, ports.parts, waits)
+        self._snapshots = Snapshots(archive, reader, replicas, self._compute_state, ports.parts)
+        self._budget = Budget(limit_bytes=0, site_share=1.0, in_flight=job.in_flight)
+
+    async def run_closed(self, end: int, absent: Collection[str]) -> None:
+        """Serves a job whose log has reached `end`, until it holds all and nobody needs it."""
+        needed_until_s = now_s() + CLOSED_FOR_PEERS_S
+        self._peers.give_up(absent)
+
+        async def answer(channel: Channel, opening: Message) -> None:
+            nonlocal needed_until_s
+            for_s = CLOSED_FOR_PEERS_S if role_of(channel.peer) == "trunk" else CLOSED_IDLE_S
+            if channel.peer != self._name:  # as its own `serve` keeps asking how far the log goes
+                needed_until_s = max(needed_until_s, now_s() + for_s)
+            if isinstance(opening, _WRITES):
+                raise DeclinedError("closed")
+            await self._answer(channel, opening)
+
+        def holds_all() -> bool:
+            filed = itertools.takewhile(lambda each: each.trunk_blob, self._state.snapshots)
+            is_written = self.archive.durable == self._state.position
+            return is_written and self._repair.settled and self._snapshots.held == len([*filed])
+
+        async def until_done() -> None:
+            await self._reader.run_closed(end)
+            while now_s() < needed_until_s or not holds_all():
+                await asyncio.sleep(LOOK_S)
+
+        async def count_on_all() -> None:
+            """No coordinator says who is there, and whoever is dialled is started."""
+            while True:
+                there = (server for server in self._peers.ring(0) if server not in absent)
+                healths = dict.fromkeys(there, messages.Health(0, ready=True))
+                self._peers.note(self._name, messages.Heartbeat(True, healths, 0, b"", {}))
+                await asyncio.sleep(LOOK_S)
+
+        await race(
+            count_on_all(),
+            until_done(),
+            self._network.serve(answer),
+            self.archive.keep_writing(),
+            self._snapshots.keep_holding(),
+            self._repair.run(),
+        )
+
+    async def _answer(self, channel: Channel, opening: Message) -> None:
+        is_retired = self._state.roster.stage_of(channel.peer) == "retired"
+        if is_retired or not may_open(channel.peer, opening):
+            raise DeclinedError("forbidden")
+        await self._converse(channel, opening)
+
+    @functools.cached_property
+    def _inspection(self) -> Inspection:
+        def holds_all() -> bool:
+            return self._repair.settled and self._snapshots.held == len(self._state.snapshots)
+
+        log, ports = (self.archive, self._reader), self._ports
+        return Inspection(
+            self._name, *log, self._budget, self._load, holds_all, ports.waits, ports.disk
+        )
+
+    # What a server that computes does differently.
+
+    async def _converse(self, channel: Channel, opening: Message) -> None:
+        match opening:
+            case messages.Store() | messages.Fetch() | messages.Inventory():
+                await self._replicas.answer(channel, opening)
+            case messages.FetchLog():
+                await self._reader.send_log(channel, opening)
+            case messages.Inspect():
+                await channel.send(await self._inspection.status(opening))
+            case _:
+                raise DeclinedError("not-ready")
+
+    async def _compute_state(self, version: int) -> bytes:
+        """It never returns, so a snapshot's trunk has to be fetched."""
+        return await asyncio.Future()
+
+    def _load(self) -> float:
+        return 0.0
