@@ -7,6 +7,7 @@ from pathlib import Path
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import MEMBERS
 from splitledger.identity.credentials import Credentials
+from splitledger.process import waiting_for
 from tests.clusters import splitledger, wait_until
 from tests.installation.served import OWN_NETWORK, Served
 
@@ -141,6 +142,9 @@ def test_a_job_whose_code_has_broken_is_repaired_and_never_begins_afresh(tmp_pat
         wait_until(lambda: not splitledger("retry", kits.root, "long", status=None).returncode)
         for member in MEMBERS:
             wait_until(lambda member=member: "the log had reached" in kits.said_by(member))
+        for server in kits.job.servers:
+            state = RunFolder(kits.folder("long", server)).state(server)
+            wait_until(lambda state=state: "the ledger" in waiting_for(state))
         splitledger("recover", kits.folder("long"))
         assert "has a final snapshot" in splitledger("cancel", kits.root, "long").stdout
         assert history.read_text().count('"saved"') >= told > 0

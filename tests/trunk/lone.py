@@ -16,7 +16,7 @@ from splitledger.concurrency import Signal, Waits
 from splitledger.config.job import Job
 from splitledger.protocol.entries import Begin, Entry, Join, encode
 from splitledger.protocol.generations import FIRST_GENERATION, Generation
-from splitledger.protocol.messages import Fetch, FetchLog, Health, Heartbeat, Log, Store
+from splitledger.protocol.messages import Fetch, FetchLog, Health, Heartbeat, Inventory, Log, Store
 from splitledger.protocol.ports import LedgerUnavailableError, LinkError, TrimmedError
 from splitledger.protocol.steps import Blob, first_chain_hash, next_chain_hash
 from splitledger.storage.blobs import BlobStore
@@ -94,6 +94,8 @@ class Other:
         return None
 
     async def receive_payload(self) -> bytes:
+        if isinstance(self.asked[-1], Inventory):
+            return encode([*self.blobs])
         return self.blobs.get(self.asked[-1].blob, b"")
 
 

@@ -403,6 +403,18 @@ async def test_no_log_is_copied_from_a_server_of_another_generation(server: Lone
 
 
 @alone
+async def test_a_closed_log_is_not_whole_while_a_server_of_another_generation_may_have_more(
+    server: Lone,
+) -> None:
+    server.others[T1].log, server.others[T1].generation = server.ledger.entries, 1
+    closing = await started(server.reader.run_closed(0), 10)
+    assert not (closing.done() or server.reader.ready) and T1 in server.waits.describe()
+    server.others[T1].generation = 0
+    await closing
+    assert server.state.position == len(server.ledger.entries)
+
+
+@alone
 async def test_the_ledger_is_trimmed_well_behind_three_disks_and_only_by_a_ready_server(
     server: Lone,
 ) -> None:

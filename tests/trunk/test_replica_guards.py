@@ -316,6 +316,24 @@ async def test_a_look_through_many_rounds_lets_the_server_do_its_other_work(serv
 
 
 @alone
+async def test_a_closed_job_keeps_what_the_entries_that_only_the_ledger_has_may_name(
+    server: Lone,
+) -> None:
+    server.reads(*OPENING)
+    close_rounds(server, 4)
+    repair = await repairing(server)
+    logged = set(server.blobs.held())
+    decided, of_other_servers = gradient(0), blob("sum", 6)
+    server.others[T3].blobs |= dict.fromkeys([SUM, gradient(5), decided, of_other_servers], DATA)
+    server.others[T3].is_down = True
+    refilling = await started(repair.refill_unlogged(), 5)
+    assert not refilling.done()
+    server.others[T3].is_down = False
+    await refilling
+    assert set(server.blobs.held()) - logged == {SUM, gradient(5)}
+
+
+@alone
 async def test_a_gradient_that_lingers_is_brought_to_three_servers_that_stay(server: Lone) -> None:
     server.reads(*OPENING, sealed(prepared(0, (T1, T2, T3))), prepared(1, (T3, T4)))
     server.reads(prepared(2, (T2, T3, T4)))

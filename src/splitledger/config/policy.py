@@ -34,13 +34,14 @@ class Policy(Section, frozen=True, kw_only=True):
         self.require_privacy(job)
 
     def require_privacy(self, job: Job) -> None:
-        epsilon, weakest = job.privacy.label_epsilon, self.max_label_epsilon
-        if weakest is not None and (epsilon is None or epsilon > weakest):
-            offered = "does not protect labels" if epsilon is None else f"has epsilon {epsilon:g}"
-            raise BadInputError(
-                f"The job {offered}, but `policy.max_label_epsilon` of this hospital's node file "
-                f"is {weakest:g}. Ask for a job with `privacy.label_epsilon` of that or less."
-            )
+        epsilon = job.privacy.label_epsilon
+        offered = "does not protect labels" if epsilon is None else f"has epsilon {epsilon:g}"
+        for key in "max_label_epsilon", "max_total_label_epsilon":
+            if (most := getattr(self, key)) is not None and (epsilon is None or epsilon > most):
+                raise BadInputError(
+                    f"The job {offered}, but `policy.{key}` of this hospital's node file is "
+                    f"{most:g}. Ask for a job with `privacy.label_epsilon` of that or less."
+                )
         if job.privacy.common_start and not self.allow_common_start:
             raise BadInputError(
                 "The job has `privacy.common_start`, so a trunk server could solve the activations "

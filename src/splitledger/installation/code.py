@@ -6,6 +6,7 @@ them, or even puts their folder on Python's path.
 """
 
 import asyncio
+import logging
 import shutil
 import tempfile
 from pathlib import Path, PurePosixPath
@@ -18,7 +19,9 @@ from splitledger.learning.network.user_code import digest_of, package_of
 from splitledger.protocol.messages import Content
 from splitledger.protocol.notices import CodeFile, Plan
 from splitledger.protocol.ports import Channel, LinkError
-from splitledger.storage.files import make_folder, sync_folder
+from splitledger.storage.files import make_folder, move_aside, sync_folder
+
+log = logging.getLogger(__name__)
 
 MOST_CODE_BYTES = 4 << 30
 _PIECE_BYTES = 1 << 20
@@ -83,6 +86,13 @@ def require_as_offered(plan: Plan, folder: Path) -> None:
             f"Job {plan.name} claims to be code {plan.code}, but its files are code {actual}. "
             "Decline it, and tell the operator."
         )
+
+
+def discard_if_damaged(plan: Plan | None, folder: Path) -> None:
+    """Makes way for the code to be fetched again. Only trunk servers do that without being told."""
+    if plan and plan.files and folder.is_dir() and listed(folder) != plan.files:
+        aside = move_aside([folder], folder.parent, "damaged")
+        log.warning("%s differs from the code that was offered, and is moved to %s", folder, aside)
 
 
 def _source_name(network: NetworkChoice, name: str) -> str | None:

@@ -90,6 +90,7 @@ async def look(copy: Copy, name: str | None = None) -> tuple[dict[str, int], dic
                     await contacts.fetch_code(job.plan, folder_of(copy, job).code)
         if name and role_of(own) == "operator":
             await _keep_start(copy, job_named(copy, name))
+        _warn_of_silence(copy, [*contacts.waiting], "may know more than is shown here")
         live = contacts.saved
         saved = {job.run: max(job.reached.saved, live.get(job.run, 0)) for job in copy.queue.jobs}
         return saved, contacts.waiting
@@ -261,11 +262,13 @@ async def revoke(place: Path, lists: Revoked) -> dict[str, bool] | None:
 
 async def _say(copy: Copy, contacts: Contacts, statement: Statement) -> None:
     _require_kept(copy, holders := await contacts.say(statement))
-    if silent := sorted(copy.config.servers.keys() - holders):
+    _warn_of_silence(copy, holders, "goes on as before until it hears of this command")
+
+
+def _warn_of_silence(copy: Copy, answering: list[str], so_it: str) -> None:
+    if silent := sorted(copy.config.servers.keys() - answering):
         log.warning(
-            "%s did not answer. A server that is running but cut off goes on as before, until it "
-            "hears of this command. `splitledger jobs` shows the outcome.",
-            ", ".join(silent),
+            "%s did not answer. A server that is only cut off %s.", ", ".join(silent), so_it
         )
 
 

@@ -85,6 +85,11 @@ class Copy:
                     await asyncio.to_thread(self._write, news)
                     self._adopt(news)
 
+    async def until_taken(self) -> None:
+        """While notices are being taken, the queue may show an offer without its answers."""
+        async with self._taking:
+            pass
+
     def read_again(self) -> None:
         """Takes up what another process has put in the folder."""
         found, looked_at = [], []

@@ -42,6 +42,10 @@ _ERRORS, _SIGNALS = 2, 10  # so many ends of that kind in a row are a failure
 _RETIRED = "This server has been retired", "This hospital has been retired"
 
 
+class LostStartError(BadInputError):
+    """The node can never have its part of the snapshot from which a job starts."""
+
+
 class Duty(NamedTuple):
     run: str
     attempt: int
@@ -86,8 +90,9 @@ class Node:
         job = self._copy.queue.open
         return [Duty(job.run, job.attempt)] if job else []
 
-    async def _prepare(self, job: Queued) -> str:
+    async def _prepare(self, duty: Duty) -> str:
         """Returns what has yet to come from another node, if anything."""
+        job = self._job(duty)
         remind_member(lay_out(self._copy, job), job)
         return ""
 
@@ -185,7 +190,7 @@ class Node:
         awaited = ""
         try:
             with self._waits.on(lambda: awaited):
-                while awaited := await self._prepare(self._job(duty)):
+                while awaited := await self._prepare(duty):
                     await asyncio.sleep(2 * LOOK_S)
         except BadInputError as error:
             if is_passing(error):
@@ -249,7 +254,8 @@ class Party(Node):
                 self._tell(f"code of {job.run}", str(error))
         await asyncio.sleep(LOOK_S)
 
-    async def _prepare(self, job: Queued) -> str:
+    async def _prepare(self, duty: Duty) -> str:
+        job = self._job(duty)
         config, plan = lay_out(self._copy, job), job.plan
         if job is self._copy.queue.running and job.run != self._begun[0]:
             self._begun = job.run, now_s()
@@ -261,7 +267,7 @@ class Party(Node):
         await asyncio.to_thread(code.require_as_offered, plan, folder)
         if plan.start and not await inherit(self._copy, plan.start, heir):
             if self._cannot_get(plan.start.run):
-                raise BadInputError(
+                raise LostStartError(
                     f"This node has lost its part of the snapshot that job {job.name} starts from, "
                     "and cannot make it again. Restore the earlier job's state folder or mirror, "
                     "or have the operator leave this node out."
@@ -280,10 +286,13 @@ class Party(Node):
             if not is_busy and now_s() > max(
                 last_s + ENDED_SCRUB_S, self._begun[1] + REFILL_AFTER_S
             ):
-                state = self._state_of(self._job(duty))
-                if not await asyncio.to_thread(keeping.is_whole, state, duty):
-                    self._lacking.setdefault(duty.run, REFILL_TURN_S)
+                await self._check(duty)
                 self._scrubbed_s[duty] = now_s()
+
+    async def _check(self, duty: Duty) -> None:
+        state = self._state_of(self._job(duty))
+        if not await asyncio.to_thread(keeping.is_whole, state, duty):
+            self._lacking.setdefault(duty.run, REFILL_TURN_S)
 
     def _to_refill(self) -> list[Queued]:
         """One at a time. Each has ever longer turns, so one that is beyond help holds up none."""

@@ -27,7 +27,13 @@ from splitledger.protocol.notices import Inheritance, Plan
 from splitledger.protocol.ports import LinkError
 from splitledger.protocol.queue import Queued
 from splitledger.protocol.steps import digest, private_digest
-from splitledger.storage.files import make_folder, part_path, write_durably
+from splitledger.storage.files import (
+    make_folder,
+    part_path,
+    read_line,
+    with_checksum,
+    write_durably,
+)
 from splitledger.transport.network import TlsNetwork
 
 _UP = RunFolder(Path(".."))  # a job's folder, from its node file
@@ -37,14 +43,14 @@ def folder_of(copy: Copy, job: Queued) -> RunFolder:
     """If two jobs have one name, the folder stays with the job that this node heard of first."""
     if job.plan is None:
         return copy.kit
-    for name in job.name, f"{job.name}.{job.run}":
-        folder = copy.kit.later_job(name)
-        claim = make_folder(folder.root) / "run"
-        if not claim.exists():
-            write_durably(claim, job.run.encode(), is_shared=True)
-        if claim.read_bytes() == job.run.encode():
-            break
-    return folder
+    folder, spare = copy.kit.later_job(job.name), copy.kit.later_job(f"{job.name}.{job.run}")
+    claim = make_folder(folder.root) / "run"
+    if not (spare.root.exists() or read_line(claim)):  # it is new, or it has been damaged
+        write_durably(claim, with_checksum(job.run.encode()), is_shared=True)
+    if read_line(claim) == job.run.encode():
+        return folder
+    make_folder(spare.root)
+    return spare
 
 
 def lay_out(copy: Copy, job: Queued) -> NodeConfig:

@@ -7,6 +7,7 @@ trunk server   the job that has the ledger; and closed jobs, when somebody asks 
 """
 
 import asyncio
+import contextlib
 import logging
 import secrets
 from collections.abc import Awaitable, Callable
@@ -16,12 +17,12 @@ from typing import Literal
 from splitledger.config.node import role_of
 from splitledger.config.timing import LOOK_S
 from splitledger.errors import BadInputError
-from splitledger.installation import consent
+from splitledger.installation import code, consent
 from splitledger.installation.children import run_command
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.installation.desk import Desk
-from splitledger.installation.duties import Duty, Node, Party
+from splitledger.installation.duties import Duty, LostStartError, Node, Party
 from splitledger.installation.folders import folder_of, policy_of
 from splitledger.installation.steward import keep_jobs_going, look_at_log
 from splitledger.installation.wishes import Wishes
@@ -76,11 +77,11 @@ class _Site(Party):
         undone = (job for job in running if not job.site_is(self._name, "done"))
         return [Duty(job.run, job.attempt) for job in [*undone, *self._to_refill()]]
 
-    async def _prepare(self, job: Queued) -> str:
+    async def _prepare(self, duty: Duty) -> str:
         """The site may have approved the job while its copy of the queue lacked other approvals."""
-        if not job.is_over:
+        if not (job := self._job(duty)).is_over:
             consent.require_within_total(self._copy, job, policy_of(self._copy))
-        return await super()._prepare(job)
+        return await super()._prepare(duty)
 
     def _arguments(self, duty: Duty) -> list[object]:
         is_measured = self._metrics_file and not self._job(duty).is_over
@@ -112,6 +113,7 @@ class _Site(Party):
 
     async def _answer(self) -> None:
         """One job at a time, as each answer bears on the privacy that is left for the next."""
+        await self._copy.until_taken()
         for job in self._copy.queue.jobs:
             if self._name not in job.unanswered or job.is_over:
                 continue
@@ -179,6 +181,22 @@ class _Server(Party):
         wanted = self._wishes.granted({*sound}) | {job.run for job in self._to_refill()}
         closed = (job for run, job in sound.items() if run in wanted)
         return [*open_duties, *map(self._keeping, closed)]
+
+    async def _check(self, duty: Duty) -> None:
+        await self._check_code(self._job(duty))
+        await super()._check(duty)
+
+    async def _check_code(self, job: Queued) -> None:
+        await asyncio.to_thread(code.discard_if_damaged, job.plan, folder_of(self._copy, job).code)
+
+    async def _prepare(self, duty: Duty) -> str:
+        """A closed job's log and replicas are kept even without its code or its first weights."""
+        await self._check_code(self._job(duty))
+        if not duty.is_closed:
+            return await super()._prepare(duty)
+        with contextlib.suppress(LostStartError):
+            await super()._prepare(duty)
+        return ""
 
     def _arguments(self, duty: Duty) -> list[object]:
         job = self._job(duty)

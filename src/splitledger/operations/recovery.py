@@ -185,5 +185,5 @@ class _Recovery:
             if needed and not late:
                 return {server: heard[server] for server in needed}
             if now_s() >= until_s:
-                raise FatalError(f"{', '.join(late) or 'Every trunk server'} {otherwise}")
+                raise FatalError(f"{', '.join(late or operator.network.servers)} {otherwise}")
             await asyncio.sleep(2 * RETRY_S)

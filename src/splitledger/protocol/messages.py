@@ -378,6 +378,8 @@ class Inspect(Tagged, frozen=True):
 class Inventory(Tagged, frozen=True):
     """Answered with `Content`: a list of the sums and checkpoints that the server holds."""
 
+    with_gradients: bool = False
+
 
 class Status(Tagged, frozen=True):
     position: int

@@ -96,6 +96,10 @@ class Keeper:
 
         async def until_done() -> None:
             await self._reader.run_closed(end)
+            while not holds_all():
+                await asyncio.sleep(LOOK_S)
+            if not self._state.finished:
+                await self._repair.refill_unlogged()
             while now_s() < needed_until_s or not holds_all():
                 await asyncio.sleep(LOOK_S)
 

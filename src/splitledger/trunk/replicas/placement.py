@@ -12,6 +12,8 @@ from asyncio import FIRST_COMPLETED
 from collections.abc import Iterable
 from dataclasses import dataclass
 
+import msgspec
+
 from splitledger.concurrency import Waits, stop
 from splitledger.config.timing import RETRY_S, SLOW_S
 from splitledger.protocol.entries import encode
@@ -117,11 +119,24 @@ class Replicas:
                 await asyncio.sleep(RETRY_S)
         return data
 
+    async def held_by(self, server: str) -> list[Blob]:
+        """However long it takes for that server to answer."""
+        with self._waits.on(f"{server}, to say which replicas it holds"):
+            while True:
+                with contextlib.suppress(LinkError, msgspec.DecodeError):
+                    async with self._network.dial(server) as channel:
+                        await channel.send(Inventory(with_gradients=True))
+                        await channel.receive(Content)
+                        listed = await channel.receive_payload()
+                    held = msgspec.msgpack.decode(listed, type=list[Blob])
+                    return [blob for blob in held if blob.is_well_named]
+                await asyncio.sleep(RETRY_S)
+
     async def answer(self, channel: Channel, message: Store | Fetch | Inventory) -> None:
         if isinstance(message, Inventory):
             whole = filter(self._blobs.holds, self._blobs.held())
-            lasting = [blob for blob in whole if blob.kind != "gradient"]
-            await channel.send(Content(), encode(lasting))
+            listed = [blob for blob in whole if message.with_gradients or blob.kind != "gradient"]
+            await channel.send(Content(), encode(listed))
         elif isinstance(message, Fetch):
             await channel.send(Content(), await self._blobs.read(message.blob) or b"")
         elif await self._store_here(message.blob, await channel.receive_payload()):

@@ -69,6 +69,26 @@ class Repair:
             )
         )
 
+    async def refill_unlogged(self) -> None:
+        """Fetches this server's share of the blobs that the rest of the log may name.
+
+        A job may give the ledger up before any server has its last entries on a disk. If the job
+        goes on later, the ledger still has those entries, and their blobs must not have been lost.
+        """
+        peers, present = self._peers, self._outlook().present
+
+        def is_lacking(blob: Blob) -> bool:
+            if blob in self._logged or self._is_over(blob) or self._blobs.holds(blob):
+                return False
+            ring = peers.ring(blob.step.sequence if blob.kind == "gradient" else int(blob.label))
+            return self._is_chosen([server for server in ring if server in present])
+
+        for peer in (server for server in present if server != peers.name):
+            while lacking := list(filter(is_lacking, await self._replicas.held_by(peer))):
+                for blob in lacking:
+                    await self._refill(blob, (peer,))
+                await asyncio.sleep(REPAIR_S)
+
     def _outlook(self) -> _Outlook:
         present = [server for server in self._peers.keepers(0) if not self._peers.is_absent(server)]
         return _Outlook(present, len(self._state.roster.places), checkpoint_of(self._state.pruned))
