@@ -157,7 +157,9 @@ async def approve(copy: Copy, name: str, digest: str | None) -> Queued:
                 raise BadInputError(f"Job {name} has failed, as {job.failure}.")
             if digest not in (None, job.plan.code):
                 raise BadInputError(f"Job {name} is code {job.plan.code}, not {digest}. Review it.")
-            consent.require_acceptable(copy, job, policy_of(copy))
+            consent.require_acceptable(copy, job, policy := policy_of(copy))
+            if doubt := consent.doubt_about_total(contacts, policy):
+                raise FatalError(f"{doubt} Give the command again when more servers answer.")
             if not await contacts.fetch_code(job.plan, folder := folder_of(copy, job).code):
                 raise FatalError(f"No trunk server that answers has the code of job {name}.")
             code.require_as_offered(job.plan, folder)
@@ -230,7 +232,6 @@ async def retry(copy: Copy, name: str) -> Queued:
 
 async def remove(copy: Copy, name: str, is_confirmed: bool) -> None:
     async with up_to_date(copy) as contacts:
-        silent = copy.config.servers.keys() - await contacts.compare_with_all()
         if not (job := job_named(copy, name)).is_over:
             raise BadInputError(f"Job {name} has not ended. Cancel it first.")
         if heirs := copy.queue.heirs_of(job):
@@ -238,10 +239,9 @@ async def remove(copy: Copy, name: str, is_confirmed: bool) -> None:
                 f"Job {heirs[0].name} starts from job {name}, and needs it to make up for a lost "
                 f"disk. Remove job {heirs[0].name} first."
             )
-        machines = Machines.at(copy.config.servers)
-        if silent and machines.count(silent) > min(1, machines.count(copy.config.servers) - 2):
+        if not contacts.has_heard_all:
             raise FatalError(
-                f"{', '.join(sorted(silent))} did not answer, and may know of a job that needs "
+                f"{', '.join(contacts.silent)} did not answer, and may know of a job that needs "
                 f"job {name}. Nothing is removed. Give the command again when more servers answer."
             )
         if is_confirmed:

@@ -15,6 +15,7 @@ from splitledger.config.names import plain
 from splitledger.config.policy import Policy
 from splitledger.errors import BadInputError
 from splitledger.installation import code
+from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.installation.folders import folder_of, lay_out
 from splitledger.protocol.notices import Answer
@@ -51,6 +52,16 @@ def require_within_total(copy: Copy, job: Queued, policy: Policy) -> None:
                 f"of its node file is {most:g}. Ask for a job with a smaller "
                 "`privacy.label_epsilon`, or decline an approved job that has not begun."
             )
+
+
+def doubt_about_total(contacts: Contacts, policy: Policy) -> str:
+    """A site that has a new or old disk learns of its own earlier approvals from the servers."""
+    if policy.max_total_label_epsilon is None or contacts.has_heard_all:
+        return ""
+    return (
+        f"{', '.join(contacts.silent)} did not answer, and may know of approvals that count "
+        "towards `policy.max_total_label_epsilon`."
+    )
 
 
 def automatic_answer(copy: Copy, job: Queued, policy: Policy) -> tuple[Answer, str] | None:

@@ -25,6 +25,7 @@ from splitledger.hospital.egress import EgressFile
 from splitledger.identity.credentials import CORE_ROLES
 from splitledger.installation import code
 from splitledger.installation.copy import Copy
+from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import (
     AskQueue,
     AskRevoked,
@@ -91,6 +92,17 @@ class Contacts(contextlib.ExitStack):
     def absent(self) -> tuple[str, ...]:
         """The servers that have failed to answer for so long that they may be gone for good."""
         return tuple(sorted(self._absent))
+
+    @property
+    def silent(self) -> list[str]:
+        """The servers that have never answered this process."""
+        return sorted(self._copy.config.servers.keys() - self.waiting.keys() - {self._name})
+
+    @property
+    def has_heard_all(self) -> bool:
+        """Whether this copy has every notice that was on two machines when this process began."""
+        machines = Machines.at(servers := self._copy.config.servers)
+        return machines.count(self.silent) <= min(1, max(0, machines.count(servers) - 2))
 
     async def say(self, statement: Statement) -> list[str]:
         """Returns the servers that have it on their disks."""

@@ -119,7 +119,10 @@ class _Site(Party):
                 continue
             words = f"job {job.name} waits for this site's answer: see `splitledger jobs`"
             try:
-                if found := consent.automatic_answer(self._copy, job, policy_of(self._copy)):
+                policy = policy_of(self._copy)
+                if doubt := consent.doubt_about_total(self._contacts, policy):
+                    words = f"job {job.name} cannot be approved yet. {doubt}"
+                elif found := consent.automatic_answer(self._copy, job, policy):
                     log.info("has %s job %s by its policy: %s", found[0].says, job.name, found[1])
                     await self._contacts.say(found[0])
                     return

@@ -40,6 +40,7 @@ _OPENINGS: dict[str, tuple[type[Message], ...]] = {
     "hospital": (Ask, Recompute, Follow, Propose, AskSnapshots),
     "trunk": (
         *(Attach, PreVote, Store, Fetch, AddUp, Version, FetchVersion, FetchLog),
+        Inventory,  # of a closed job
         *(Inspect, Propose),  # for `serve`, which watches its job
     ),
     "ledger": (CheckIn,),
