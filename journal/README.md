@@ -2,7 +2,7 @@
 
 One file for each key decision. Each opens with the problem and the decision, and goes on to the options
 that lost, their numbers, and what we got wrong. Begin with [the starting design](design.md);
-[the glossary](../docs/reference/glossary.md) has the words.
+[the glossary](../docs/reference/glossary.md) has the words, and [another page](older-words.md) has those that are no longer used.
 
 A journal is history: its figures and commands are of the commits that it names, and [the
 docs](../docs/index.md) have this version's. Most options that were built can be had with `git checkout`.

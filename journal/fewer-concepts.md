@@ -100,3 +100,10 @@ A search for names that are defined in these packages and used nowhere else in `
 
 One clash of words remains. The ledger's members number their etcd clusters by *epoch*, which has nothing to do
 with an epoch of training.
+
+## The count
+
+At 0090297 the glossary defined 61 terms, counting those in italics. It now has 38 rows, and 53 terms by the same count. **The aim of about 40 terms is
+missed.** Release 0.2 removed the mechanisms behind three terms (replicated, high-water mark and line), and renamed eight after the ordinary things that they
+were. Four more are no longer listed because they are common words (drill, keepalive, group commit and main job). The release also added terms for its new features, such as
+task, mirror, machine, generation, notice and closed job.

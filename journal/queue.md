@@ -90,3 +90,40 @@ A second review, of 27f5030, lost steps again, each time in a job that was not r
 | `remove` was given while only a server with an old queue answered, and deleted a job from which a running job started. | A removal counts for nothing while another job needs the job, whoever knew of that. The command also needs nearly all servers. |
 
 The last of these shows the limit of a queue without a vote. An old copy does no harm only while nothing is destroyed on its word.
+
+## What the third review found
+
+A third independent review, of bd379ef, reproduced 12 findings on real processes, six of them with real network partitions. Seven lost or
+stranded saved steps, all in jobs that were not running. The findings had three causes.
+
+**1. Only a job that had *ended* said how far its log had come.** A job that was stopped for another said nothing. A job whose servers could not
+start said 0. Once the four members had been replaced, one at a time, such a job began an empty ledger, and its log forked.
+
+The position is now a notice of its own, `Reached`. Every server that has a process for a job sends it when its log has grown, whatever the job's
+state. For the running job that happens each time the position doubles, since every node writes every notice to its disk. The notice replaced three fields of
+`Ended`, and `jobs` no longer shows 0 steps after a blackout.
+
+The worst finding had the same cause, but no position could mend it. After a blackout, the ledger held a `Round` that no server had written to its
+disk. The job then failed. The servers repaired all that *their* logs named, so two new disks later that round's sum was gone. `retry` brought the
+entry back from the ledger, and the job waited for the sum for ever. The servers of an unfinished job now also keep every blob that the rest of the log
+could still name. That is the rule by which they already decide what they may delete.
+
+**2. A closed job was repaired by other rules than a running one.** It made up for a server only when a later job had retired that server, and said so in
+a `Gone` notice. That was wrong in both directions: a retired server may come back, and a dead one may never be retired. `Gone` is deleted. A closed job now
+makes up for a server that has not answered for 60 s, as a running job does.
+
+Repair also needed the job's network to build. A job that had failed because of a broken import therefore lost its replicas, one disk after another, and
+no command showed it. The log and the replicas are now in a class, `Keeper`, that runs none of the job's code. `jobs` shows what each server waits for.
+
+**3. Something final rested on a copy of the queue that was behind.** A site with a new disk approved a job beyond its limit on privacy. It now needs an
+answer from nearly all servers, as `remove` does, and checks the limit again at each start. A removal that crossed the offer of a dependent job was
+taken back after the servers had deleted the files. Now the removal wins, unless the dependent job has begun.
+
+| option that lost | why |
+|---|---|
+| A job gives the ledger up only by a `Close` entry that is on two machines. The reviewer proposed this, and it would remove the first cause altogether. | A job whose ledger is lost would hold up every later job until `recover`. It also needs a reader of the ledger inside `serve`. |
+| A resumed job always takes a new ledger from the servers' logs, and members keep nothing. | A hospital is told of a step once one server has it on its disk. If that machine is then lost, only the old ledger has the step. |
+| A `Keeper` first, which builds the network only when a hospital asks. | The hospital would move on to the next server while the first builds, so all servers would build it. |
+| A restored site runs nothing until it has heard from nearly all servers. | With two trunk machines down, no restarted hospital could train. So a site that is restored from a backup, on the wrong side of a partition, may train on in a job from which it had withdrawn. [The guide](../docs/how-to/jobs.md#what-happens-when-a-machine-fails) says how to avoid that. |
+
+None of these four was built.

@@ -330,7 +330,8 @@ async def test_a_closed_job_keeps_what_the_entries_that_only_the_ledger_has_may_
     assert not refilling.done()
     server.others[T3].is_down = False
     await refilling
-    assert set(server.blobs.held()) - logged == {SUM, gradient(5)}
+    for_a_snapshot = blob("state", 4)
+    assert set(server.blobs.held()) - logged == {SUM, gradient(5), for_a_snapshot}
 
 
 @alone
