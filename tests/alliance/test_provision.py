@@ -75,7 +75,10 @@ def test_a_request_is_signed_for_its_own_name_and_fits_its_own_key(tmp_path: Pat
         (("sign", kits.root, "operator", request), "is from 'hospital-0', not from operator"),
         (("sign", kits.root, "hospital-7", request), "has no node hospital-7"),
         (("sign", kits.root, "hospital-0", signed), "not a request"),
-        (("install", kits.kit("hospital-1"), signed), "Ask for hospital-1's"),
+        (
+            ("install", kits.kit("hospital-1"), signed),
+            "Ask the operator for the certificate of hospital-1",
+        ),
         (("install", kits.root / "kits" / "hospital-0", signed), "is for no key in"),
     ):
         assert words in splitledger("certificate", *arguments, status=2).stderr

@@ -81,7 +81,7 @@ def test_a_run_is_killed_interrupted_and_resumed(tmp_path: Path) -> None:
     run.assert_promises_kept()
 
     moved = folder.root.rename(tmp_path / "moved")
-    assert "finished already" in splitledger("run", job_file, "--dir", moved).stdout
+    assert "has already finished" in splitledger("run", job_file, "--dir", moved).stdout
     assert json.loads(RunFolder(moved).report.read_text()) == report
     assert "It is over" in splitledger("status", moved, status=1).stderr
 

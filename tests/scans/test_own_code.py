@@ -153,7 +153,7 @@ def test_a_run_outlasts_a_change_to_its_code_and_a_move_of_the_project(tmp_path:
     assert [*table_of(again).values()] == [*table_of(scores).values()]
     splitledger("export", run, "--out", tmp_path / "model.safetensors")
     splitledger("replay", run)
-    assert "finished already" in splitledger("run", run / "job.toml", "--dir", run).stdout
+    assert "has already finished" in splitledger("run", run / "job.toml", "--dir", run).stdout
 
 
 def test_a_dataset_is_read_where_it_lies_though_the_run_has_a_copy_of_its_file(tmp_path) -> None:

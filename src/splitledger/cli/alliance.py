@@ -19,10 +19,12 @@ if TYPE_CHECKING:
 
 _PANEL = "Set an alliance up on separate machines"
 app = typer.Typer()
-certificate = typer.Typer(help="Request, sign, install and revoke them.", no_args_is_help=True)
+certificate = typer.Typer(
+    help="Request, sign, install, revoke and list the nodes' certificates.", no_args_is_help=True
+)
 app.add_typer(certificate, name="certificate", rich_help_panel=_PANEL)
 Home = Annotated[Path, typer.Argument(help="The alliance's folder.", metavar="DIR")]
-Node = Annotated[str, typer.Argument(help="Whose certificate.", metavar="NODE")]
+Node = Annotated[str, typer.Argument(help="The node's name, such as hospital-3.", metavar="NODE")]
 Out = Annotated[Path | None, typer.Option(help="The file to write.", metavar="FILE")]
 
 
@@ -31,10 +33,13 @@ def provision(
     alliance_file: Annotated[Path, typer.Argument(metavar="ALLIANCE.toml")],
     root: Annotated[Path, typer.Option("--dir", help="The alliance's folder.", metavar="DIR")],
     trial: Annotated[
-        bool, typer.Option("--trial", help="Make the hospitals' keys and secrets here too.")
+        bool,
+        typer.Option(
+            "--trial", help="For a trial: also create the hospitals' keys and secrets here."
+        ),
     ] = False,
 ) -> None:
-    """Make the authorities, and a kit for each node. Run it again for the kits of new nodes."""
+    """Create the certificate authorities and a kit for each node. Run it again to add nodes."""
     numerics.pin()
     from splitledger.operations.provision import provision
 
@@ -42,16 +47,19 @@ def provision(
     new, own = provision(alliance_file, folder, trial), folder.node(OPERATOR)
     ports = sorted({split_address(address)[1] for address in own.servers.values()})
     named = ", ".join(new) if len(new) <= 3 else len(new)
-    print(f"Run {own.run}. New kits in {root / 'kits'}: {named or 'none'}.")
-    print(f"Hospitals dial out to port {', '.join(map(str, ports))} of the trunk servers.")
-    print(f"Keep {folder.authorities} to yourself: whoever has it can sign for anyone.")
+    print(f"The run's ID is {own.run}. New kits in {root / 'kits'}: {named or 'none'}.")
+    print(
+        f"Hospitals make outgoing connections to port {', '.join(map(str, ports))} of the trunk "
+        "servers."
+    )
+    print(f"Keep {folder.authorities} private: its keys can sign a certificate for any node.")
     if not trial:
-        print("A hospital begins with `splitledger certificate request KIT`.")
+        print("Next, each hospital runs `splitledger certificate request KIT`.")
 
 
 @app.command(rich_help_panel=_PANEL)
 def preflight(kit: Kit, as_json: AsJson = False) -> None:
-    """Check on a node's machine all that it will need, and say how to fix what is lacking."""
+    """Check that this machine has everything that a node needs, and say how to fix problems."""
     numerics.pin()
     from splitledger.operations.preflight import preflight
 
@@ -67,16 +75,17 @@ def preflight(kit: Kit, as_json: AsJson = False) -> None:
 
 @certificate.command()
 def request(kit: Kit, out: Out = None) -> None:
-    """On site: make a key, and the request for the operator to sign. Also to renew."""
+    """On the node's machine: create a key and a request for a new or renewed certificate."""
     from splitledger.identity.credentials import Credentials
 
     config = load_kit(kit)
     out = out or Path(f"{config.name}.csr")
     content = Credentials(Path(config.credentials)).request(config.name)
     out.write_bytes(content)
-    print(f"Send {out} to the operator. It holds nothing secret.")
+    print(f"Send {out} to the operator. The file contains nothing secret.")
     print(
-        f"Tell them its fingerprint by another way, such as the telephone: {_fingerprint(content)}"
+        "Tell the operator its fingerprint separately, for example by telephone: "
+        f"{_fingerprint(content)}"
     )
 
 
@@ -85,16 +94,18 @@ def sign(
     root: Home,
     node: Node,
     request_file: Annotated[Path, typer.Argument(metavar="REQUEST.csr")],
-    days: Annotated[int, typer.Option(min=1, max=3650, help="How long it holds.")] = 825,
+    days: Annotated[
+        int, typer.Option(min=1, max=3650, help="How many days the certificate is valid.")
+    ] = 825,
     out: Out = None,
 ) -> None:
-    """At the operator's: sign the request that a node has sent."""
+    """For the operator: sign the certificate request that a node has sent."""
     authorities, out = _authorities(RunFolder(root), node), out or Path(f"{node}.pem")
     hosts = [host for newest in authorities.issued(node)[-1:] for host in newest.hosts]
     content = request_file.read_bytes()
     signed = authorities.sign(node, content, hosts, days)
     out.write_bytes(signed.pem)
-    print(f"Signed for {node}, until {signed.expiry}.")
+    print(f"Signed a certificate for {node}, valid until {signed.expiry}.")
     print(f"If {node} confirms the fingerprint {_fingerprint(content)}, send it {out}.")
 
 
@@ -102,15 +113,18 @@ def sign(
 def install(
     kit: Kit, certificate_file: Annotated[Path, typer.Argument(metavar="CERTIFICATE.pem")]
 ) -> None:
-    """On site: take up the signed certificate. A node that is running need not be stopped."""
+    """On the node's machine: install the signed certificate. The node can keep running."""
     from splitledger.identity.certificates import Certificate
     from splitledger.identity.credentials import Credentials
 
     config, signed = load_kit(kit), Certificate.read(certificate_file)
     if signed.name != config.name:
-        raise BadInputError(f"{certificate_file} is {signed.name}'s. Ask for {config.name}'s.")
+        raise BadInputError(
+            f"{certificate_file} is the certificate of {signed.name}. Ask the operator for the "
+            f"certificate of {config.name}."
+        )
     Credentials(Path(config.credentials)).install(signed)
-    print(f"{config.name} has a certificate until {signed.expiry}.")
+    print(f"{config.name} has a certificate that is valid until {signed.expiry}.")
 
 
 @certificate.command()
@@ -118,10 +132,10 @@ def revoke(
     root: Home,
     node: Node,
     keep_newest: Annotated[
-        bool, typer.Option("--keep-newest", help="Only those that a renewal has replaced.")
+        bool, typer.Option("--keep-newest", help="Revoke only the node's older certificates.")
     ] = False,
 ) -> None:
-    """At the operator's: revoke a node's certificates, and end its connections. The run goes on."""
+    """For the operator: revoke a node's certificates and close its connections."""
     from splitledger.installation import commands
     from splitledger.operations.operator import Operator
 
@@ -135,25 +149,33 @@ def revoke(
     folder = RunFolder(root)
     authorities = _authorities(folder, node)
     if node == folder.node(OPERATOR).name and not keep_newest:
-        raise BadInputError(f"That would lock {root} out. Renew first, and give `--keep-newest`.")
+        raise BadInputError(
+            f"That would lock {root} out of the run. Renew its certificate first, and then add "
+            "`--keep-newest`."
+        )
     doomed = authorities.issued(node)[: -1 if keep_newest else None]
     if not doomed:
-        raise BadInputError(f"{node} has no such certificate. See `splitledger certificate list`.")
+        raise BadInputError(
+            f"{node} has no such certificate. See `splitledger certificate list {root}`."
+        )
     authorities.revoke(node, doomed)
     has_heard = asyncio.run(tell_servers())
     if not any(has_heard.values()):
         raise FatalError(
-            f"It is noted in {folder.authorities}, but no trunk server answers, so {node} is not "
-            "shut out yet. Run this again when one does."
+            f"The revocation is recorded in {folder.authorities}, but no trunk server answers, so "
+            f"{node} is not shut out yet. Run this command again when a server is running."
         )
     print(f"Revoked {len(doomed)} certificate(s) of {node}.")
     if absent := [server for server, has in has_heard.items() if not has and server != node]:
-        print(f"{', '.join(absent)} did not answer, and will hear of it from the others.")
+        print(
+            f"{', '.join(absent)} did not answer, and will get the revocation from the other "
+            "servers."
+        )
 
 
 @certificate.command("list")
 def list_(root: Home) -> None:
-    """At the operator's: until when each node's certificates hold."""
+    """For the operator: show when each node's certificate expires."""
     from splitledger.console.certificates import describe_holders
 
     print(*describe_holders(_authorities(RunFolder(root), OPERATOR)), sep="\n")
@@ -164,12 +186,14 @@ def _authorities(folder: RunFolder, node: str) -> "Authorities":
 
     if not folder.authorities.is_dir():
         raise BadInputError(
-            f"{folder.root} has no authorities. Name the folder that `provision` was given."
+            f"{folder.root} has no certificate authorities. Name the folder that was given to "
+            "`provision` as `--dir`."
         )
     authorities = Authorities(folder.authorities)
     if not authorities.issued(node) and not folder.kit(node).job_file.exists():
         raise BadInputError(
-            f"{folder.root} has no node {node}. Add it to the alliance file, and provision again."
+            f"{folder.root} has no node {node}. Add it to the alliance file, and run `splitledger "
+            "provision` again."
         )
     return authorities
 

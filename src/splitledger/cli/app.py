@@ -8,7 +8,8 @@ from splitledger.cli import alliance, audit, change, jobs, nodes, operate, priva
 from splitledger.protocol.release import RELEASE
 
 app = typer.Typer(
-    help="U-shaped split learning in which every step is a transaction.",
+    help="Train one neural network across hospitals with split learning. Add --help to a command "
+    "to see its options.",
     no_args_is_help=True,
     add_completion=False,
     pretty_exceptions_enable=False,
@@ -20,7 +21,8 @@ for group in (run, audit, privacy, results, alliance, jobs, operate, change, nod
 @app.callback(invoke_without_command=True)
 def _options(
     version: Annotated[
-        bool, typer.Option("--version", help="Say which release this is. All nodes need the same.")
+        bool,
+        typer.Option("--version", help="Print the release. All nodes must run the same release."),
     ] = False,
 ) -> None:
     if version:

@@ -25,7 +25,7 @@ _MOST_SHOWN = 20
 
 @app.command(rich_help_panel=_PANEL)
 def log(folder: Folder, as_json: AsJson = False) -> None:
-    """Print the decided steps, in the log's order."""
+    """Print every saved or refused step, in the order of the log."""
     from splitledger.audit.findings import Findings
     from splitledger.audit.log import decided_steps, read_facts
     from splitledger.audit.sources.servers import TrunkServers
@@ -50,10 +50,11 @@ def verify(
     folder: Folder,
     as_json: AsJson = False,
     history_lost: Annotated[
-        bool, typer.Option("--history-lost", help="Check a hospital's kit without its history.")
+        bool,
+        typer.Option("--history-lost", help="Check a hospital that has lost its history file."),
     ] = False,
 ) -> None:
-    """Check the run's records against every promise."""
+    """Check the run's records against every promise that splitledger makes."""
     numerics.pin()
     from splitledger.audit.verify.command import verify
 
@@ -65,7 +66,11 @@ def verify(
         _list("note", findings.notes)
         _list("problem", findings.problems)
         state = log.state
-        holds = "all that this kit can check holds" if run.lone_node() else "every promise holds"
+        holds = (
+            "every promise that this kit can check holds"
+            if run.lone_node()
+            else "every promise holds"
+        )
         rounds = f"in {state.version} rounds, " if log.rows else ""
         print(
             f"{'FAILED' if findings.problems else holds}: {state.saved} steps saved and "
@@ -79,10 +84,11 @@ def replay(
     folder: Folder,
     as_json: AsJson = False,
     workers: Annotated[
-        int | None, typer.Option(min=1, help="How many processes compute; by default, one a core.")
+        int | None,
+        typer.Option(min=1, help="How many processes to use. By default, one for each core."),
     ] = None,
 ) -> None:
-    """Train again from the seed and the log, and compare every party's weights bit for bit."""
+    """Train again from the seed and the log, and compare with the run's weights bit for bit."""
     numerics.pin()
     from splitledger.audit.replay.command import replay
 
@@ -111,11 +117,15 @@ def replay(
 @app.command(rich_help_panel=_PANEL)
 def baseline(
     job_file: JobFile,
-    pooled: Annotated[bool, typer.Option("--pooled", help="Train on everyone's studies.")] = False,
-    alone: Annotated[str | None, typer.Option(help="Train on this hospital's studies.")] = None,
+    pooled: Annotated[
+        bool, typer.Option("--pooled", help="Train on the studies of all hospitals.")
+    ] = False,
+    alone: Annotated[
+        str | None, typer.Option(help="Train on only this hospital's studies.")
+    ] = None,
     as_json: AsJson = False,
 ) -> None:
-    """Train in one process, with no split and no staleness, for a score to compare with."""
+    """Train the unsplit network in one process, to get a score to compare a run with."""
     job = load_job(job_file)
     if pooled == (alone is not None):
         raise BadInputError("Give either `--pooled` or `--alone HOSPITAL`.")

@@ -18,16 +18,16 @@ _PANEL = "Change a live run"
 
 @app.command(rich_help_panel=_PANEL)
 def pause(root: LiveRun) -> None:
-    """Have every hospital finish its open steps and submit no more, until `resume`."""
+    """Pause training until `resume`. Each hospital first finishes the steps that it has begun."""
     from splitledger.operations import orders
 
     status = orders.give(RunFolder(root), orders.pause)
-    print(f"Paused at step {status.saved:,}. The steps that are open will still be decided.")
+    print(f"Paused at step {status.saved:,}. Steps that have already begun will still finish.")
 
 
 @app.command(rich_help_panel=_PANEL)
 def resume(root: LiveRun) -> None:
-    """End a pause."""
+    """Continue training after `pause`."""
     from splitledger.operations import orders
 
     if steps_left := orders.give(RunFolder(root), orders.resume).steps_left:
@@ -52,10 +52,14 @@ def admit(
     hospital: Annotated[str, typer.Argument(metavar="HOSPITAL")],
     studies: Annotated[
         int | None,
-        typer.Option(min=1, max=2**31 - 1, help="By default, what the alliance file says."),
+        typer.Option(
+            min=1,
+            max=2**31 - 1,
+            help="How many studies the hospital has. By default, the number in the alliance file.",
+        ),
     ] = None,
 ) -> None:
-    """Let a new hospital into the run. It trains all its epochs, and the run waits for that."""
+    """Add a new hospital to the run. The run lasts until that hospital has trained all epochs."""
     from splitledger.cluster.new_nodes import check_hospital
     from splitledger.data.medmnist import check_turn
     from splitledger.operations import orders
@@ -79,7 +83,7 @@ def admit(
 
 @app.command(rich_help_panel=_PANEL)
 def retire(root: LiveRun, node: Annotated[str, typer.Argument(metavar="NODE")]) -> None:
-    """Go on without a hospital or a trunk server that will never return. This cannot be undone."""
+    """Remove a hospital or a trunk server that will never return. This cannot be undone."""
     from splitledger.operations import orders
 
     orders.give(RunFolder(root), orders.retire, node)
@@ -88,14 +92,17 @@ def retire(root: LiveRun, node: Annotated[str, typer.Argument(metavar="NODE")]) 
 
 @app.command(rich_help_panel=_PANEL)
 def add_server(root: LiveRun, server: Server) -> None:
-    """Add a trunk server. Every node learns its address, and none is restarted."""
+    """Add a trunk server to the run. No other node needs to be restarted."""
     from splitledger.cluster.machine import free_address
     from splitledger.operations import orders
 
     folder = RunFolder(root)
     address = folder.node(OPERATOR).servers.get(server)
     if not (address or folder.is_on_one_machine):
-        raise BadInputError(f"Put {server} under `[hosts]` in the alliance file, and `provision`.")
+        raise BadInputError(
+            f"Put {server} under `[hosts]` in the alliance file, and run `splitledger provision` "
+            "again."
+        )
     address = orders.give(folder, orders.add_server, server, address or free_address())
     print(f"{server} is added, at {address}. {_how_to_start(folder)}")
 
@@ -104,9 +111,11 @@ def add_server(root: LiveRun, server: Server) -> None:
 def drain(
     root: LiveRun,
     server: Server,
-    wait_s: Annotated[float, typer.Option(min=0, help="How long to wait for it.")] = 600,
+    wait_s: Annotated[
+        float, typer.Option(min=0, help="How many seconds to wait for the server.")
+    ] = 600,
 ) -> None:
-    """Have a trunk server take no more steps, hand over its replicas, and leave for good."""
+    """Move a trunk server's data to the other servers, and remove it from the run permanently."""
     from splitledger.operations import orders
 
     folder = RunFolder(root)
@@ -123,11 +132,11 @@ def recover(
         list[str] | None,
         typer.Option(
             metavar="NODE",
-            help="Go without this server or member. Steps that only it knows of are lost.",
+            help="Do not wait for this server or member. Steps that only it has recorded are lost.",
         ),
     ] = None,
 ) -> None:
-    """Replace a ledger that is spoilt or has lost too many disks, from the trunk servers' logs."""
+    """Rebuild a ledger that is corrupt or has lost too many disks, from the trunk servers' logs."""
     numerics.pin()
     from splitledger.cluster.launcher import recover_run
     from splitledger.operations.recovery import recover_ledger
@@ -137,7 +146,8 @@ def recover(
     if status := asyncio.run(recovery(folder, without or [])):
         print(
             f"The ledger is recovered, with {status.saved:,} saved steps. Its generation "
-            f"{status.generation.number} goes on from position {status.generation.start:,}."
+            f"{status.generation.number} continues from position {status.generation.start:,} of "
+            "the log."
         )
     else:
         print("The ledger works, and every trunk server follows it. Nothing has changed.")
@@ -147,11 +157,16 @@ def recover(
 def prune(
     root: LiveRun,
     snapshot: Annotated[
-        int | None, typer.Option(min=0, help="By default, the last that is complete.")
+        int | None,
+        typer.Option(
+            min=0, help="Prune up to this snapshot. By default, the last complete snapshot."
+        ),
     ] = None,
-    yes: Annotated[bool, typer.Option("--yes", help="Do it. Otherwise, only say.")] = False,
+    yes: Annotated[
+        bool, typer.Option("--yes", help="Really prune. This cannot be undone.")
+    ] = False,
 ) -> None:
-    """Free the history before a snapshot. It first says what that makes unrecoverable."""
+    """Delete the trunk's updates before a snapshot. Without --yes, only say what would be lost."""
     numerics.pin()
     from splitledger.cluster.launcher import prune_finished_run
     from splitledger.cluster.logbook import Logbook
@@ -182,4 +197,8 @@ def prune(
 
 
 def _how_to_start(folder: RunFolder) -> str:
-    return "`run` starts it." if folder.is_on_one_machine else "Start its kit."
+    return (
+        "`splitledger run` starts it automatically."
+        if folder.is_on_one_machine
+        else "Start it on its machine with `splitledger start KIT`."
+    )

@@ -25,31 +25,37 @@ _PANEL = "Run many jobs"
 def submit(
     root: Home,
     job_file: JobFile,
-    name: Annotated[str, typer.Option(help="By which the sites will know the job.")],
+    name: Annotated[str, typer.Option(help="The name under which the sites will see the job.")],
 ) -> None:
-    """Offer a job to its sites. It starts once all have answered, and the jobs before it end."""
+    """Offer a job to its sites. It starts when all have answered and earlier jobs have ended."""
     numerics.pin()
     from splitledger.installation import commands
 
     copy = commands.open_copy(root, "operator", "submit a job")
     extras.require("operator")
     job = commands.submit(copy, job_file, name)
-    print(f"Job {name} is run {job.run}, with the code {job.plan and job.plan.code}.")
+    print(
+        f"Job {name} is submitted. Its run ID is {job.run}, and the digest of its code is "
+        f"{job.plan and job.plan.code}."
+    )
     if job.is_over or not job.unanswered:
-        print(f"It had been submitted before, and is {copy.queue.state_of(job)}.")
+        print(f"The job had already been submitted, and is {copy.queue.state_of(job)}.")
     else:
-        print(f"Each site sees it with `splitledger jobs KIT {name}`, and approves or declines it.")
+        print(
+            f"Each site reviews the job with `splitledger jobs KIT {name}`, and approves or "
+            "declines it."
+        )
 
 
 @app.command(rich_help_panel=_PANEL)
 def jobs(
     place: Annotated[Path, typer.Argument(help="The alliance's folder, or a kit.", metavar="DIR")],
     name: Annotated[
-        str | None, typer.Argument(help="Show all of this one job.", metavar="[NAME]")
+        str | None, typer.Argument(help="Show the details of this job.", metavar="[NAME]")
     ] = None,
     as_json: AsJson = False,
 ) -> None:
-    """List the jobs and how they stand, or show what one job asks of a site."""
+    """List the jobs and their states, or show one job's code, data and privacy settings."""
     from splitledger.console.terminal import jobs as shown
     from splitledger.console.terminal.status import describe_waiting
     from splitledger.installation import commands
@@ -69,21 +75,22 @@ def approve(
     kit: Kit,
     name: Name,
     code: Annotated[
-        str | None, typer.Option(help="Only if its code has this digest.", metavar="DIGEST")
+        str | None,
+        typer.Option(help="Approve only if the job's code has this digest.", metavar="DIGEST"),
     ] = None,
 ) -> None:
-    """On site: let a job run its code here, on this site's studies."""
+    """At a hospital: allow a job to run its code on this hospital's studies."""
     from splitledger.installation import commands
 
     copy = commands.open_copy(kit, "hospital", "approve a job")
     job = asyncio.run(commands.approve(copy, name, code))
-    its_code = f", with the code {job.plan.code}" if job.plan else ""
+    its_code = f", whose code has the digest {job.plan.code}" if job.plan else ""
     print(f"{copy.config.name} has approved job {name}{its_code}.")
 
 
 @app.command(rich_help_panel=_PANEL)
 def decline(kit: Kit, name: Name) -> None:
-    """On site: stay out of a job, or withdraw from it. This cannot be undone."""
+    """At a hospital: refuse a job, or withdraw from an approved job. This cannot be undone."""
     from splitledger.installation import commands
 
     copy = commands.open_copy(kit, "hospital", "decline a job")
@@ -94,7 +101,7 @@ def decline(kit: Kit, name: Name) -> None:
 
 @app.command(rich_help_panel=_PANEL)
 def spent(kit: Kit, as_json: AsJson = False) -> None:
-    """On site: show how much of the site's label privacy all its jobs have spent."""
+    """At a hospital: show the label privacy budget (epsilon) that its jobs have spent."""
     from splitledger.console.terminal import jobs as shown
     from splitledger.installation import commands, consent
 
@@ -114,34 +121,37 @@ def leave_out(
     name: Name,
     sites: Annotated[
         list[str] | None,
-        typer.Argument(help="By default, those that have not answered.", metavar="[SITE]..."),
+        typer.Argument(
+            help="The sites to leave out. By default, all that have not answered.",
+            metavar="[SITE]...",
+        ),
     ] = None,
 ) -> None:
-    """Have a job start, or go on, without these sites. This cannot be undone."""
+    """Start or continue a job without some sites. This cannot be undone."""
     from splitledger.installation import commands
 
     copy = commands.open_copy(root, "operator", "leave a site out")
     if left_out := asyncio.run(commands.leave_out(copy, name, sites or [])):
         print(f"Job {name} runs without {', '.join(left_out)}.")
     else:
-        print(f"Job {name} waits for no site's answer, so nobody is left out.")
+        print(f"Job {name} is not waiting for any site's answer, so no site is left out.")
 
 
 @app.command(rich_help_panel=_PANEL)
 def cancel(root: Home, name: Name) -> None:
-    """Take a job out of the queue. One that is running first takes its final snapshot."""
+    """Cancel a waiting or running job. A running job first takes its final snapshot."""
     from splitledger.installation import commands
 
     job = asyncio.run(commands.cancel(commands.open_copy(root, "operator", "cancel a job"), name))
     if not job.failure:
         raise BadInputError(f"Job {name} has finished, so there is nothing to cancel.")
     kept = " It has a final snapshot." if job.has_final_snapshot else ""
-    print(f"Job {name} has ended, as {job.failure}.{kept}")
+    print(f"Job {name} has ended, because {job.failure}.{kept}")
 
 
 @app.command(rich_help_panel=_PANEL)
 def retry(root: Home, name: Name) -> None:
-    """Queue a job that has failed once more. It goes on from its last saved step."""
+    """Queue a failed job again. The job continues from its last saved step."""
     from splitledger.installation import commands
 
     copy = commands.open_copy(root, "operator", "retry a job")
@@ -153,17 +163,22 @@ def retry(root: Home, name: Name) -> None:
 def remove(
     root: Home,
     name: Name,
-    yes: Annotated[bool, typer.Option("--yes", help="Do it. It cannot be undone.")] = False,
+    yes: Annotated[
+        bool, typer.Option("--yes", help="Really delete the job. This cannot be undone.")
+    ] = False,
 ) -> None:
-    """Have the trunk servers and the ledger delete a job that has ended, to free their disks."""
+    """Delete a job that has ended from the trunk servers and the ledger, to free disk space."""
     from splitledger.installation import commands
 
     asyncio.run(commands.remove(commands.open_copy(root, "operator", "remove a job"), name, yes))
     if yes:
-        print(f"Job {name} is removed. Each server and member deletes it when it hears of that.")
+        print(
+            f"Job {name} is removed. A server or member that is offline deletes the job when it "
+            "returns."
+        )
     else:
         print(
-            f"This would delete the log and the trunk of job {name} for good. Nobody could then "
-            "verify, replay or use it, except through a trunk that has been exported. "
-            "Give `--yes` to do it."
+            f"This would delete the log and the trunk of job {name} permanently. Nobody could then "
+            "verify, replay or use the job, except through an exported trunk. To delete the job, "
+            "add `--yes`."
         )

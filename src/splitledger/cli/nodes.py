@@ -26,18 +26,22 @@ from splitledger.monitoring.logs import LogFormat, start_logging
 app = typer.Typer()
 Format = Annotated[
     LogFormat,
-    typer.Option("--log-format", envvar="SPLITLEDGER_LOG_FORMAT", help="Of the node's log."),
+    typer.Option(
+        "--log-format", envvar="SPLITLEDGER_LOG_FORMAT", help="The format of the node's log."
+    ),
 ]
 MetricsFile = Annotated[
     Path | None,
-    typer.Option(help="Where a hospital keeps metrics for node_exporter.", metavar="FILE.prom"),
+    typer.Option(
+        help="At a hospital, write metrics to this file for node_exporter.", metavar="FILE.prom"
+    ),
 ]
 _PANEL = "Run one node"
 
 
 @app.command(rich_help_panel=_PANEL)
 def serve(kit: Kit, form: Format = "text", metrics_file: MetricsFile = None) -> None:
-    """Run the node that a kit is for in one job after another, beginning with the kit's own."""
+    """Run a kit's node for one job after another, beginning with the job that is in the kit."""
     with _started(_role_in(kit, metrics_file), kit, form):
         numerics.pin()
         from splitledger.installation.serving import serve
@@ -47,7 +51,7 @@ def serve(kit: Kit, form: Format = "text", metrics_file: MetricsFile = None) -> 
 
 @app.command(rich_help_panel=_PANEL)
 def start(kit: Kit, form: Format = "text", metrics_file: MetricsFile = None) -> None:
-    """Run the node that a kit is for, whatever its role, in the kit's one job."""
+    """Run a kit's node (a hospital, trunk server or ledger member) for the one job in the kit."""
     if (role := _role_in(kit, metrics_file)) == "hospital":
         hospital(kit, form, metrics_file)
     elif role == "trunk":
@@ -58,7 +62,7 @@ def start(kit: Kit, form: Format = "text", metrics_file: MetricsFile = None) -> 
 
 @app.command(rich_help_panel=_PANEL)
 def hospital(kit: Kit, form: Format = "text", metrics_file: MetricsFile = None) -> None:
-    """Run a hospital, until its studies are trained and its final snapshot is filed."""
+    """Run a hospital, until it has trained on all its studies and stored its final snapshot."""
     with _started("hospital", kit, form) as config:
         numerics.pin()
         keep_heap_small()
@@ -101,9 +105,14 @@ def ledger(kit: Kit, form: Format = "text") -> None:
 def _role_in(kit: Path, metrics_file: Path | None) -> str:
     role = role_of(load_kit(kit).name)
     if role not in ("hospital", "trunk", "ledger"):
-        raise BadInputError(f"{kit} is an operator's, and runs no node. Try `splitledger status`.")
+        raise BadInputError(
+            f"{kit} is an operator's kit, which runs no node. Try `splitledger status {kit}`."
+        )
     if metrics_file and role != "hospital":
-        raise BadInputError("`--metrics-file` is a hospital's. `splitledger console` has the rest.")
+        raise BadInputError(
+            "`--metrics-file` is only for hospitals. For the metrics of other nodes, use "
+            "`splitledger console DIR`."
+        )
     return role
 
 
@@ -123,7 +132,10 @@ def _started(role: str, kit: Path, form: LogFormat) -> Iterator[NodeConfig]:
     """Checks the kit and starts the node's log. A log in JSON also gets the error that ends it."""
     config = load_kit(kit)
     if role_of(config.name) != role:
-        raise BadInputError(f"{kit}: `name` is {config.name}. Use `splitledger start`.")
+        raise BadInputError(
+            f"{kit}: `name` is {config.name}, which is not a {role} node. Use `splitledger start "
+            f"{kit}`."
+        )
     extras.require(role)
     from splitledger.identity.credentials import Credentials
 

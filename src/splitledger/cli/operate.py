@@ -19,7 +19,7 @@ _PANEL = "Operate a live run"
 
 @app.command(rich_help_panel=_PANEL)
 def status(root: LiveRun, as_json: AsJson = False) -> None:
-    """Show how far the run has come, and what anyone waits for."""
+    """Show the progress of the run, and what each node is waiting for."""
     from splitledger.console.terminal.status import describe
     from splitledger.operations.operator import Operator
 
@@ -35,17 +35,20 @@ def status(root: LiveRun, as_json: AsJson = False) -> None:
 
     print(*asyncio.run(look(folder := RunFolder(root))), sep="\n")
     if not as_json and any(folder.queue.parent.glob("*/job.toml")):
-        print(f"That is the first job. For a later one, name {folder.later_job('NAME').root}.")
+        print(
+            "This is the status of the first job. For a later job: splitledger status "
+            f"{folder.later_job('NAME').root}"
+        )
 
 
 @app.command(rich_help_panel=_PANEL)
 def snapshot(
     root: LiveRun,
     wait_s: Annotated[
-        float, typer.Option(min=0, help="How long to wait for every party's part.")
+        float, typer.Option(min=0, help="How many seconds to wait for the snapshot to be complete.")
     ] = 60,
 ) -> None:
-    """Take a snapshot while training goes on."""
+    """Take a snapshot of all weights while training continues."""
     from splitledger.console.terminal.status import describe_snapshot
     from splitledger.operations import orders
 
@@ -56,16 +59,21 @@ def snapshot(
 def console(
     root: LiveRun,
     listen: Annotated[
-        str, typer.Option(help="Beyond this machine, it needs TLS.", metavar="HOST:PORT")
+        str,
+        typer.Option(
+            help="The address to listen on. If other machines can reach it, add --tls.",
+            metavar="HOST:PORT",
+        ),
     ] = "127.0.0.1:7480",
     tls: Annotated[
-        tuple[Path, Path] | None, typer.Option(help="Serve HTTPS.", metavar="CERTIFICATE KEY")
+        tuple[Path, Path] | None,
+        typer.Option(help="Serve HTTPS with these PEM files.", metavar="CERTIFICATE KEY"),
     ] = None,
     html: Annotated[
-        Path | None, typer.Option(help="Write the page as one file, and end.", metavar="FILE")
+        Path | None, typer.Option(help="Write the page to this file, and exit.", metavar="FILE")
     ] = None,
 ) -> None:
-    """Serve a web page that shows how the run stands, and metrics for Prometheus."""
+    """Serve a web page that shows the state of the run, and serve metrics for Prometheus."""
     from splitledger.console.web.page import write_page
     from splitledger.console.web.server import serve
     from splitledger.console.web.watch import keep_watch

@@ -16,7 +16,7 @@ app = typer.Typer()
 Source = Annotated[
     Path,
     typer.Argument(
-        help="A run's folder; or a job file or a hospital's kit, to rehearse on one site.",
+        help="A run's folder. To test one site before a run, give a job file or its kit.",
         metavar="DIR",
     ),
 ]
@@ -27,15 +27,22 @@ _PANEL = "Check a run"
 def leakage(
     source: Source,
     as_json: AsJson = False,
-    hospital: Annotated[str | None, typer.Option(help="By default, the smallest.")] = None,
-    steps: Annotated[int, typer.Option(min=1, help="How many steps to overhear at most.")] = 320,
-    labels_only: Annotated[bool, typer.Option("--labels-only", help="Spare the scans.")] = False,
+    hospital: Annotated[
+        str | None, typer.Option(help="The hospital to attack. By default, the smallest.")
+    ] = None,
+    steps: Annotated[int, typer.Option(min=1, help="The maximum number of steps to attack.")] = 320,
+    labels_only: Annotated[
+        bool, typer.Option("--labels-only", help="Attack only the labels.")
+    ] = False,
     pictures: Annotated[
         Path | None,
-        typer.Option(help="Draw what is recovered, which is patient data.", metavar="PNG"),
+        typer.Option(
+            help="Write the reconstructed scans, which are patient data, to this file.",
+            metavar="PNG",
+        ),
     ] = None,
 ) -> None:
-    """Attack labels and scans with what a trunk server receives, and say how much is found."""
+    """Measure how much of the labels and scans a trunk server could recover, by attacking them."""
     if labels_only and pictures:
         raise BadInputError("Give `--labels-only` or `--pictures`, not both.")
     numerics.pin()
@@ -58,20 +65,20 @@ def leakage(
         scans = attack_scans(longest) if is_flat and not labels_only else None
     if not (labels or scans) or (pictures and not scans):
         raise BadInputError(
-            "There are attacks only on yes-or-no findings and on flat pictures, so none suits what "
-            "was asked. Assume that a trunk server can work out this job's scans and, without "
-            "`privacy.label_epsilon`, its labels: see docs/how-to/tasks.md."
+            "No attack suits this job and these options: splitledger can attack only yes-or-no "
+            "findings and 2D images. Assume that a trunk server can recover this job's scans and, "
+            "without `privacy.label_epsilon`, its labels: see docs/how-to/tasks.md."
         )
     found = describe(victims, labels, scans)
     if as_json:
         print(json.dumps(found))
     else:
-        print(f"Overheard {found['steps']} steps of {how}.")
+        print(f"Attacked {found['steps']} steps of {how}.")
         show(found)
     if scans and pictures:
         draw(scans.pictures, pictures)
     elif scans and not as_json:
-        print("To see what is recovered, add `--pictures FILE.png`.")
+        print("To see the reconstructed scans, add `--pictures FILE.png`.")
 
 
 @app.command(rich_help_panel="Run an alliance on this machine")
@@ -79,15 +86,21 @@ def cuts(
     job_file: JobFile,
     as_json: AsJson = False,
     depth: Annotated[
-        int | None, typer.Option(min=1, help="List layers whose names have this many parts.")
+        int | None,
+        typer.Option(min=1, help="List layers down to this depth. `layer1.0` has depth 2."),
     ] = None,
     attack: Annotated[
         list[str] | None,
-        typer.Option(help="Reconstruct scans from this first cut, or `all`.", metavar="LAYER"),
+        typer.Option(
+            help="Try to reconstruct scans from a first cut after this layer, or `all`.",
+            metavar="LAYER",
+        ),
     ] = None,
-    steps: Annotated[int, typer.Option(min=1, help="How many to train before an attack.")] = 32,
+    steps: Annotated[
+        int, typer.Option(min=1, help="How many steps to train before an attack.")
+    ] = 32,
 ) -> None:
-    """List where a whole model can be cut, with the bytes, the hospital's work and the leak."""
+    """List the layers after which a model can be cut, with each cut's traffic, work and leakage."""
     numerics.pin()
     from rich.console import Console
 
@@ -104,7 +117,9 @@ def cuts(
         print(json.dumps(describe(found, attacks)))
         return
     if (given := job.network.cut_after) and given != found.chosen:
-        print(f"The job's cut_after = {json.dumps(given)} cannot be used. These cuts can.\n")
+        print(
+            f"The job's cut_after = {json.dumps(given)} cannot be used. These cuts are possible.\n"
+        )
     show(describe(found, attacks))
 
 
@@ -115,11 +130,14 @@ def egress(
         typer.Argument(help="A hospital's kit or node file, or a run's folder.", metavar="KIT|DIR"),
     ],
     seal: Annotated[
-        str | None, typer.Option(help="A seal from an earlier check, which must still be there.")
+        str | None,
+        typer.Option(
+            help="Also check that the record still contains this seal, from an earlier check."
+        ),
     ] = None,
     as_json: AsJson = False,
 ) -> None:
-    """Verify the record of all that has left a hospital, and sum it up."""
+    """Verify and summarise the record of every message that has left a hospital."""
     from splitledger.audit.egress import summarise_all
     from splitledger.console.terminal.egress import describe
 

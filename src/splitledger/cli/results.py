@@ -27,8 +27,13 @@ app = typer.Typer()
 Place = Annotated[
     Path, typer.Argument(help="A hospital's kit, or the folder of a `run`.", metavar="KIT|DIR")
 ]
-Number = Annotated[int | None, typer.Option(min=0, help="By default, the best epoch or the last.")]
-Whose = Annotated[str | None, typer.Option(help="Whose bottom and head, in a run's folder.")]
+Number = Annotated[
+    int | None,
+    typer.Option(min=0, help="The snapshot to use. By default, the best epoch's or else the last."),
+]
+Whose = Annotated[
+    str | None, typer.Option(help="In a run's folder, the hospital whose model to use.")
+]
 _PANEL = "Use the result"
 _PROGRAM, _WEIGHTS = ".pt2", ".safetensors"
 
@@ -37,19 +42,24 @@ _PROGRAM, _WEIGHTS = ".pt2", ".safetensors"
 def evaluate(
     place: Place,
     snapshot: Number = None,
-    hospital: Annotated[str | None, typer.Option(help="Only this one, in a run's folder.")] = None,
+    hospital: Annotated[
+        str | None, typer.Option(help="In a run's folder, evaluate only this hospital.")
+    ] = None,
     specificity: Annotated[
         list[float] | None,
-        typer.Option(help="Give the sensitivity here, such as 0.8. By default 0.9 and 0.95."),
+        typer.Option(help="Report the sensitivity at this specificity. By default, 0.9 and 0.95."),
     ] = None,
     out: Annotated[
-        Path | None, typer.Option(help="By default, evaluation/ in KIT or DIR.", metavar="FOLDER")
+        Path | None,
+        typer.Option(
+            help="The folder to write to. By default, evaluation/ in KIT or DIR.", metavar="FOLDER"
+        ),
     ] = None,
     as_json: AsJson = False,
 ) -> None:
-    """Measure the model on the held-out studies, with intervals, plots and each prediction."""
+    """Measure the model on the held-out studies, with confidence intervals and plots."""
     if not all(0 < each < 1 for each in specificity or ()):
-        raise BadInputError("`--specificity` is a share between 0 and 1. For 90%, give 0.9.")
+        raise BadInputError("`--specificity` must be between 0 and 1. For 90%, give 0.9.")
     numerics.pin()
     from rich.console import Console
 
@@ -75,9 +85,12 @@ def predict(
     ],
     snapshot: Number = None,
     hospital: Whose = None,
-    out: Annotated[Path | None, typer.Option(help="Write here, not to the screen.")] = None,
+    out: Annotated[
+        Path | None, typer.Option(help="Write the CSV to this file, not to the screen.")
+    ] = None,
     masks: Annotated[
-        Path | None, typer.Option(help="Write a segmentation's masks here.", metavar="DIR")
+        Path | None,
+        typer.Option(help="Write a segmentation's masks to this folder.", metavar="DIR"),
     ] = None,
 ) -> None:
     """Score new scans through the trunk, and write the predictions as CSV."""
@@ -90,12 +103,15 @@ def predict(
     from_disks = places.has_stopped(folder)
     is_dataset = len(scans) == 1 and bool(re.fullmatch(r"[\w.]+:\w+", str(scans[0])))
     if config.scans and config.scans.dataset and not is_dataset:
-        _say("It was trained from a Dataset. Files are read as -2 to 2: is that scaled alike?")
+        _say(
+            "This model was trained from a Dataset, but files are scaled to the range -2 to 2. "
+            "Check that the Dataset used the same scale."
+        )
 
     async def score() -> int:
         async with open_model(folder, config, snapshot, from_disks) as model:
             if masks and model.network.task.label_kind != "mask":
-                raise BadInputError("This network is not a segmentation. Leave `--masks` out.")
+                raise BadInputError("This network does not predict masks. Leave `--masks` out.")
             new = (
                 scoring.in_dataset(str(scans[0]), model)
                 if is_dataset
@@ -114,7 +130,7 @@ def predict(
                     if masks:
                         row.append(scoring.write_mask(masks, name, not is_dataset, found, shape))
                     table.writerow(row)
-            _say(f"Scored {len(new) - unread:,} of {len(new):,} scans, at {_described(model)}.")
+            _say(f"Scored {len(new) - unread:,} of {len(new):,} scans, using {_described(model)}.")
             return unread
 
     raise typer.Exit(1 if asyncio.run(score()) else 0)
@@ -125,9 +141,11 @@ def held_out(
     place: Annotated[
         Path, typer.Argument(help="A hospital's kit, a run's folder or a job.", metavar="KIT|DIR")
     ],
-    hospital: Annotated[str | None, typer.Option(help="Whose, in a run's folder or a job.")] = None,
+    hospital: Annotated[
+        str | None, typer.Option(help="In a run's folder or a job, the hospital to list.")
+    ] = None,
 ) -> None:
-    """List a hospital's held-out studies and their patients as CSV, which is patient data."""
+    """List a hospital's held-out studies and their patients as CSV. The list is patient data."""
     numerics.pin()
     from splitledger.results.places import held_out_in
 
@@ -142,10 +160,15 @@ def export(
     place: Place,
     snapshot: Number = None,
     hospital: Whose = None,
-    trunk: Annotated[Path | None, typer.Option(help="The trunk's part, from an operator.")] = None,
-    out: Annotated[Path | None, typer.Option(help="By default, named after the snapshot.")] = None,
+    trunk: Annotated[
+        Path | None, typer.Option(help="The trunk's weights, exported by an operator.")
+    ] = None,
+    out: Annotated[
+        Path | None,
+        typer.Option(help="The file to write. By default, it is named after the snapshot."),
+    ] = None,
 ) -> None:
-    """Write a plain PyTorch model. From an operator's kit, write the trunk's part for hospitals."""
+    """Write the trained model as a PyTorch file. With an operator's kit, write only the trunk."""
     numerics.pin()
     from splitledger.results import places
     from splitledger.results.model import open_model
@@ -180,15 +203,24 @@ def fit(
         Path, typer.Argument(help="The run's job file, or its folder.", metavar="JOB.toml|DIR")
     ],
     scans: Annotated[
-        str, typer.Argument(help="Your folder, or a Dataset's module:function.", metavar="SCANS")
+        str,
+        typer.Argument(
+            help="Your folder of scans, or a Dataset's module:function.", metavar="SCANS"
+        ),
     ],
-    trunk: Annotated[Path | None, typer.Option(help="The trunk's part, from an operator.")] = None,
-    labels: Annotated[Path | None, typer.Option(help="By default, labels.csv in SCANS.")] = None,
-    epochs: Annotated[int, typer.Option(min=1, help="Over your training studies.")] = 5,
-    out: Annotated[Path | None, typer.Option(help="By default, fitted.pt2.")] = None,
+    trunk: Annotated[
+        Path | None, typer.Option(help="The trunk's weights, exported by an operator.")
+    ] = None,
+    labels: Annotated[
+        Path | None, typer.Option(help="The CSV file of labels. By default, labels.csv in SCANS.")
+    ] = None,
+    epochs: Annotated[int, typer.Option(min=1, help="How many epochs to train.")] = 5,
+    out: Annotated[
+        Path | None, typer.Option(help="The file to write. By default, fitted.pt2.")
+    ] = None,
     as_json: AsJson = False,
 ) -> None:
-    """Fit a bottom and a head to a finished trunk, at a hospital that took no part."""
+    """Train a bottom and a head around a finished trunk, at a hospital outside the run."""
     _check_suffix(out)
     numerics.pin()
     from rich.console import Console
@@ -217,7 +249,7 @@ def fit(
 def _check_suffix(out: Path | None) -> None:
     if out and out.suffix not in (_PROGRAM, _WEIGHTS):
         raise BadInputError(
-            f"A model's name must end in {_PROGRAM}, or in {_WEIGHTS} for its weights alone. "
+            f"A model's file name must end in {_PROGRAM}, or in {_WEIGHTS} for its weights alone. "
             f"Change `--out {out}`."
         )
 
@@ -244,7 +276,9 @@ def _hand_out_trunk(operator: NodeConfig, number: int | None, out: Path | None) 
     number, part = fetch_trunk_part(operator, number)
     with _writing(path := out or Path(f"trunk-snapshot-{number}.safetensors"), "wb") as file:
         file.write(part)
-    print("Wrote the trunk's part. A hospital that is sent it joins it to its own with")
+    print(
+        "Wrote the trunk's weights. Send the file to a hospital, which makes its whole model with:"
+    )
     print(f"  splitledger export KIT --snapshot {number} --trunk {path.name}")
 
 
@@ -257,7 +291,7 @@ def _writing(path: Path, mode: str) -> Iterator[IO[Any]]:
             yield file
         draft.replace(path)
     except OSError as error:
-        raise BadInputError(f"{path}: {error.strerror}. Give `--out` another place.") from None
+        raise BadInputError(f"{path}: {error.strerror}. Give `--out` another path.") from None
     finally:
         with contextlib.suppress(OSError):
             draft.unlink()

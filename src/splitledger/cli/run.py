@@ -25,12 +25,18 @@ _STOPS = (signal.SIGTERM, signal.SIGINT)  # a shell's `&` leaves SIGINT ignored
 @app.command(rich_help_panel=_PANEL)
 def run(
     job_file: JobFile,
-    root: Annotated[Path, typer.Option("--dir", help="The run's folder.", metavar="DIR")],
+    root: Annotated[
+        Path,
+        typer.Option(
+            "--dir", help="The folder for the run's weights, logs and report.", metavar="DIR"
+        ),
+    ],
     console: Annotated[
-        str | None, typer.Option(help="Serve the console here.", metavar="127.0.0.1:PORT")
+        str | None,
+        typer.Option(help="Serve the web console at this address.", metavar="127.0.0.1:PORT"),
     ] = None,
 ) -> None:
-    """Start every node and train to the end. Run it again to resume."""
+    """Start every node on this machine, and train to the end. Run the command again to resume."""
     extras.require("hospital")
     numerics.pin()
     from splitledger.console.report.figures import summary, write_report
@@ -41,27 +47,31 @@ def run(
     try:
         asyncio.run(_train(job_file, root, console))
     except (KeyboardInterrupt, asyncio.CancelledError):
-        raise FatalError("Stopped, with nothing lost. Run the same command to resume.") from None
+        raise FatalError(
+            "Stopped. No saved step is lost. Run the same command to resume."
+        ) from None
     folder = RunFolder(root)
     print(*summary(write_report(folder)), sep="\n")
     asyncio.run(write_page(folder, folder.page))
-    print(f"The report is {folder.report}. For a browser, there is {folder.page}.")
-    print(f"For each finding's figures with intervals, and plots: splitledger evaluate {root}")
+    print(f"The report is {folder.report}. To see it in a browser, open {folder.page}.")
+    print(
+        f"For each finding's metrics, confidence intervals and plots: splitledger evaluate {root}"
+    )
 
 
 @app.command(rich_help_panel=_PANEL)
 def drill(
     job_file: JobFile,
     out: Annotated[Path, typer.Option(help="The job file to write.", metavar="DRILL.toml")],
-    seed: Annotated[int, typer.Option(min=0, help="The same seed draws the same faults.")] = 0,
-    faults: Annotated[int, typer.Option(min=1, help="How many events to draw.")] = 30,
+    seed: Annotated[int, typer.Option(min=0, help="The same seed gives the same faults.")] = 0,
+    faults: Annotated[int, typer.Option(min=1, help="How many faults to add.")] = 30,
 ) -> None:
-    """Write a copy of a job with random, overlapping faults that it must survive."""
+    """Write a copy of a job with random, overlapping faults, to test that a run survives them."""
     from splitledger.cluster.random_faults import with_random_faults
 
     job = with_random_faults(load_job(job_file), seed, faults)
     write_toml(out, job)
-    print(f"Wrote {len(job.event)} events. Now: splitledger run {out} --dir DIR")
+    print(f"Wrote a job with {len(job.event)} faults. To run it: splitledger run {out} --dir DIR")
 
 
 async def _train(job_file: Path, root: Path, console: str | None) -> None:
@@ -81,7 +91,7 @@ async def _train(job_file: Path, root: Path, console: str | None) -> None:
             for number in _STOPS:
                 asyncio.get_running_loop().add_signal_handler(number, task.cancel)
         if cluster.logbook.is_over:
-            print(f"The run in {root} is finished already.")
+            print(f"The run in {root} has already finished.")
             return
         verb = "Resuming" if len(cluster.logbook.stretches) > 1 else "Starting"
         print(f"{verb} run {cluster.logbook.run} in {root}: {_describe(cluster.job)}", flush=True)
