@@ -100,7 +100,7 @@ def _until_ended(child: int, note: mmap.mmap) -> int:
     while not (ended := os.waitpid(child, os.WNOHANG))[0]:
         time.sleep(0.02)
         if time.monotonic() > notice_s:
-            log.warning("Process %d is still trying the network. %s", child, _where(note))
+            log.warning("Process %d is still testing the neural network. %s", child, _where(note))
             notice_s += _NOTICE_S
     return os.waitstatus_to_exitcode(ended[1])
 
@@ -112,8 +112,10 @@ def _where(note: mmap.mmap) -> str:
 
 def _explained(status: int, where: str) -> str:
     if status >= 0:
-        return f"its code ended the process that was trying it. {where} Let it call no `exit`."
-    killed = f"signal {-status} ({signal.strsignal(-status)}) ended the process that was trying it."
+        return f"its code ended the process that was testing it. {where} Remove any call to `exit`."
+    killed = (
+        f"signal {-status} ({signal.strsignal(-status)}) ended the process that was testing it."
+    )
     if status == -signal.SIGKILL:
         return f"{killed} {where} Linux does that when memory runs out: make the network smaller."
     return (

@@ -62,7 +62,8 @@ def test_preflight_names_each_fix(tmp_path: Path) -> None:
         address = load_kit(kits.kit(SITE)).servers["trunk-0"]
         found = preflight(kits)
         assert (
-            "has no certificate yet. Run `splitledger certificate request`" in found["certificate"]
+            "has no certificate yet. Run `splitledger certificate request KIT`"
+            in found["certificate"]
         )
         assert found["connections"] == "skipped: fix the certificate first"
         assert found["data"] == "ok: 320 studies, 14 findings"
@@ -75,7 +76,7 @@ def test_preflight_names_each_fix(tmp_path: Path) -> None:
         found = preflight(kits)
         assert all(words.startswith("ok") for check, words in found.items() if check != "disk")
         assert "`in_flight` is 4" in found["in_flight"]
-        assert "as at the servers" in found["numerics"]
+        assert "the same as at the trunk servers" in found["numerics"]
         recorded = load_kit(kits.kit(SITE)).checks_egress_path.read_text()
         assert " trunk-0 Probe " in recorded and " trunk-0 Content " in recorded
         assert "in use by another process" in preflight(kits, "trunk-0")["disk"]
@@ -85,7 +86,7 @@ def test_preflight_names_each_fix(tmp_path: Path) -> None:
         with thin_link(address, mbit_s=8) as thin:
             kits.edit(SITE, address, thin)
             found = preflight(kits)
-        assert found["lease"].startswith("failed") and "raise it to" in found["lease"]
+        assert found["lease"].startswith("failed") and "raise `lease_s` to" in found["lease"]
         assert "failed: The run was begun with another job" in found["numerics"]
 
         with blocked_port() as blocked:

@@ -51,7 +51,7 @@ def test_provisioning_again_adds_kits_and_changes_no_key(tmp_path: Path) -> None
     assert not kits.credentials("hospital-1").key.exists()
     (tmp_path / "job.toml").write_text("studies = [64]\ntrunk_servers = 2")
     refused = splitledger("provision", kits.file, "--dir", kits.root, status=2)
-    assert "provisioned for another job" in refused.stderr
+    assert "provisioned for a job that differs" in refused.stderr
 
 
 def test_provisioning_again_leaves_a_node_its_places(tmp_path: Path) -> None:
@@ -74,12 +74,12 @@ def test_a_request_is_signed_for_its_own_name_and_fits_its_own_key(tmp_path: Pat
     for arguments, words in (
         (("sign", kits.root, "operator", request), "is from 'hospital-0', not from operator"),
         (("sign", kits.root, "hospital-7", request), "has no node hospital-7"),
-        (("sign", kits.root, "hospital-0", signed), "not a request"),
+        (("sign", kits.root, "hospital-0", signed), "not a certificate request"),
         (
             ("install", kits.kit("hospital-1"), signed),
             "Ask the operator for the certificate of hospital-1",
         ),
-        (("install", kits.root / "kits" / "hospital-0", signed), "is for no key in"),
+        (("install", kits.root / "kits" / "hospital-0", signed), "matches no private key in"),
     ):
         assert words in splitledger("certificate", *arguments, status=2).stderr
 
@@ -88,8 +88,8 @@ def test_a_request_is_signed_for_its_own_name_and_fits_its_own_key(tmp_path: Pat
     ("hosts", "words"),
     [
         ('trunk-0 = "a"', "`hosts.ledger-0` is missing"),
-        ('hospital-0 = "a"', "only trunk-N and ledger-N listen"),
-        ('trunk-0 = "a:443"', "Give a host name or an IPv4 address alone"),
+        ('hospital-0 = "a"', "only trunk-N and ledger-N need a host"),
+        ('trunk-0 = "a:443"', "Give a host name or an IPv4 address, without a port"),
     ],
 )
 def test_a_bad_alliance_file_names_the_fix(tmp_path: Path, hosts: str, words: str) -> None:

@@ -56,7 +56,7 @@ def test_an_unprotected_run_gives_away_its_labels_and_its_scans(folder, tmp_path
 
 def test_what_a_trunk_never_received_is_not_attacked(folder) -> None:
     Credentials(folder.credentials("hospital-1")).secret_file.write_text("00" * 32)
-    assert "no longer gives" in splitledger("leakage", folder.root, status=1).stderr
+    assert "now gives a different result" in splitledger("leakage", folder.root, status=1).stderr
 
 
 def test_a_protected_run_is_rebuilt_replayed_and_overheard_bit_for_bit(tmp_path) -> None:

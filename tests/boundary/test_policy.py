@@ -38,7 +38,7 @@ def test_a_common_start_is_refused_unless_the_site_allows_it() -> None:
 def test_a_run_from_a_common_start_replays_and_is_told_that_it_is_short(tmp_path: Path) -> None:
     job = write_job(tmp_path, "studies = [64, 64]\ntrunk_servers = 4\nprivacy.common_start = true")
     said = splitledger("run", job, "--dir", tmp_path / "run")
-    assert "It suits `trunk_servers = 3`" in said.stdout + said.stderr
+    assert "Set `trunk_servers = 3`" in said.stdout + said.stderr
     splitledger("replay", tmp_path / "run")
 
 

@@ -73,4 +73,7 @@ def test_a_job_file_inside_its_folder_keeps_its_comments(tmp_path: Path) -> None
 
 @pytest.mark.parametrize("command", ["status", "snapshot"])
 def test_operating_what_is_not_a_run(tmp_path: Path, command: str) -> None:
-    assert "holds no run" in splitledger(command, tmp_path, status=2).stderr
+    assert (
+        "is not the folder of a run, because it has no job.toml"
+        in splitledger(command, tmp_path, status=2).stderr
+    )

@@ -99,6 +99,6 @@ def test_orders_end_when_the_ledger_or_the_servers_go_away(
             for name in cluster.job.servers:
                 await faults.enter_async_context(cluster.nodes[name].down())
             done = await snapshot  # on a slow machine, it had not yet seen its `Mark` land
-            assert "pending, without" in done.stdout or "may or may not" in done.stderr
+            assert "pending, waiting for" in done.stdout or "may or may not" in done.stderr
 
     asyncio.run(operate())

@@ -53,7 +53,7 @@ def test_a_run_is_killed_interrupted_and_resumed(tmp_path: Path) -> None:
 
     with launcher(job_file, folder.root) as first:
         wait_until(lambda: len(run.history("hospital-0", "saved")) >= 20)
-        assert "pending, without" in splitledger("snapshot", folder.root, "--wait-s", 0).stdout
+        assert "pending, waiting for" in splitledger("snapshot", folder.root, "--wait-s", 0).stdout
         assert "snapshot 0, at step" in splitledger("status", folder.root).stdout
         family = family_of(first)
         assert any(member.status() == psutil.STATUS_STOPPED for member in family)
@@ -83,7 +83,7 @@ def test_a_run_is_killed_interrupted_and_resumed(tmp_path: Path) -> None:
     moved = folder.root.rename(tmp_path / "moved")
     assert "has already finished" in splitledger("run", job_file, "--dir", moved).stdout
     assert json.loads(RunFolder(moved).report.read_text()) == report
-    assert "It is over" in splitledger("status", moved, status=1).stderr
+    assert "The run has finished" in splitledger("status", moved, status=1).stderr
 
 
 def test_a_node_that_dies_is_started_again(tmp_path: Path) -> None:

@@ -185,4 +185,4 @@ def test_a_researcher_sees_the_network_the_epoch_and_only_shared_scores(
     expect(page.locator("#losses")).to_contain_text("never leave")
     expect(page.locator("#scores circle")).to_have_count(2)
     expect(page.locator("#scores")).to_contain_text("best")
-    expect(page.locator("#verdict")).to_contain_text("short of disk")
+    expect(page.locator("#verdict")).to_contain_text("low on disk space")

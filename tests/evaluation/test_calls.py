@@ -55,7 +55,7 @@ def test_a_run_keeps_its_best_epoch_through_faults_stops_early_and_is_trained_on
 
     figures = splitledger.evaluate("run", hospital="hospital-1", specificities=[0.5])
     assert figures["hospital-1"]["spot"]["auroc"] == best["auroc"]["hospitals"]["hospital-1"]
-    assert "a little too good" in Path("run/evaluation/hospital-1.html").read_text()
+    assert "slightly optimistic" in Path("run/evaluation/hospital-1.html").read_text()
     more = splitledger.train("more", build=build, **job, start={"run": "run"}, training=FROZEN)
     assert more["auroc"]["hospitals"] == best["auroc"]["hospitals"] != report["auroc"]["hospitals"]
     assert not list(tmp_path.glob(".job-*"))

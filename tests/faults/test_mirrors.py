@@ -81,7 +81,7 @@ def test_with_consent_history_is_pruned_without_mirrors(tmp_path: Path) -> None:
     job = write_job(tmp_path, QUICK, "disks = {history_mib = 80, prune_unmirrored = true}")
     folder = RunFolder(tmp_path / "run")
     said = splitledger("run", job, "--dir", folder.root).stdout
-    assert "A trunk server will take up to about" in said
+    assert "Each trunk server needs up to about" in said
     assert "cannot survive a lost disk" in Run(folder).said_by(SITE)
     assert 1 not in sums_in(folder)
     splitledger("verify", folder.root)

@@ -132,7 +132,7 @@ def test_a_command_on_a_bare_job_file_runs_no_unapproved_code(kits: Served) -> N
 
 
 def test_two_spellings_of_a_finding_cannot_each_be_given_noise() -> None:
-    with pytest.raises(ValueError, match="has a name twice"):
+    with pytest.raises(ValueError, match="repeats a name"):
         Data(findings=("Pleural_Effusion", "pleural effusion"))
 
 

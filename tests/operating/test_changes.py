@@ -101,7 +101,7 @@ def test_no_step_is_refused_for_a_pause_or_a_drain(tmp_path: Path) -> None:
             await say(cluster, "resume")
             await say(cluster, "drain", "trunk-1")
             await say(cluster, "drain", "trunk-0")
-            assert "would stay" in await say(cluster, "drain", "trunk-2", status=1)
+            assert "would remain" in await say(cluster, "drain", "trunk-2", status=1)
             await cluster.finish()
             assert cluster.logbook.usage["hospital-0"].starts == 1
             steps = Run(cluster.folder).steps()[before.saved + before.refused :]

@@ -62,7 +62,9 @@ def test_every_kind_of_node_is_replaced_and_each_party_checks_its_own(tmp_path: 
         assert "81 steps" in replayed(root)
         assert "11 steps" in replayed(later)
         splitledger("prune", root, "--snapshot", 0, "--yes")
-        assert "taken on trust" in replayed(root) and "taken on trust" in replayed(first)
+        assert "used without being recomputed" in replayed(
+            root
+        ) and "used without being recomputed" in replayed(first)
         splitledger("egress", later)
 
         history = RunFolder(later).history("hospital-1")

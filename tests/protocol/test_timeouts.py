@@ -11,7 +11,7 @@ from splitledger.protocol.budget import Budget, Claim
 @pytest.mark.parametrize("line", ["silence_s = 0.3", "failover_s = 0.5", "election_s = 1.9"])
 def test_a_timeout_that_contradicts_another_is_refused(tmp_path, line: str) -> None:
     (path := tmp_path / "job.toml").write_text(f"studies = [32]\n[timing]\n{line}\n")
-    with pytest.raises(BadInputError, match=f"timing.{line.split()[0]}.*Make it from"):
+    with pytest.raises(BadInputError, match=f"timing.{line.split()[0]}.*Set it between"):
         load_job(path)
 
 

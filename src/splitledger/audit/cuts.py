@@ -16,9 +16,11 @@ def candidates_of(job: Job, depth: int | None) -> Candidates:
     setting = Setting(len(findings_of(job, job.hospitals[0])), (job.seed,))
     network = as_defined(job.network, setting)
     if network.model is None:
-        problem = "it gives three modules, so it is cut already."
+        problem = "it returns a bottom, a trunk and a head, so it is already cut."
         raise fault(job.network, f"{problem} To choose cuts, return `SplitNetwork(model=...)`.")
-    with blamed(job.network, "the model cannot take `input_shape`", "Make the two agree."):
+    with blamed(
+        job.network, "the model cannot take `input_shape`", "Change `input_shape` or the model."
+    ):
         return candidates(job, network.model, tuple(network.input_shape), depth)
 
 
@@ -27,8 +29,8 @@ def to_attack(found: Candidates, asked: list[str]) -> list[tuple[str, str]]:
     possible = {each.cut_after[0]: each.cut_after for each in found.first if not each.problem}
     if unknown := [name for name in asked if name not in (*possible, "all")]:
         raise BadInputError(
-            f"`--attack` cannot be {unknown[0]!r}. Use `all`, or one of: {', '.join(possible)}. "
-            "A greater `--depth` offers more."
+            f"`--attack` cannot be {unknown[0]!r}. Use `all`, or one of: {', '.join(possible)}. A "
+            "greater `--depth` lists more layers."
         )
     return [pair for name, pair in possible.items() if name in asked or "all" in asked]
 
@@ -38,7 +40,7 @@ def attack(job: Job, cut_after: tuple[str, str], steps: int) -> dict[str, Recove
     cut = replace(job, network=replace(job.network, cut_after=cut_after))
     if len(network_of(cut).input_shape) != 3:
         raise BadInputError(
-            "There are attacks only on flat pictures. Leave `--attack` out, and assume that a "
-            "trunk server can work out volumes and clips: see docs/how-to/tasks.md."
+            "Only 2D images can be attacked. Leave `--attack` out, and assume that a trunk server "
+            "can reconstruct volumes and clips: see docs/how-to/tasks.md."
         )
     return attack_scans(rehearse(cut, None, steps)).recoveries

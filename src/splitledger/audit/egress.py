@@ -48,7 +48,9 @@ def summarise_all(place: Path, seal: str | None) -> dict[str, Summary]:
             saves = [saved.save for saved in read_facts(folder).facts(Saved)]
     nodes = [node for node in map(load_node, files) if role_of(node.name) == "hospital"]
     if not nodes or (seal and len(nodes) > 1):
-        raise BadInputError(f"{place} is not one hospital's. Name a hospital's node file.")
+        raise BadInputError(
+            f"{place} does not belong to exactly one hospital. Name a hospital's kit or node file."
+        )
     return {
         node.name: summarise(node, (s for s in saves if s.step.id.hospital == node.name), seal)
         for node in nodes
@@ -76,7 +78,9 @@ def summarise(node: NodeConfig, saves: Iterable[Save] = (), seal: str | None = N
     except DamagedError as error:
         summary.problems.append(str(error))
     if seal:
-        summary.problems.append(f"no line has the seal {seal}")
+        summary.problems.append(f"no line of the record has the seal {seal}")
     if unseen:
-        summary.problems.append(f"it lacks {len(unseen)} saved step(s), such as {min(unseen)[0]}")
+        summary.problems.append(
+            f"the record lacks {len(unseen)} saved step(s), such as {min(unseen)[0]}"
+        )
     return summary

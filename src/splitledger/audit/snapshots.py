@@ -25,9 +25,9 @@ def load_part(folder: RunFolder, log: Log, number: int, party: str) -> bytes:
     snapshot = log.state.snapshots[number]
     if not snapshot.complete:
         pending = describe_pending(log, number)
-        raise FatalError(f"The {pending}. Let the run go on, or use an earlier one.")
+        raise FatalError(f"The {pending}. Let the run continue, or use an earlier snapshot.")
     if party not in snapshot.parts:
-        raise BadInputError(f"Snapshot {number} has no part of {party}. Use an earlier one.")
+        raise BadInputError(f"Snapshot {number} does not include {party}. Use an earlier snapshot.")
     holders = log.job.servers if party == TRUNK else [party]
     for node in holders:
         data = disks.read_file(part_path(folder.state(node), number))
@@ -35,7 +35,7 @@ def load_part(folder: RunFolder, log: Log, number: int, party: str) -> bytes:
             return data
     raise FatalError(
         f"{part_path(folder.state(holders[0]), number)} is missing, damaged or from another "
-        f"snapshot. Start {holders[0]} again, and it will make its part anew."
+        f"snapshot. Start {holders[0]} again, and it will recreate that file."
     )
 
 

@@ -168,8 +168,9 @@ class Drill:
             left = [role_of(name) for name, each in self._nodes.items() if not each.is_gone]
             if left.count("trunk") < 1 or left.count("ledger") < QUORUM:
                 raise FatalError(
-                    f"With {node.name} gone for good, the run can never finish: it needs a trunk "
-                    "server and three ledger members. Let fewer of them `vanish`."
+                    f"With {node.name} gone permanently, the run can never finish: it needs a "
+                    "trunk server and three ledger members. Remove some `vanish` events from the "
+                    "job."
                 )
             if role_of(node.name) != "ledger":
                 await self._last(retired_after_s)

@@ -60,7 +60,9 @@ async def recover_run(folder: RunFolder, without: list[str]) -> Status | None:
     """`splitledger recover`, for a run on this machine that has stopped."""
     with _set_up(folder.job_file, folder, node_command) as cluster:
         if cluster.logbook.is_over:
-            raise FatalError(f"The run in {folder.root} has finished, and needs no ledger.")
+            raise FatalError(
+                f"The run in {folder.root} has finished, so its ledger need not be recovered."
+            )
         return await cluster.recover(without)
 
 
@@ -81,8 +83,8 @@ async def prune_finished_run(
             await cluster.with_the_core(asyncio.wait_for(prune_and_wait(), _START_S))
         except TimeoutError:
             raise FatalError(
-                f"The servers have not pruned in {_START_S:g} s. Their logs in "
-                f"{folder.log('trunk-0').parent} say why, and the command can be given again."
+                f"The trunk servers did not finish pruning within {_START_S:g} s. Their logs in "
+                f"{folder.log('trunk-0').parent} say why. You can run the command again."
             ) from None
 
 
@@ -224,7 +226,8 @@ class Cluster:
                 if AWAITED_RECOVERY in words:
                     raise FatalError(
                         f"More disks were lost than the run can survive by itself: {name} waits "
-                        f"for {words}. Give that command {self.folder.root}, and then run again."
+                        f"for {words}. Run that command with the folder {self.folder.root}, and "
+                        "then `splitledger run` again."
                     )
             before = said
 

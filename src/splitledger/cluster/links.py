@@ -65,7 +65,10 @@ class Links(contextlib.ExitStack):
     async def watch_relays(self) -> None:
         while all(relay.poll() is None for relay in self._relays):
             await asyncio.sleep(0.5)
-        raise FatalError(f"A relay has died (see {self._log}). Run again to resume.")
+        raise FatalError(
+            f"A process that relays the simulated links has died (see {self._log}). Run the same "
+            "command to resume."
+        )
 
     def know_members(self, groups: Mapping[str, int]) -> None:
         self._members = dict(groups)

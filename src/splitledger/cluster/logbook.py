@@ -69,7 +69,9 @@ class Logbook(msgspec.Struct):
         try:
             return msgspec.json.decode(path.read_bytes(), type=cls)
         except (OSError, msgspec.DecodeError) as error:
-            raise BadInputError(f"{path}: {error}. Restore it, or name another folder.") from None
+            raise BadInputError(
+                f"{path}: {error}. Restore that file, or name another folder."
+            ) from None
 
     def save(self, folder: RunFolder) -> None:
         write_durably(logbook_path(folder), msgspec.json.encode(self))

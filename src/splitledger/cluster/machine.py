@@ -66,7 +66,7 @@ def free_addresses(count: int) -> Iterator[list[str]]:
             if len(ports) >= count:
                 break
         else:
-            raise FatalError(f"This machine has not got {count} free ports.")
+            raise FatalError(f"This machine does not have {count} free ports.")
         yield [f"{HOST}:{port}" for port in ports[:count]]
 
 

@@ -150,10 +150,10 @@ def _check_folder(job: Job, job_file: Path, folder: RunFolder) -> None:
         logbook = Logbook.load(folder)
         if logbook.job != job.identity():
             raise BadInputError(
-                f"{root} holds a run of another job than {job_file}: "
-                f"{difference(logbook.job, job.identity())}. Give `--dir` a new folder, "
-                f"or resume that run with {folder.job_file}. To train on from its weights, "
-                f'give the new job `start.run = "{root}"`.'
+                f"{root} contains a run whose job differs from {job_file}: "
+                f"{difference(logbook.job, job.identity())}. Give `--dir` a new folder, or resume "
+                f"that run with {folder.job_file}. To continue training from its weights, give the "
+                f'new job `start.run = "{root}"`.'
             )
         if logbook.code != code_digest(job.network):
             raise BadInputError(_changed_code(job, job_file, folder))
@@ -164,8 +164,8 @@ def _check_folder(job: Job, job_file: Path, folder: RunFolder) -> None:
             own += [folder.code, folder.authorities, folder.cache(OPERATOR).parent]
         if foreign := {path.resolve() for path in root.iterdir()} - {p.resolve() for p in own}:
             raise BadInputError(
-                f"{root} holds {min(foreign).name}, and is not the folder of a run. "
-                "Give `--dir` a new or empty folder."
+                f"{root} contains {min(foreign).name}, and is not the folder of a run. Give "
+                "`--dir` a new or empty folder."
             )
 
 
@@ -174,11 +174,11 @@ def _changed_code(job: Job, job_file: Path, folder: RunFolder) -> str:
     changed = [name for name, was in began.files.items() if job.network.files.get(name) != was]
     way = f"resume that run with {folder.job_file}, which names the run's own copy of the code"
     if _is_the_folders(job_file, folder) or not folder.code.exists():
-        way = "put the code back to resume that run"
+        way = "restore the code to resume that run"
     what = f"{changed[0]}, which the network reads," if changed else f"the code of {began.build}"
     return (
-        f"{folder.root} holds a run that was begun before {what} changed. "
-        f"Give `--dir` a new folder, or {way}."
+        f"{folder.root} contains a run that was started before {what} changed. Give `--dir` a new "
+        f"folder, or {way}."
     )
 
 

@@ -187,7 +187,7 @@ class NodeProcess:
         return (errors or lines or ["It said nothing."])[-1]
 
     def _failure(self, status: int, words: str) -> Exception:
-        how = "stopped" if status >= 0 else f"keeps dying of signal {-status}"
+        how = "stopped" if status >= 0 else f"keeps being killed by signal {-status}"
         message = f"{self.name} {how}: {words} (Its log is {self._folder.log(self.name)}.)"
         return BadInputError(message) if status == 2 else FatalError(message)
 

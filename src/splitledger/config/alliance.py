@@ -39,20 +39,26 @@ class Alliance(Section, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         for name, host in self.hosts.items():
             if role_of(name) not in ("trunk", "ledger"):
-                raise ValueError(f"`hosts.{name}`: only trunk-N and ledger-N listen. Remove it.")
+                raise ValueError(
+                    f"`hosts.{name}`: only trunk-N and ledger-N need a host. Remove this key."
+                )
             if not _HOST.fullmatch(host):
                 raise ValueError(
-                    f"`hosts.{name}` cannot be {host!r}. Give a host name or an IPv4 address alone."
+                    f"`hosts.{name}` cannot be {host!r}. Give a host name or an IPv4 address, "
+                    "without a port."
                 )
         check_names("admitted", self.admitted)
         check_members("hosts", self.members)
         for name in self.others:
             if role_of(name) != "operator" or name == "operator":
-                raise ValueError(f"`others` cannot hold {name!r}. Use operator-NAME.")
+                raise ValueError(f"`others` cannot contain {name!r}. Use operator-NAME.")
         addresses = [*self.servers.values()]
         addresses += [each for at in self.members.values() for each in (at.client, at.peer)]
         if len(set(addresses)) < len(addresses):
-            raise ValueError("`port` and `ledger_port` collide on a shared host. Move them apart.")
+            raise ValueError(
+                "`port` and `ledger_port` give two nodes on one host the same port. Choose numbers "
+                "that are further apart."
+            )
 
     @property
     def servers(self) -> dict[str, str]:
@@ -89,7 +95,8 @@ def load_alliance(path: Path) -> tuple[Alliance, Job]:
         )
     if missing := [name for name in job.servers + job.members if name not in alliance.hosts]:
         raise BadInputError(
-            f"{path}: `hosts.{missing[0]}` is missing. Give its host, also if it has left the run."
+            f"{path}: `hosts.{missing[0]}` is missing. Give that node's host, even if the node has "
+            "left the run."
         )
     if twice := by_name(alliance.admitted, len(job.studies)).keys() & job.founding:
         raise BadInputError(
@@ -97,5 +104,8 @@ def load_alliance(path: Path) -> tuple[Alliance, Job]:
             "Give each later hospital a new name, as in `admitted = { st-marys = 5000 }`."
         )
     if job.start or job.event or job.pace:
-        raise BadInputError(f"{alliance.job}: `start`, `event` and `pace` need `run`. Remove them.")
+        raise BadInputError(
+            f"{alliance.job}: `start`, `event` and `pace` work only with `splitledger run`, on one "
+            "machine. Remove them."
+        )
     return alliance, job

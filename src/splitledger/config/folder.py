@@ -153,8 +153,8 @@ class RunFolder:
         refuse_its_run(self.job_file)
         if not self.job_file.is_file():
             raise BadInputError(
-                f"{self.root}: holds no run, as it has no job.toml. "
-                "Name a kit, or the folder that was given to `run` or `provision` as `--dir`."
+                f"{self.root} is not the folder of a run, because it has no job.toml. Name a kit, "
+                "or the folder that was given to `run` or `provision` as `--dir`."
             )
 
 
@@ -173,5 +173,5 @@ def node_file_in(path: Path) -> Path:
             raise BadInputError(f"{path} is not a kit: it has nothing in config/. Check the path.")
         case several:
             raise BadInputError(
-                f"{path} holds several nodes. Name one's file, such as {several[0]}."
+                f"{path} contains several nodes. Name one node's file, such as {several[0]}."
             )

@@ -57,10 +57,15 @@ class Data(Section, frozen=True, kw_only=True):
 
     def __post_init__(self) -> None:
         if self.findings and (self.npz or self.held_out):
-            raise ValueError("`npz` and `held_out` do not go with `findings`. Remove them.")
+            raise ValueError(
+                "`npz` and `held_out` cannot be used with `findings`. Remove `npz` and `held_out`."
+            )
         # Each spelling would be given noise of its own, and together they would give a label away.
         if len({*map(plain, self.findings), "file", "held out"}) < len(self.findings) + 2:
-            raise ValueError("`findings` has a name twice, or `file` or `held_out`. Rename it.")
+            raise ValueError(
+                "`findings` repeats a name, or uses the reserved name `file` or `held_out`. Rename "
+                "that finding."
+            )
 
 
 class Privacy(Section, frozen=True, kw_only=True):
@@ -83,7 +88,10 @@ class Disks(Section, frozen=True, kw_only=True):
 
     def __post_init__(self) -> None:
         if self.prune_unmirrored and not self.history_mib:
-            raise ValueError("`prune_unmirrored` needs `history_mib`. Set that, or remove this.")
+            raise ValueError(
+                "`prune_unmirrored` needs `history_mib`. Set `history_mib`, or remove "
+                "`prune_unmirrored`."
+            )
 
 
 class Pace(Section, frozen=True, kw_only=True):
@@ -128,19 +136,19 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
 
     def __post_init__(self) -> None:
         if not self.studies:
-            raise ValueError("`studies` names no hospital. Give each one's number of studies.")
+            raise ValueError("`studies` names no hospital. Give each hospital's number of studies.")
         check_names("studies", self.studies)
         if self.scans and not self.data.findings:
             raise ValueError("`[scans]` needs the job's `data.findings`. Name the findings there.")
         if self.staleness_steps < self.round_steps - 1:
             raise ValueError(
-                "`training.staleness_steps` is too small for a round ever to fill. "
-                f"Raise it to {self.round_steps - 1} or more."
+                "`training.staleness_steps` is so small that no round could be completed. Raise it "
+                f"to {self.round_steps - 1} or more."
             )
         if self.training.keeps_best and self.epochs * len(self.studies) > _MOST_PARTS:
             raise ValueError(
                 "`training.keep_best` and `training.patience` take a snapshot after every epoch. "
-                f"Lower `epochs` to {_MOST_PARTS // len(self.studies):,}, or remove them."
+                f"Lower `epochs` to {_MOST_PARTS // len(self.studies):,}, or remove those two keys."
             )
         for index, pace in enumerate(self.pace):
             _check_target(f"pace[{index}]", pace.target, [*self.hospitals, EVERY_HOSPITAL])
@@ -149,7 +157,9 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
             if event.action != "snapshot":
                 _check_target(f"event[{index}]", event.target, [*self.nodes, *groups])
             elif event.target is not None:
-                raise ValueError(f"`event[{index}].target`: a snapshot has no target. Remove it.")
+                raise ValueError(
+                    f"`event[{index}].target`: a snapshot has no target. Remove `target`."
+                )
 
     @functools.cached_property
     def founding(self) -> dict[str, int]:
@@ -265,7 +275,7 @@ def difference(run: str, own: str) -> str:
         theirs, ours = (msgspec.json.decode(each, type=dict[str, str]) for each in (run, own))
         key = next(key for key in theirs | ours if theirs.get(key) != ours.get(key))
     except (msgspec.DecodeError, StopIteration):
-        return "it is of another release"
+        return "it was written by another release"
     return f"`{key}` is {theirs.get(key, 'not set')} there, and {ours.get(key, 'not set')} here"
 
 
@@ -287,7 +297,7 @@ def check_members(table: str, names: Iterable[str]) -> None:
         if name not in MEMBERS:
             raise ValueError(
                 f"`{table}.{name}`: the ledger has exactly four members, {', '.join(MEMBERS)}. "
-                "Remove it. To move a member to another machine, point its host name there."
+                "Remove this key. To move a member, point its host name at the new machine."
             )
 
 

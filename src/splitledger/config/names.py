@@ -46,7 +46,7 @@ def name_problem(name: str) -> str | None:
             "Begin it with another word"
         )
     elif name in _RESERVED:
-        why = f"that word stands for {_RESERVED[name]}. Choose another name"
+        why = f"that word is reserved for {_RESERVED[name]}. Choose another name"
     else:
         return None
     return f"{name!r} cannot be a hospital's name: {why}."

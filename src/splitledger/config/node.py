@@ -63,8 +63,9 @@ class NodeConfig(Section, frozen=True, kw_only=True):
         job = load_job(Path(self.job)).grown(self.admitted)
         if self.scans and not job.data.findings:
             raise BadInputError(
-                f"{self.name}'s node file has `[scans]`, but {self.job} has no `data.findings`, "
-                "and so would not train on them. Ask for a job that has, or remove the table."
+                f"{self.name}'s node file has `[scans]`, but {self.job} has no `data.findings`, so "
+                "the job would not train on those scans. Ask for a job with `data.findings`, or "
+                "remove `[scans]`."
             )
         moved = functools.partial(job.followed, Path(self.job).parent)
         return msgspec.structs.replace(job, scans=self.scans and self.scans.with_paths(moved))

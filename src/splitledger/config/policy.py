@@ -40,11 +40,11 @@ class Policy(Section, frozen=True, kw_only=True):
             if (most := getattr(self, key)) is not None and (epsilon is None or epsilon > most):
                 raise BadInputError(
                     f"The job {offered}, but `policy.{key}` of this hospital's node file is "
-                    f"{most:g}. Ask for a job with `privacy.label_epsilon` of that or less."
+                    f"{most:g}. Ask for a job with `privacy.label_epsilon` of {most:g} or less."
                 )
         if job.privacy.common_start and not self.allow_common_start:
             raise BadInputError(
-                "The job has `privacy.common_start`, so a trunk server could solve the activations "
-                "for the scans exactly. Ask for a job without it, or accept that under `[policy]` "
-                "in this hospital's node file, with `allow_common_start = true`."
+                "The job has `privacy.common_start`, so a trunk server could reconstruct the scans "
+                "exactly from the activations. Ask for a job without that key, or accept the risk "
+                "under `[policy]` in this hospital's node file, with `allow_common_start = true`."
             )

@@ -39,7 +39,8 @@ class Scans(Section, frozen=True, kw_only=True):
             raise ValueError("give either `folder` or `dataset`.")
         if self.window and not -1e30 < self.window[0] < self.window[1] < 1e30:
             raise ValueError(
-                "`window` is the value of black and then of white. Put the lower first."
+                "`window` is the pixel value of black and then that of white. Put the lower value "
+                "first."
             )
 
     def within(self, folder: Path) -> "Scans":

@@ -144,8 +144,8 @@ class Timing(Section, frozen=True, kw_only=True):
         for key, (least_s, most_s) in bounds_s.items():
             if not least_s <= getattr(self, key) <= most_s:
                 raise ValueError(
-                    f"`timing.{key}` does not fit the other timeouts. "
-                    f"Make it from {least_s:g} to {most_s:g}."
+                    f"`timing.{key}` does not fit the other timeouts. Set it between {least_s:g} "
+                    f"and {most_s:g} seconds."
                 )
 
     @property

@@ -53,8 +53,8 @@ def length_warning(total_steps: int, servers: int) -> str | None:
         return None
     return (
         f"A job of {total_steps:,} steps is short for {servers} trunk servers: its gradients will "
-        f"be stale, and it may learn less than it could. It suits `trunk_servers = {suited}`, "
-        "or else more `epochs`."
+        f"be stale, and it may learn less than it could. Set `trunk_servers = {suited}`, or raise "
+        "`epochs`."
     )
 
 

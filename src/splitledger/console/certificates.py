@@ -27,4 +27,4 @@ def _describe(name: str, certificates: list[Certificate]) -> str:
     words = f"{name}: its certificate {'expired' if newest.has_expired else 'expires'} on "
     words += newest.expiry + (", so renew it" if newest.expires_soon else "")
     valid = sum(not each.has_expired for each in older)
-    return f"{words}; {valid} older one(s) hold too" if valid else words
+    return f"{words}; {valid} older certificate(s) are also valid" if valid else words

@@ -176,18 +176,18 @@ def _revoked_list(
 
 
 def _requested_key(name: str, content: bytes) -> ec.EllipticCurvePublicKey:
-    fix = f"Have {name} run `splitledger certificate request`, and send the file that it writes."
+    fix = (
+        f"Have {name} run `splitledger certificate request KIT`, and send the file that it writes."
+    )
     try:
         request = x509.load_pem_x509_csr(content)
     except ValueError:
-        raise BadInputError(f"That is not a request for a certificate. {fix}") from None
+        raise BadInputError(f"That file is not a certificate request. {fix}") from None
     if (asked := common_name(request.subject)) != name:
         raise BadInputError(f"That request is from {asked!r}, not from {name}. {fix}")
     key = request.public_key()
     if not isinstance(key, ec.EllipticCurvePublicKey) or not request.is_signature_valid:
-        raise BadInputError(
-            f"That request is not signed by an elliptic-curve key of its own. {fix}"
-        )
+        raise BadInputError(f"That request is not signed with its own elliptic-curve key. {fix}")
     return key
 
 

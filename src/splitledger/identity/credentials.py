@@ -32,7 +32,9 @@ from splitledger.storage.files import make_folder, sync_folder, write_durably
 
 CORE_ROLES = ("trunk", "ledger")  # those that the core authority signs
 SECRET_BYTES = 32
-RENEW = "Renew it: `splitledger certificate request`, then have it signed, and install it"
+RENEW = (
+    "To renew it, run `splitledger certificate request KIT`, and install what the operator signs"
+)
 
 
 class _OfJob(msgspec.Struct):
@@ -62,8 +64,8 @@ class Credentials:
             return _OfJob()
         except msgspec.DecodeError:
             raise BadInputError(
-                f"{self.folder / 'job.json'} is damaged. Start `splitledger serve` again, "
-                "or run `splitledger jobs`, to have it written anew."
+                f"{self.folder / 'job.json'} is damaged. Start `splitledger serve` again, or run "
+                "`splitledger jobs`, to recreate the file."
             ) from None
 
     @property
@@ -135,7 +137,7 @@ class Credentials:
         except (OSError, ValueError) as error:
             raise BadInputError(f"{path}: {error}. Restore the hospital's secret.") from None
         if len(secret) < SECRET_BYTES:  # what it keys could then be guessed
-            raise BadInputError(f"{path} is empty or cut short. Restore the hospital's secret.")
+            raise BadInputError(f"{path} is empty or truncated. Restore the hospital's secret.")
         return secret
 
     def voucher(self, run: str) -> Voucher:
@@ -154,8 +156,9 @@ class Credentials:
         """The node's certificate. Raises if it is missing, has expired or is another node's."""
         if not self.certificate.exists():
             raise BadInputError(
-                f"{self.folder} has no certificate yet. Run `splitledger certificate request`, "
-                "have the operator sign that, and run `splitledger certificate install`."
+                f"{self.folder} has no certificate yet. Run `splitledger certificate request KIT`, "
+                "have the operator sign the request, and run `splitledger certificate install KIT "
+                "CERTIFICATE.pem`."
             )
         if (own := Certificate.read(self.certificate)).has_expired:
             raise BadInputError(
@@ -163,7 +166,10 @@ class Credentials:
                 f"{RENEW}. Nothing is lost meanwhile."
             )
         if own.name != name:
-            raise BadInputError(f"{self.certificate} is {own.name}'s. Install {name}'s own.")
+            raise BadInputError(
+                f"{self.certificate} is the certificate of {own.name}. Install the certificate of "
+                f"{name}."
+            )
         if self.key_of(own) != self.key:
             self.install(own)  # an earlier installation was cut short
         return own
@@ -192,15 +198,15 @@ class Credentials:
             certificate.signed.verify_directly_issued_by(Certificate.read(authority).signed)
         except (ValueError, InvalidSignature):
             raise BadInputError(
-                f"The certificate of {certificate.name} was not signed by {authority}. "
-                "It is of another alliance or run: have this one's operator sign a request."
+                f"The certificate of {certificate.name} was not signed by {authority}. It belongs "
+                "to another alliance or run. Have this alliance's operator sign a request."
             ) from None
         for path in (self.key, self.next_key):
             if path.exists() and read_key(path).public_key() == certificate.signed.public_key():
                 return path
         raise BadInputError(
-            f"The certificate of {certificate.name} is for no key in {self.folder}. "
-            "Run `splitledger certificate request`, and have the operator sign that."
+            f"The certificate of {certificate.name} matches no private key in {self.folder}. Run "
+            "`splitledger certificate request KIT`, and have the operator sign the new request."
         )
 
     def client_context(self) -> ssl.SSLContext:

@@ -52,7 +52,7 @@ class RevokedList:
         self.serials: set[int] = set()
         if not (path.is_file() and self.take(path.read_bytes())):
             raise BadInputError(
-                f"{path} is missing, or is not a list that {authority.name} has signed. "
+                f"{path} is missing, or is not a revocation list that {authority.name} has signed. "
                 "Copy it from another kit of this alliance."
             )
 
@@ -107,7 +107,9 @@ def _save(own: RevokedList | SignedGeneration) -> None:
     try:
         write_private(own.path, own.content)
     except OSError as error:
-        log.warning("cannot write %s, so a restart will forget it: %s", own.path, error)
+        log.warning(
+            "cannot write %s, so a restart will forget the revocations: %s", own.path, error
+        )
 
 
 class Revocations:

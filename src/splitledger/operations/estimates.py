@@ -150,9 +150,9 @@ def on_one_machine(job: Job, root: Path, cores: int) -> Iterator[str]:
     memory_bytes = servers * estimate.server_memory_bytes
     memory_bytes += len(job.hospitals) * estimate.hospital_memory_bytes
     yield (
-        f"A trunk server will take up to about {spelt(estimate.server_disk_bytes)} of disk and "
-        f"{spelt(estimate.server_memory_bytes)} of memory, and a hospital {spelt(max(own_disks))} "
-        f"and {spelt(estimate.hospital_memory_bytes)}. "
+        f"Each trunk server needs up to about {spelt(estimate.server_disk_bytes)} of disk and "
+        f"{spelt(estimate.server_memory_bytes)} of memory. Each hospital needs up to "
+        f"{spelt(max(own_disks))} of disk and {spelt(estimate.hospital_memory_bytes)} of memory. "
         f"With the default `[numerics]`, training will take {estimate.least_time(cores)} or more."
     )
     if slowness := slowness_of(job.numerics.trunk):
@@ -160,7 +160,7 @@ def on_one_machine(job: Job, root: Path, cores: int) -> Iterator[str]:
     if disk_bytes > (free_bytes := shutil.disk_usage(root).free):
         yield (
             f"The run needs about {spelt(disk_bytes)} of disk, but only {spelt(free_bytes)} are "
-            "free. Make room, or set `mirror = true` and `history_mib` under `[disks]`."
+            "free. Free some space, or set `mirror = true` and `history_mib` under `[disks]`."
         )
     if memory_bytes > (available_bytes := psutil.virtual_memory().available):
         yield (

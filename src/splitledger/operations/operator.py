@@ -52,8 +52,8 @@ class Operator:
         except LinkError as error:
             if isinstance(error, DeclinedError) and error.reason == "closed":
                 raise ClosedError(
-                    "This job has ended, and its log takes no more orders. A later job's folder "
-                    "is jobs/NAME: see `splitledger jobs`."
+                    "This job has ended, so it accepts no more commands. A later job's folder is "
+                    "jobs/NAME: see `splitledger jobs DIR`."
                 ) from None
         return None
 
@@ -65,8 +65,9 @@ class Operator:
             held = await self.ask(server, lists, Revoked)
             if held and (held.core, held.edge) != (lists.core, lists.edge):
                 raise FatalError(
-                    f"{server} knows of revocations that this folder does not: is it an old copy? "
-                    "Put that server's core.crl and edge.crl in authorities/, and revoke again."
+                    f"{server} has revocations that this folder lacks, so the folder may be an old "
+                    "copy. Put that server's core.crl and edge.crl in authorities/, and revoke "
+                    "again."
                 )
             return held is not None
 
@@ -82,8 +83,9 @@ class Operator:
         except LinkError as error:
             if isinstance(error, DeclinedError) and error.reason == "forked":
                 raise FatalError(
-                    f"{server} has another log than the run had before, so saved steps are lost. "
-                    "More disks were lost at once than it can survive: start a new run."
+                    f"{server} has a log that differs from the run's earlier log, so saved steps "
+                    "are lost. More disks were lost at once than the run can survive: start a new "
+                    "run."
                 ) from None
             return None
         self.network.learn(status.roster.addresses)
@@ -118,9 +120,9 @@ class Operator:
     def unanswered(self, folder: RunFolder) -> FatalError:
         """What to say when no server answers, with the likely cause."""
         if folder.report.exists():
-            cause = f"It is over: see {folder.report}."
+            cause = f"The run has finished: see {folder.report}."
         elif obstacle := self.network.trust.obstacle:
-            cause = f"Is it running? This needs {obstacle}."
+            cause = f"Is it running? This command needs {obstacle}."
         else:
             cause = "Is it running?"
         return FatalError(f"No trunk server of the run in {folder.root} answers. {cause}")

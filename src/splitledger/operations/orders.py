@@ -44,8 +44,8 @@ def give(
         return asyncio.run(run())
     except TimeoutError:
         raise FatalError(
-            "The ledger did not answer, so this may or may not take effect. "
-            "`splitledger status` says more, and the command can be given again."
+            "The ledger did not answer, so this command may or may not take effect. Check with "
+            "`splitledger status DIR`. It is safe to run the command again."
         ) from None
 
 
@@ -89,7 +89,7 @@ async def admit(operator: Operator, hospital: str, studies: int) -> None:
         lambda now: hospital in now.studies_by_hospital or now.stopped or not now.steps_left,
     )
     if hospital not in after.studies_by_hospital:
-        raise FatalError("The run has no steps left. Start a new one from its snapshot.")
+        raise FatalError("The run has no steps left. Start a new run from its snapshot.")
     if hospital in after.retired:
         raise BadInputError(f"{hospital} has been retired. Admit it under a new name.")
     if (logged := after.studies_by_hospital[hospital]) != studies:
@@ -99,7 +99,7 @@ async def admit(operator: Operator, hospital: str, studies: int) -> None:
 async def retire(operator: Operator, node: str) -> None:
     statuses = await operator.survey(but=node)  # a server that is gone would cost a timeout
     if not any(statuses.values()):
-        raise FatalError(f"No trunk server but {node} answers, so it is still needed.")
+        raise FatalError(f"No trunk server other than {node} answers, so {node} is still needed.")
     known = filter(None, statuses.values())
     if not any(node in (*each.saved_by_hospital, *each.roster.places) for each in known):
         raise BadInputError(f"The run has no hospital or trunk server {node}. Check the name.")
@@ -110,8 +110,8 @@ async def retire(operator: Operator, node: str) -> None:
 def _on_one_machine(server: str) -> str:
     return (
         f"Without {server}, all trunk servers would be on one machine, whose loss would lose saved "
-        "steps. First put a server on another machine under `[hosts]` in the alliance file, "
-        "`provision` again, `add-server`, and start its kit."
+        "steps. First put a server on another machine under `[hosts]` in the alliance file, run "
+        "`splitledger provision` and `splitledger add-server`, and start the new server."
     )
 
 
@@ -119,7 +119,9 @@ async def add_server(operator: Operator, server: str, address: str) -> str:
     """Returns its address, which is the earlier one if it had been added already."""
     roster = (await operator.newest()).roster
     if server not in (*roster.at("added", "serving"), roster.next_name):
-        raise BadInputError(f"{server} cannot be added. The next server is {roster.next_name}.")
+        raise BadInputError(
+            f"{server} cannot be added. The next server must be named {roster.next_name}."
+        )
     after = await operator.propose(Add(server, address), lambda now: server in now.roster.places)
     return after.roster.addresses.get(server, address)
 
@@ -134,14 +136,17 @@ async def drain(operator: Operator, server: str) -> None:
             f"{server} is not serving. Name one of {', '.join(roster.at('serving'))}."
         )
     if not statuses.get(server):
-        raise FatalError(f"{server} does not answer. Start it, or give it up with `retire`.")
+        raise FatalError(
+            f"{server} does not answer. Start it, or, if it will never return, run `splitledger "
+            f"retire DIR {server}`."
+        )
     staying = [name for name in roster.at("serving") if name != server]
     if roster.machines.count(staying) < roster.fewest_machines > 1:
         raise BadInputError(_on_one_machine(server))
     where = " on different machines" if roster.fewest_machines > 1 else ""
     too_few = (
-        f"Fewer than {FEWEST_STAYING} servers that answer would stay{where}. "
-        "Add or start one first."
+        f"Fewer than {FEWEST_STAYING} servers that answer would remain{where}. Add or start a "
+        "server first."
     )
     if not roster.would_do([name for name in staying if statuses.get(name)]):
         raise FatalError(too_few)
@@ -160,11 +165,14 @@ async def until_drained(operator: Operator, server: str, wait_s: float) -> None:
         after = await asyncio.wait_for(leaving, wait_s)
     except TimeoutError:
         raise FatalError(
-            f"{server} is still draining, and will go on. "
-            "`splitledger status` says more, and the command can be given again."
+            f"{server} is still draining, and will continue. Follow it with `splitledger status "
+            "DIR`, or run this command again."
         ) from None
     if after.roster.stage_of(server) == "serving":
-        raise FatalError(f"{server} serves again, as too few others are left. Add one first.")
+        raise FatalError(
+            f"{server} has stopped draining and serves again, because too few other servers are "
+            "left. Add a server first."
+        )
 
 
 def snapshot_to_prune_to(status: Status, number: int | None) -> int:
@@ -172,11 +180,13 @@ def snapshot_to_prune_to(status: Status, number: int | None) -> int:
     pending = (at for at, snapshot in enumerate(status.snapshots) if not snapshot.complete)
     count = next(pending, len(status.snapshots))
     if not count:
-        raise BadInputError("Pruning needs a complete snapshot. Take one: `splitledger snapshot`.")
+        raise BadInputError(
+            "Pruning needs a complete snapshot. Take one with `splitledger snapshot DIR`."
+        )
     if number is not None and number >= count:
         raise BadInputError(
-            f"Snapshot {number} cannot be pruned to: it and all before it must be complete. "
-            f"Give `--snapshot` {count - 1} or less."
+            f"Cannot prune to snapshot {number}: that snapshot and all earlier snapshots must be "
+            f"complete. Give `--snapshot` {count - 1} or less."
         )
     return count - 1 if number is None else number
 

@@ -71,7 +71,7 @@ def preflight(config: NodeConfig) -> Iterator[Result]:
         try:
             if lacking := [each for each in check.rests_on if each in failed]:
                 failed.add(name)
-                yield Result(name, "skipped", f"fix the {lacking[0]} first")
+                yield Result(name, "skipped", f"fix the {lacking[0]} check first")
             else:
                 yield Result(name, "ok", check.run())
         except DoubtError as doubt:
@@ -123,16 +123,19 @@ class _Machine:
         credentials, name = self._credentials, self._config.name
         own = credentials.require_valid(name)
         if obstacle := Trust(credentials, credentials.job).certificate_obstacle:
-            raise BadInputError(f"It would wait for {obstacle}.")
+            raise BadInputError(f"The node would wait for {obstacle}.")
         if role_of(name) == "hospital":
             credentials.secret()
         if credentials.key.stat().st_mode & 0o007 and credentials.folder.stat().st_mode & 0o007:
-            raise DoubtError(f"Anyone here can read the key. Run `chmod 700 {credentials.folder}`.")
+            raise DoubtError(
+                "Every user of this machine can read the private key. Run `chmod 700 "
+                f"{credentials.folder}`."
+            )
         if not os.access(credentials.folder, os.W_OK):
             raise DoubtError(f"Revocations are kept in {credentials.folder}. Make it writable.")
         if own.expires_soon:
-            raise DoubtError(f"It expires on {own.expiry}. {RENEW}.")
-        return f"{name}, until {own.expiry}"
+            raise DoubtError(f"The certificate expires on {own.expiry}. {RENEW}.")
+        return f"{name}, valid until {own.expiry}"
 
     def _connections(self) -> str:
         found = self._probed
@@ -148,14 +151,15 @@ class _Machine:
     def _ports(self) -> str:
         addresses = list(filter(None, (self._config.listen, self._config.listen_peer)))
         if self._is_running:
-            return "held by the node, which is running"
+            return "in use by this node, which is running"
         for address in addresses:
             try:
                 socket.create_server(split_address(address)).close()
             except OSError as error:
                 raise BadInputError(
-                    f"Cannot listen on {address}: {os.strerror(error.errno or 0)}. Stop what uses "
-                    "it, or change the port in the alliance file and provision again."
+                    f"Cannot listen on {address}: {os.strerror(error.errno or 0)}. Stop the "
+                    "program that uses the port, or change the port in the alliance file and "
+                    "provision again."
                 ) from None
         return f"{', '.join(addresses)} free"
 
@@ -179,13 +183,16 @@ class _Machine:
             ) from None
         words = f"{free_bytes / 2**30:,.0f} GiB free, and 1 MiB is synced in {sync_s * 1e3:.1f} ms"
         if self._is_running:
-            raise DoubtError(f"{state} is in use by another process. Stop that before you start.")
+            raise DoubtError(
+                f"{state} is in use by another process. Stop that process before you start the "
+                "node."
+            )
         if (kind := _file_system(state)).startswith(("tmpfs", "ramfs", "nfs", "cifs", "smb")):
             raise DoubtError(f"{state} is on {kind}. Set `state` to a folder on a local disk.")
         if free_bytes < LEAST_FREE_BYTES:
-            raise DoubtError(f"{words}. A node waits while its disk is full: make room.")
+            raise DoubtError(f"{words}. A node waits while its disk is full, so free some space.")
         if sync_s > _SLOW_SYNC_S:
-            raise DoubtError(f"{words}. Every step waits for that: put `state` on an SSD.")
+            raise DoubtError(f"{words}. Every step waits for a sync, so put `state` on an SSD.")
         return words
 
     def _mirror(self) -> str:
@@ -193,19 +200,24 @@ class _Machine:
         if not self._config.mirror:
             fix = "Set `mirror` in its node file to a folder on another disk."
             if disks.prune_unmirrored:
-                raise DoubtError(f"This job prunes what a rebuild of a lost disk needs. {fix}")
+                raise DoubtError(
+                    f"This job prunes the history that is needed to rebuild a lost disk. {fix}"
+                )
             if disks.history_mib:
                 raise DoubtError(f"The servers can prune only what is mirrored. {fix}")
-            return "none: after a lost disk, all of its steps are computed again"
+            return "none: if the disk is lost, all of this hospital's steps are computed again"
         mirror = Path(self._config.mirror)
         try:
             sync_s = _time_sync(mirror)
         except OSError as error:
             raise BadInputError(
-                f"{mirror}: {error.strerror}. Make that folder, or set `mirror` to another."
+                f"{mirror}: {error.strerror}. Create that folder, or set `mirror` to another "
+                "folder."
             ) from None
         if state.exists() and mirror.stat().st_dev == state.stat().st_dev:
-            raise DoubtError(f"{mirror} is on the same disk as `state`. Put it on another.")
+            raise DoubtError(
+                f"{mirror} is on the same disk as `state`. Put the mirror on another disk."
+            )
         return f"{mirror}, where 1 MiB is synced in {sync_s * 1e3:.1f} ms"
 
     def _policy(self) -> str:
@@ -258,18 +270,19 @@ class _Machine:
         estimate = Estimate(job)
         if role_of(name) == "trunk":
             disk_bytes, memory_bytes = estimate.server_disk_bytes, estimate.server_memory_bytes
-            fix = "Make room, or bound the history with `disks.history_mib` in the job."
+            fix = "Free some space, or limit the history with `disks.history_mib` in the job."
         else:
             disk_bytes = estimate.hospital_disk_bytes(name)
-            memory_bytes, fix = estimate.hospital_memory_bytes, "Make room."
+            memory_bytes, fix = estimate.hospital_memory_bytes, "Free some space."
         words = (
-            f"it will take about {spelt(disk_bytes)} of disk and {spelt(memory_bytes)} of memory"
+            f"the node needs about {spelt(disk_bytes)} of disk and {spelt(memory_bytes)} of memory"
         )
         if disk_bytes > (free_bytes := shutil.disk_usage(state).free):
             raise DoubtError(f"{words}, but {state} has only {spelt(free_bytes)} free. {fix}")
         if memory_bytes > (total_bytes := psutil.virtual_memory().total):
             raise DoubtError(
-                f"{words}, but this machine has {spelt(total_bytes)}. Use a larger one."
+                f"{words}, but this machine has {spelt(total_bytes)}. Use a machine with more "
+                "memory."
             )
         return words
 
@@ -278,13 +291,13 @@ class _Machine:
 
         if warning := export_warning(self._job):
             raise DoubtError(warning)
-        return "its model can be written as a plain PyTorch program"
+        return "the model can be exported as a plain PyTorch program"
 
     def _processor(self) -> str:
         """Before the numerics are tried, which is itself slow on the wrong processor."""
         if slowness := slowness_of(kernels := self._job.numerics.trunk):
             raise DoubtError(slowness)
-        return f"it suits {kernels} kernels"
+        return f"the processor suits {kernels} kernels"
 
     def _numerics(self) -> str:
         from splitledger.learning.terms import own_terms
@@ -298,21 +311,26 @@ class _Machine:
         for terms in self._probed.terms.values():
             terms.require(own)
         if not self._probed.terms:
-            raise DoubtError(f"{numerics}. No server answers to compare that with.")
-        return f"{numerics}, as at the servers"
+            raise DoubtError(
+                f"{numerics}. No trunk server answers, so this could not be compared with the "
+                "servers."
+            )
+        return f"{numerics}, the same as at the trunk servers"
 
     def _link(self) -> str:
         from splitledger.learning.network.building import network_of
 
         job, name, bytes_per_s = self._job, self._config.name, self._probed.bytes_per_s
         if bytes_per_s is None:
-            raise BadInputError("It broke off while it was timed. Check the VPN, and its MTU.")
+            raise BadInputError(
+                "The connection broke during the speed test. Check the VPN and its MTU."
+            )
         step_s = job.batch_studies(name, 0) * network_of(job).cut.activation_bytes / bytes_per_s
         self._link_s = step_s
         least = datetime.timedelta(seconds=round(job.steps_of(name) * step_s / 2))
         return (
-            f"{16e-6 * bytes_per_s:,.0f} Mbit/s: a step is on it for {step_s:.2f} s, "
-            f"and all steps for {least} or more"
+            f"{16e-6 * bytes_per_s:,.0f} Mbit/s: one step's data takes {step_s:.2f} s to transfer, "
+            f"and all steps take {least} or more"
         )
 
     def _compute(self) -> str:
@@ -329,7 +347,7 @@ class _Machine:
                 most_bytes = job.batch_studies(name, 0) * network_of(job).cut.activation_bytes
                 self._sent_share = took.sent_bytes / most_bytes
         except (ModelError, NonFiniteError) as error:
-            raise BadInputError(f"A first step fails ({error}). Fix the network.") from None
+            raise BadInputError(f"A test step failed ({error}). Fix the neural network.") from None
         self._computing_s = took.trunk_s + took.hospital_s
         words = f"on one core of this machine, a step takes {took.trunk_s:.2f} s in the trunk"
         own = f", and {took.hospital_s:.2f} s in the head and the bottom's backward pass"
@@ -340,13 +358,16 @@ class _Machine:
         what = "a pass" if self._studies is not None else "a pass, without a hospital's link,"
         words = f"{what} takes about {pass_s:.2f} s"
         if lease_s is None:
-            return f"{words}. `lease_s` is not set, so each step's lease follows from those before"
+            return (
+                f"{words}. `lease_s` is not set, so each step's lease is set from the times of "
+                "earlier steps"
+            )
         words += f", and `lease_s` is {lease_s:g}"
         if not is_tight(lease_s, pass_s):
             return words
         raise (DoubtError if pass_s < lease_s else BadInputError)(
-            f"{words}. Have the operator raise it to {lease_for(pass_s)} or more in every kit, "
-            "or remove it."
+            f"{words}. Have the operator raise `lease_s` to {lease_for(pass_s)} or more in every "
+            "kit, or remove the key."
         )
 
     def _in_flight(self) -> str:
@@ -355,7 +376,7 @@ class _Machine:
         needed = math.ceil((link_s + self._computing_s + _WAITING_S) / (link_s / 2))
         advised = min(needed, _MOST_IN_FLIGHT)
         if advised <= in_flight:
-            return f"`in_flight` is {in_flight}, and {advised} would do for this link"
+            return f"`in_flight` is {in_flight}, and {advised} is enough for this link"
         return (
             f"`in_flight` is {in_flight}. If this is the largest site and the servers have cores "
             f"to spare, {advised} would use more of its link"

@@ -64,8 +64,8 @@ def provisioned_studies(folder: RunFolder, hospital: str, expected: int | None) 
     job = folder.job().grown(folder.node(OPERATOR).admitted)
     if hospital not in job.hospitals or expected not in (None, job.studies_of(hospital)):
         raise BadInputError(
-            f"Put {hospital}'s number of studies in `admitted` in the alliance file, "
-            "and `provision` again."
+            f"Put {hospital}'s number of studies in `admitted` in the alliance file, and run "
+            "`splitledger provision` again."
         )
     return job.studies_of(hospital)
 
@@ -129,10 +129,17 @@ def tried(job: Job) -> Job:
     try:
         job = in_child(listing_files, job)
     except BadInputError as error:  # this machine need not have all that the code imports
-        log.warning("%s\nSo the kits may lack files that it reads. `preflight` will tell.", error)
+        log.warning(
+            "%s\nThe kits may therefore lack files that the network reads. `splitledger preflight "
+            "KIT` checks that.",
+            error,
+        )
         return job
     if job.network.files:
-        log.warning("The network reads %s: it goes with the code.", ", ".join(job.network.files))
+        log.warning(
+            "The network reads %s, which will be copied with the code.",
+            ", ".join(job.network.files),
+        )
     if warning := export_warning(job):
         log.warning(warning)
     return job
@@ -150,17 +157,20 @@ def _in_kit(job: Job, hospital: str, root: Path, is_trial: bool) -> Scans:
 
 def _check_folder(folder: RunFolder, job: Job, alliance: Alliance) -> None:
     if folder.is_on_one_machine:
-        raise BadInputError(f"{folder.root} is `run`'s own. Give `--dir` a new folder.")
+        raise BadInputError(
+            f"{folder.root} was made by `splitledger run`. Give `--dir` a new folder."
+        )
     if not folder.authorities.exists():
         if folder.root.is_dir() and any(folder.root.iterdir()):
             raise BadInputError(
-                f"{folder.root} holds no alliance, nor is empty. Name a new folder."
+                f"{folder.root} is not empty, and is not an alliance's folder. Give `--dir` a new "
+                "folder."
             )
     elif folder.job_file.exists() and folder.job().identity() != job.identity():
         raise BadInputError(
-            f"{folder.root} was provisioned for another job than {alliance.job}: "
-            f"{difference(folder.job().identity(), job.identity())}. Name a new folder. "
-            "To add a node to this run, put it in `hosts` or `admitted` and leave the job."
+            f"{folder.root} was provisioned for a job that differs from {alliance.job}: "
+            f"{difference(folder.job().identity(), job.identity())}. Name a new folder. To add a "
+            "node to this run, put it in `hosts` or `admitted` and leave the job file unchanged."
         )
 
 
@@ -180,8 +190,8 @@ def _check_machines(path: Path, alliance: Alliance, job: Job) -> None:
             fix = f"Raise `trunk_servers` in {alliance.job}, and give `hosts.trunk-1` another host."
         raise BadInputError(
             f"{path}: `hosts` puts every trunk server of the job on {alliance.hosts['trunk-0']}, "
-            f"so the loss of that machine would lose saved steps. {fix} A ledger member's host "
-            "will do. For a trial, give `--trial`."
+            f"so the loss of that machine would lose saved steps. {fix} The server may share a "
+            "ledger member's host. For a trial, give `--trial`."
         )
 
 

@@ -53,7 +53,8 @@ async def recover_ledger(
     config = folder.node(OPERATOR)
     if not folder.authorities.is_dir():
         raise BadInputError(
-            f"{folder.root} has no authorities. Name the folder that `provision` was given."
+            f"{folder.root} has no certificate authorities. Name the folder that was given to "
+            "`provision` as `--dir`."
         )
     with exclusive(folder.authorities), contextlib.closing(Operator(config)) as operator:
         authorities = Authorities(folder.authorities, Credentials(Path(config.credentials)).job)
@@ -87,15 +88,19 @@ class _Recovery:
         statuses = await self._until_all(
             lambda _: True,
             start_s,
-            "did not answer, and may know of steps that no other server has. Start it. "
-            "If it is gone for good, name it with `--without`.",
+            "did not answer, and may know of steps that no other server has. Start it. If it will "
+            "never return, name it with `--without`.",
         )
         if unknown := set(self._without) - {*self._operator.network.servers, *MEMBERS}:
-            raise BadInputError(f"The run has no server or member {min(unknown)}. See `--without`.")
+            raise BadInputError(
+                f"The run has no server or member {min(unknown)}. Check the names after "
+                "`--without`."
+            )
         if any(status.generation.number > old.number for status in statuses.values()):
             raise FatalError(
-                "The servers know of a later recovery than this folder does: is it an old copy? "
-                "Put the file `generation` from a server's credentials in authorities/."
+                "The servers know of a later recovery than this folder does, so the folder may be "
+                "an old copy. Put the file `generation` from a server's credentials in "
+                "authorities/."
             )
         if not await self._is_needed(old):
             return None
@@ -126,7 +131,7 @@ class _Recovery:
                 )
                 raise FatalError(
                     "No node says that the ledger is lost, so nothing has changed. Start the "
-                    f"members that are down, on new machines if need be, and try again.{waits}"
+                    f"members that are down, on new machines if necessary, and try again.{waits}"
                 )
             await asyncio.sleep(2 * RETRY_S)
 
@@ -136,7 +141,7 @@ class _Recovery:
             lambda status: status.generation == ending and status.durable == status.position,
             ORDER_PATIENCE_S,
             "has not stopped reading the old ledger. Nothing is trained until `recover` has "
-            "finished, so see to that server and give the command again.",
+            "finished, so check that server and run the command again.",
             self._authorities.declare(ending),
         )
         longest = max(statuses, key=lambda server: statuses[server].position)
@@ -157,8 +162,8 @@ class _Recovery:
         statuses = await self._until_all(
             lambda status: status.generation == new and status.ready,
             ORDER_PATIENCE_S,
-            "has yet to hear from the new ledger. It will go on by itself once three members run. "
-            "`splitledger status` says more.",
+            "has not reached the new ledger yet. Training resumes by itself once three members "
+            "run. Check with `splitledger status DIR`.",
             self._authorities.declare(new),
             _counted,
         )

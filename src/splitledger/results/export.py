@@ -107,8 +107,8 @@ def _program(whole: nn.Module, network: BuiltNetwork, about: dict[str, Any]) -> 
         cause = f"{type(error).__name__}: {str(error).strip().partition(chr(10))[0][:200]}"
         raise UnexportableError(
             f"`network.build` ({network.choice.build}) cannot be exported as a plain PyTorch "
-            f"program ({cause.rstrip('.')}). For that, `forward` must neither branch on its values "
-            "nor depend on the batch's size."
+            f"program ({cause.rstrip('.')}). To be exported, `forward` must neither branch on its "
+            "values nor depend on the batch's size."
         ) from error
     return file.getvalue()
 

@@ -51,7 +51,7 @@ def last_trunk(source: Path) -> bytes:
     """The trunk's part of the best or last snapshot of a run on one machine."""
     if not (folder := RunFolder(source)).is_on_one_machine:
         raise BadInputError(
-            f"{source} is not the folder of a `run`, so it holds no trunk. Have an operator run "
+            f"{source} is not the folder of a `run`, so it contains no trunk. Have an operator run "
             "`splitledger export DIR`, and give the file that they send you as `--trunk`."
         )
     log = read_facts(folder)

@@ -56,7 +56,7 @@ class TrainedModel(OwnModel):
         if path is None:
             if isinstance(self.trunk, FromTheDisks):
                 return self.trunk.part(self.chosen)
-            raise BadInputError(f"A hospital does not hold the trunk. {fix}")
+            raise BadInputError(f"A hospital does not have the trunk's weights. {fix}")
         if not (part := disks.read_file(path)):
             raise BadInputError(f"{path} cannot be read. {fix}")
         if digest(part) != snapshot.parts[TRUNK]:
@@ -98,11 +98,13 @@ async def open_model(
 def _own_part(config: NodeConfig, secret: bytes, chosen: Chosen) -> bytes:
     name, path = config.name, part_path(Path(config.state), chosen.number)
     if name not in chosen.snapshot.parts:
-        raise BadInputError(f"Snapshot {chosen.number} has no part of {name}. Use another.")
+        raise BadInputError(
+            f"Snapshot {chosen.number} does not include {name}. Choose another with `--snapshot`."
+        )
     part = disks.read_file(path) or b""
     if private_digest(secret, part) != chosen.snapshot.parts[name]:
         raise FatalError(
-            f"{path} is missing, damaged or from another snapshot. "
-            f"Start {name} again, and it will make its part anew."
+            f"{path} is missing, damaged or from another snapshot. Start {name} again, and it will "
+            "recreate that file."
         )
     return part

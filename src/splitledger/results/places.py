@@ -32,13 +32,16 @@ def hospital_in(place: Path, name: str | None) -> NodeConfig:
         if name is None or name not in names:
             example = in_order(names)[0] if names else "NAME"
             raise BadInputError(
-                f"Each hospital in {place} has a model of its own. "
-                f"Name one that is there, as in `--hospital {example}`."
+                f"Each hospital in {place} has a model of its own. Name one of those hospitals, as "
+                f"in `--hospital {example}`."
             )
         return folder.node(name)
     config = load_kit(place)
     if role_of(config.name) != "hospital" or name not in (None, config.name):
-        raise BadInputError(f"{place} is the kit of {config.name}. Name the hospital's own.")
+        raise BadInputError(
+            f"{place} is the kit of {config.name}. Name the kit of the hospital whose model you "
+            "want."
+        )
     return config
 
 

@@ -81,7 +81,7 @@ def write_mask(folder: Path, name: str, is_file: bool, chances: Floats, shape: S
         folder.mkdir(parents=True, exist_ok=True)
         return images.write_mask(stem, chances, Path(name) if is_file else None, shape)
     except OSError as error:
-        raise BadInputError(f"{folder}: {error.strerror}. Give `--masks` another place.") from None
+        raise BadInputError(f"{folder}: {error.strerror}. Give `--masks` another folder.") from None
 
 
 async def _score(model: TrainedModel, scans: Floats) -> Floats:
@@ -94,8 +94,9 @@ async def _score(model: TrainedModel, scans: Floats) -> Floats:
         features = from_wire(answer, network.feature_shape)
     except NonFiniteError:
         raise FatalError(
-            "The trunk's answer is not finite. Check the scans' scale. If it is as in training, "
-            "this snapshot's trunk is at fault: choose another snapshot."
+            "The trunk's output contains NaN or infinity. Check that the scans are scaled as in "
+            "training. If they are, this snapshot's trunk is at fault: choose another with "
+            "`--snapshot`."
         ) from None
     logits = network.head.infer(weights, features, model.bottom.skips(weights, given))
     return network.task.predict(logits).numpy()

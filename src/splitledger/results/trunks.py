@@ -47,15 +47,18 @@ def choose(snapshots: list[Snapshot], number: int | None) -> Chosen:
     """By default the best epoch, if the run keeps it, or else the last that is complete."""
     complete = [index for index, each in enumerate(snapshots) if each.complete]
     if not snapshots:
-        raise FatalError("The run has no snapshot yet. An operator can `splitledger snapshot` it.")
+        raise FatalError(
+            "The run has no snapshot yet. An operator can take one with `splitledger snapshot DIR`."
+        )
     if number is None:
         number = usual_snapshot(snapshots)
     if number >= len(snapshots):
         raise BadInputError(f"`--snapshot` cannot be {number}. Use 0 to {len(snapshots) - 1}.")
     if number not in complete:
         raise FatalError(
-            f"Snapshot {number} is pending and cannot be loaded: not every party's part is in. "
-            f"Let the run go on{f', or use snapshot {complete[-1]}' if complete else ''}."
+            f"Snapshot {number} is pending and cannot be loaded: some nodes have not stored their "
+            "parts yet. Let the run "
+            f"continue{f', or use snapshot {complete[-1]}' if complete else ''}."
         )
     return Chosen(number, snapshots[number])
 
@@ -127,7 +130,9 @@ class OverTheWire:
                 self._servers.append(self._servers.pop(0))
                 await asyncio.sleep(0.1)
         needed = self._links.trust.obstacle or "a trunk server that is ready"
-        raise FatalError(f"This needs {needed}. `splitledger preflight` tries the connections.")
+        raise FatalError(
+            f"This command needs {needed}. `splitledger preflight KIT` tests the connections."
+        )
 
 
 class FromTheDisks:

@@ -57,8 +57,8 @@ def attack_scans(victim: Victim) -> ScanLeak:
     network = network_of(job, len(studies.findings))
     if len(network.input_shape) > 3:
         raise BadInputError(
-            "The attacks on scans are for flat pictures, and this network takes volumes or clips. "
-            "Do without them, and assume that a trunk server can reconstruct its scans."
+            "The attacks on scans are for 2D images, and this network takes volumes or clips. "
+            "Skip them, and assume that a trunk server can reconstruct the scans."
         )
     steps = sorted(victim.steps()[-_STEPS:], key=lambda step: -len(step.features))
     sent = [victim.begin(step.state, step.batch).activations for step in steps]

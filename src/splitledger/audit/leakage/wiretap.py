@@ -92,11 +92,13 @@ def victims_in(source: Path, name: str | None, steps: int) -> tuple[str, list[Vi
     if source.is_dir() and len(RunFolder(source).node_files()) != 1:
         victims = overhear(RunFolder(source), name, steps)
         names = ", ".join(victim.name for victim in victims)
-        return f"{names}, each with the digests that the log has for it", victims
+        return f"{names}, recomputed and checked against the log's digests", victims
     if source.is_dir():
         node = load_kit(source)
         if role_of(node.name) != "hospital" or name not in (None, node.name):
-            raise BadInputError(f"{source} is the kit of {node.name}. Name the hospital's own.")
+            raise BadInputError(
+                f"{source} is the kit of {node.name}. Name the kit of the hospital to attack."
+            )
         job, name = node.own_job(), node.name
         (node.policy or Policy()).require(job, code_digest(job.network))
     else:
@@ -132,7 +134,8 @@ def overhear(folder: RunFolder, only: str | None, steps: int) -> list[Victim]:
     chosen = [fact for fact in feeds if isinstance(fact, Saved)][:steps]
     if not chosen or not log.state.terms:
         raise BadInputError(
-            f"{folder.root}: holds no saved step to attack. To rehearse, name {folder.job_file}."
+            f"{folder.root} has no saved step to attack. To attack a rehearsal, name "
+            f"{folder.job_file}."
         )
     followed = dict.fromkeys(saved.save.step.id.hospital for saved in chosen)
     victims = {
@@ -160,8 +163,8 @@ def _recompute(
         found = private_digest(victim.secret, own), digest(of_trunk)
         if found != (save.private_digest, save.trunk_digest):
             raise FatalError(
-                f"Step {save.step.id.text(log.run)} no longer gives what it gave when it was "
-                "saved. `splitledger replay` says where the run first differs."
+                f"Step {save.step.id.text(log.run)} now gives a different result than when it was "
+                "saved. `splitledger replay DIR` shows where the run first differs."
             )
         states[name].append(victim.apply(states[name][-1], own, saved.progress))
         readers[save.version] -= 1
@@ -178,8 +181,8 @@ def _versions(
         if data := disks.find_blob(folder, log.job.servers, blob):
             return data
         raise BadInputError(
-            f"{folder.root}: no trunk server holds the {blob.kind} of round {blob.label}. "
-            f"To rehearse instead, name {folder.job_file}."
+            f"{folder.root}: no trunk server has the {blob.kind} of round {blob.label}. To attack "
+            f"a rehearsal instead, name {folder.job_file}."
         )
 
     rounds, state, reached = log.facts(Closed), trunk.initial_state(), 0

@@ -118,7 +118,7 @@ def false_ones(claims: Iterable[Claim], digests: dict[str, bytes]) -> list[str]:
         if claim.digest is None:
             false.append(f"{claim.what} is missing or damaged")
         elif claim.value not in digests:
-            false.append(f"{claim.what} holds weights that the log does not lead to")
+            false.append(f"{claim.what} contains weights that do not follow from the log")
         elif claim.digest != digests[claim.value]:
             false.append(f"{claim.what} differs from what replay computes")
     return list(dict.fromkeys(false))

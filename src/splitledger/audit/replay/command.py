@@ -64,7 +64,9 @@ def replay(folder: RunFolder, workers: int, on_step: OnStep) -> Replayed:
     if not (log.rows or source.is_kit):
         result.differences.append(f"no trunk server under {folder.root} has a log to replay")
     if held and not log.state.finished:
-        notes.append("the run is unfinished, so each party is compared as far as its disk has come")
+        notes.append(
+            "the run is unfinished, so each node is compared at the last step that is on its disk"
+        )
     if empty := [party for party, own in held.items() if not own]:
         notes.append(f"no weights to compare yet on the disks of {', '.join(empty)}")
     return result
@@ -97,9 +99,14 @@ def _recompute(source: Source, workers: int, on_step: OnStep) -> tuple[int, dict
                 run(run_tasks(plan, ready, Fetcher(source, own).fetch, note_done))
                 if first:
                     what = f"its weights after {first} steps are" if own else f"version {first} is"
-                    source.findings.notes.append(f"history is pruned: {what} taken on trust")
+                    source.findings.notes.append(
+                        f"history is pruned: {what} used without being recomputed"
+                    )
                 return done, digests
-    raise FatalError("History is pruned beyond all that is on this hospital's disk.")
+    raise FatalError(
+        "The history is pruned past every checkpoint on this hospital's disk, so replay has "
+        "nowhere to start."
+    )
 
 
 def _starts(source: Source, gone: set[str]) -> Iterator[tuple[int, HospitalState | None]]:
@@ -109,7 +116,7 @@ def _starts(source: Source, gone: set[str]) -> Iterator[tuple[int, HospitalState
     """
     log, notes = source.log, source.findings.notes
     if source.servers:
-        notes.append("each round is taken from its stored sum: hospitals replay the steps")
+        notes.append("each round is taken from its stored sum. Only hospitals can replay the steps")
         yield checkpoint_of(log.state.pruned), None
     elif source.feed:
         yield 0, None
@@ -153,7 +160,8 @@ def _require_sums(log: Log, gone: set[str]) -> None:
     if needed := gone & {saved.save.step.id.hospital for saved in steps}:
         raise FatalError(
             f"The run cannot be replayed from the seed: the secret or the studies of {min(needed)} "
-            "are gone, and its rounds are pruned. Restore them, or replay from kits."
+            "are gone, and its rounds are pruned. Restore the secret and the studies, or run "
+            "`splitledger replay KIT` at each node."
         )
 
 

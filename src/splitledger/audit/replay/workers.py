@@ -82,7 +82,7 @@ async def _hand_to(
         loop.remove_reader(worker)
     reply, made, _, _ = socket.recv_fds(worker, _MESSAGE_BYTES, _MOST_VALUES)
     if not reply:
-        raise FatalError("A worker has died. If memory ran out, use fewer `--workers`.")
+        raise FatalError("A worker process has died. If memory ran out, use fewer `--workers`.")
     return _decode_digests(reply), made
 
 

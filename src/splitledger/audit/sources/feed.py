@@ -81,8 +81,10 @@ class Feed(contextlib.ExitStack):
             raise FatalError(f"This check needs {needed}.")
         longest, tellers = max(feeds.values(), key=len), " and ".join(sorted(feeds))
         if any(feed != longest[: len(feed)] for feed in feeds.values()):
-            raise FatalError(f"{tellers} tell this hospital different stories.")
-        findings.notes.append(f"its {len(longest)} facts are as told by {tellers}")
+            raise FatalError(f"{tellers} give this hospital different versions of the log.")
+        findings.notes.append(
+            f"this hospital's {len(longest)} facts of the log were read from {tellers}"
+        )
         state = self._state(longest, is_done)
         job = self._job.counting({name: of.studies for name, of in state.accounts.items()})
         return Log(job, self.config.run, [], longest, state, is_done)

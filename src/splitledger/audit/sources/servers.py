@@ -39,7 +39,9 @@ class TrunkServers(contextlib.ExitStack):
         log = decide(self._job, self._run, self._loop.run(self._read_rows(findings)))
         names = log.remaining(log.job.servers)
         if silent := [name for name in names if name not in self.statuses]:
-            findings.notes.append(f"{', '.join(silent)} did not answer: nothing there is checked")
+            findings.notes.append(
+                f"{', '.join(silent)} did not answer, so nothing there was checked"
+            )
         is_settled = not silent and all(self.statuses[name].settled for name in names)
         return dataclasses.replace(log, is_settled=is_settled)
 
@@ -69,7 +71,9 @@ class TrunkServers(contextlib.ExitStack):
             raise FatalError(f"This check needs {needed}.")
         for server, (position, chain_hash) in final.items():
             if position and rows[position - 1].chain_hash != chain_hash:
-                findings.problems.append(f"{server} has another log, by position {position}")
+                findings.problems.append(
+                    f"{server} has a different log, at or before position {position}"
+                )
         await asyncio.gather(*map(self._take_stock, final))
         return rows[:length]
 

@@ -61,5 +61,5 @@ def open_source(folder: RunFolder) -> Iterator[Source]:
             yield Source(folder, log, findings, {owner.name: own}, [owner.name], feed=feed)
     else:
         raise BadInputError(
-            f"{folder.root} is {owner.name}'s kit. Name a hospital's or an operator's."
+            f"{folder.root} is {owner.name}'s kit. Name a hospital's kit or an operator's kit."
         )

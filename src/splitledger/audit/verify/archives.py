@@ -88,7 +88,7 @@ def _stray_record(stored: dict[Key, bytes], expected: Expected, length: int) -> 
     if not strays:
         return None
     table, number = min(strays)
-    return f"record {number} of {table} follows from nothing in its log"
+    return f"record {number} of {table} does not follow from this server's log"
 
 
 def _false_checkpoints(log: Log, checkpoints: dict[Path, bytes]) -> list[str]:

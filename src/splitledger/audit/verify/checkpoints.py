@@ -34,9 +34,11 @@ def _unlike_feed(log: Log, name: str, state: HospitalState, secret: bytes) -> st
     """The first way in which it does not follow from the facts that it says it has heard."""
     heard = log.feeds[name][: state.heard]
     if len(heard) < state.heard:
-        return f"has heard {state.heard} facts, but the log has only {len(heard)} for it"
+        return (
+            f"has applied {state.heard} facts, but the log has only {len(heard)} for this hospital"
+        )
     if heard and (heard[-1].position, heard[-1].chain_hash) != (state.position, state.chain_hash):
-        return f"follows another log: it differs by position {state.position}"
+        return f"follows another log, which differs at or before position {state.position}"
     saved = {item.fact.save.step.batch for item in heard if isinstance(item.fact, Saved)}
     if odd := saved ^ {*range(state.batches.below), *state.batches.above}:
         return f"and the log disagree on whether batch {min(odd)} is saved"
@@ -44,7 +46,7 @@ def _unlike_feed(log: Log, name: str, state: HospitalState, secret: bytes) -> st
         return wrong
     for number, own in state.parts.items():
         if number >= len(log.state.snapshots):
-            return f"has a part of snapshot {number}, which the log never marked"
+            return f"has a part of snapshot {number}, which is not in the log"
         filed = log.state.snapshots[number].parts.get(name, own)
         is_same_moment = log.updates_at(number, name) == len(saved)
         if own != filed or (is_same_moment and private_digest(secret, state.states[-1]) != own):

@@ -21,7 +21,10 @@ def verify(folder: RunFolder, is_history_lost: bool = False) -> tuple[Log, Findi
     else:
         _check_whole_log(folder, log, findings)
     if is_history_lost and source.feed:
-        findings.notes.append("what it was told is NOT checked, as its history is lost")
+        findings.notes.append(
+            "the outcomes that this hospital was told are NOT checked, because its history file is "
+            "lost"
+        )
     else:
         _check_histories(source, findings)
     for node in source.nodes:
@@ -52,4 +55,6 @@ def _check_histories(source: Source, findings: Findings) -> None:
     for name, disk in source.hospitals.items():
         check_history(source.log, name, source.folder.history(name), disk.history, findings)
     if source.feed and len(findings.problems) > before:
-        findings.notes.append("if its history went with a machine, give `--history-lost`")
+        findings.notes.append(
+            "if this hospital's history file was lost with a machine, add `--history-lost`"
+        )

@@ -51,7 +51,7 @@ def _note_skipped(state: bytes, snapshot: int, findings: Findings) -> None:
     skipped = optimisers.skipped_in(tensors.decode_unaligned(state))
     note = (
         f"before snapshot {snapshot} the trunk skipped {skipped} of its rounds, which would have "
-        "made it not finite: check the learning rates and the trunk's optimiser"
+        "put NaN or infinity in its weights: check the learning rates and the trunk's optimiser"
     )
     if skipped and note not in findings.notes:
         findings.notes.append(note)

@@ -35,7 +35,7 @@ from splitledger.trunk.replicas.placement import FEWEST_REPLICAS
 def broken_promises(log: Log, cut: Cut) -> Iterator[str]:
     if log.state.terms and log.state.terms.job != log.job.identity():
         differing = difference(log.state.terms.job, log.job.identity())
-        yield f"job.toml is not the job that the log was begun with: {differing}"
+        yield f"job.toml is not the job that the run was started with: {differing}"
     yield from broken_in_a_feed(log)
     yield from _committed_within_the_lease(log)
     yield from _read_only_what_was_saved(log)
@@ -164,7 +164,7 @@ def _sent_whole(log: Log, cut: Cut) -> Iterator[str]:
         if not (is_answered and cut.may_weigh(studies, save.activation_bytes)):
             yield (
                 f"step {step.id.text(log.run)} sent {save.activation_bytes} bytes and got "
-                f"{save.gradient_bytes} back, but its activations weigh "
+                f"{save.gradient_bytes} back, but the size of its activations is "
                 f"{studies * cut.activation_bytes}{' at most' if cut.bitmap_bits else ''}"
             )
 

@@ -62,11 +62,12 @@ def summary(report: Report) -> list[str]:
     lines = [
         f"Saved {report['saved_steps']:,} steps and refused {report['refused_steps']:,} in "
         f"{report['wall_s']:.1f} s: {report['steps_per_s']:.1f} steps/s.",
-        f"The longest gap at a healthy hospital was {report['longest_healthy_gap_s']:.1f} s.",
+        "The longest gap between saved steps at a healthy hospital was "
+        f"{report['longest_healthy_gap_s']:.1f} s.",
     ]
     lines += describe(report["metric"], report[report["metric"].lower()])
     if report["stopped_early"]:
-        lines.append("It was stopped early.")
+        lines.append("The run was stopped early.")
     if best := report["best"]:
         lines.append(
             f"The best epoch was {best['epoch']}, with {report['metric']} "
@@ -74,7 +75,7 @@ def summary(report: Report) -> list[str]:
             "which `evaluate`, `predict` and `export` use."
         )
     if report["retired"]:
-        lines.append(f"It finished without {', '.join(report['retired'])}, now retired.")
+        lines.append(f"The run finished without {', '.join(report['retired'])}, now retired.")
     return lines
 
 

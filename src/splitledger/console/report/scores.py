@@ -71,7 +71,7 @@ def draw_curves(metric: str, notes: dict[str, list[Note]], path: Path) -> None:
         held_out.set(title=f"Held-out {metric} at each hospital", xlabel="epochs")
         held_out.locator_params(axis="x", integer=True, min_n_ticks=1)
     if final_scores(notes)["warnings"]:
-        held_out.set_ylabel("few studies, or unlike findings: see report.json")
+        held_out.set_ylabel("few studies, or differing findings: see report.json")
     for axes in (losses, held_out):
         axes.spines[["top", "right"]].set_visible(False)
     figure.savefig(path, dpi=110)

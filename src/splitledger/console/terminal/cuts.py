@@ -49,17 +49,20 @@ def show(described: dict[str, Any]) -> None:
         console.print(_table([row for row in described[cut] if "refused" not in row]))
         for row in described[cut]:
             if "refused" in row:
-                print(f"Not after {row['layer']}: {row['refused']}.")
+                print(f"Cannot cut after {row['layer']}: {row['refused']}.")
         print()
-    print("A layer that runs more than once cannot be cut after, and is not listed.")
-    print("A step sends those MiB to the trunk, and gets as many back.")
+    print("The model cannot be cut after a layer that runs more than once, so none is listed.")
+    print("Each step sends the listed MiB to the trunk, and receives the same amount.")
     print("The hospital's work is its share of the multiplications.")
     if any(row.get("scan_likeness") for row in described["first"]):
         print("Likeness is the correlation of a reconstruction with the true scan, from 0 to 1,")
         print("for an attacker who knows the bottom and for one who does not.")
     else:
         print("To see how well scans are reconstructed from a first cut, add `--attack LAYER`.")
-    print(f"Choose in the job's [network], as in: cut_after = {json.dumps([first, second])}")
+    print(
+        "Choose the cuts under [network] in the job file, for example: cut_after = "
+        f"{json.dumps([first, second])}"
+    )
 
 
 def _table(rows: list[dict[str, Any]]) -> Table:

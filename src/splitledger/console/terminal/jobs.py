@@ -46,7 +46,7 @@ def listed(copy: Copy, saved: dict[str, int]) -> Iterator[str]:
 def in_full(copy: Copy, job: Queued, saved: dict[str, int]) -> Iterator[str]:
     name, settings, folder = copy.config.name, job.job, folder_of(copy, job)
     state, steps = copy.queue.state_of(job), saved.get(job.run, 0)
-    yield f"Job {job.name} is run {job.run}. It is {state}, with {steps:,} steps saved."
+    yield f"Job {job.name} is {state}, with {steps:,} steps saved. Its run ID is {job.run}."
     yield from _remarks(job)
     yield f"Its sites: {', '.join(settings.hospitals)}."
     yield f"Its settings are all in {folder.job_file}."
@@ -56,7 +56,7 @@ def in_full(copy: Copy, job: Queued, saved: dict[str, int]) -> Iterator[str]:
     yield from _privacy(job)
     if role_of(name) == "hospital" and name in job.unanswered and not job.is_over:
         others = [each for each in consent.approved_jobs(copy) if consent.may_have_run(copy, each)]
-        yield from ("", "With this job, and with this site's earlier jobs:")
+        yield from ("", "Label privacy spent by this job and this site's earlier jobs together:")
         yield from spending([*others, job])
         yield ""
         yield f"To take part: splitledger approve {copy.kit.root} {job.name}"
@@ -70,10 +70,12 @@ def spending(jobs: list[Queued]) -> Iterator[str]:
         each = {job.name: consent.spent([job]).get(finding) for job in jobs}
         if math.isinf(epsilon):
             bare = [name for name, its in each.items() if its == math.inf]
-            yield f"{finding}: no privacy is left, as there is no protection in {_named(bare)}"
+            yield (
+                f"{finding}: no privacy is left, because labels are not protected in {_named(bare)}"
+            )
         else:
             names = [name for name, its in each.items() if its]
-            yield f"{finding}: epsilon {epsilon:g} in all, spent by {_named(names)}"
+            yield f"{finding}: epsilon {epsilon:g} in total, spent by {_named(names)}"
 
 
 def _code(copy: Copy, job: Queued) -> Iterator[str]:
@@ -98,9 +100,15 @@ def _data(job: Queued, site: str) -> Iterator[str]:
         yield f"Data: {f'the file {data.npz} in the kit' if data.npz else 'synthetic studies'}"
     if site in settings.hospitals:
         studies = settings.planned_of(site)
-        yield f"  It plans {settings.epochs:,} epoch(s) over about {studies:,} studies of {site}."
+        yield (
+            f"  The job plans {settings.epochs:,} epoch(s) over about {studies:,} studies of "
+            f"{site}."
+        )
     if settings.disks.prune_unmirrored:
-        yield "  It prunes history, so a site with no mirror cannot survive the loss of its disk."
+        yield (
+            "  The job prunes history, so a site with no mirror cannot survive the loss of its "
+            "disk."
+        )
 
 
 def _privacy(job: Queued) -> Iterator[str]:
@@ -108,26 +116,33 @@ def _privacy(job: Queued) -> Iterator[str]:
     if privacy.label_epsilon is None:
         yield "Privacy: labels are NOT protected, and a trunk server could infer them"
     else:
-        yield f"Privacy: labels are randomised, with epsilon {privacy.label_epsilon:g} a finding"
-    noise = f"Scans get noise of spread {privacy.scan_noise:g}" if privacy.scan_noise else None
+        yield (
+            f"Privacy: labels are randomised, with epsilon {privacy.label_epsilon:g} for each "
+            "finding"
+        )
+    noise = (
+        f"Scans get noise with standard deviation {privacy.scan_noise:g}"
+        if privacy.scan_noise
+        else None
+    )
     yield f"  {noise or 'Scans get no noise'}. A trunk server may be able to reconstruct them."
     if privacy.common_start:
-        yield "  Bottoms start from weights that the servers know, which makes that exact."
+        yield "  The servers know the bottoms' first weights, so they can do so exactly."
 
 
 def _remarks(job: Queued) -> Iterator[str]:
     if job.failure:
-        yield f"It has failed, as {job.failure.rstrip('.')}."
+        yield f"The job has failed, because {job.failure.rstrip('.')}."
     elif job.unanswered:
-        yield f"It waits for an answer from {_named(job.unanswered)}."
+        yield f"The job is waiting for an answer from {_named(job.unanswered)}."
     if job.is_removed:
-        yield "The operator has removed it from the trunk servers and the ledger."
+        yield "The operator has removed the job from the trunk servers and the ledger."
     if declined := _declined(job):
         yield f"Declined by {_named(declined)}."
     if left_out := _left_out(job):
         yield f"The operator has left out {_named(left_out)}."
     if not job.is_over and (failing := _failing(job)):
-        yield f"It keeps stopping with an error at {_named(failing)}, whose logs say why."
+        yield f"The job keeps stopping with an error at {_named(failing)}, whose logs say why."
 
 
 def _left_out(job: Queued) -> list[str]:

@@ -52,12 +52,21 @@ def show(found: dict[str, Any]) -> None:
             )
         console.print("", labels, "", _verdict(found), sep="\n")
     else:
-        console.print("No attack suits this task's labels. Unless protected, assume them known.")
+        console.print(
+            "No attack suits this task's labels. Unless they are protected, assume that a trunk "
+            "server knows them."
+        )
     if found["scan_recovery"]:
-        scans = _table("Scans (1 is perfect)", "likeness", "detail", "matched")
+        scans = _table("Scans (1 is a perfect reconstruction)", "likeness", "detail", "matched")
         for name, recovery in found["scan_recovery"].items():
             scans.add_row(_spelt(name), *(f"{value:.2f}" for value in recovery.values()))
-        console.print("", scans, "", "No setting keeps scans from a curious trunk.", sep="\n")
+        console.print(
+            "",
+            scans,
+            "",
+            "No setting stops a curious trunk server from reconstructing scans.",
+            sep="\n",
+        )
 
 
 def draw(rows: dict[str, Tensor], path: Path) -> None:
@@ -78,14 +87,15 @@ def draw(rows: dict[str, Tensor], path: Path) -> None:
 
 def _verdict(found: dict[str, Any]) -> str:
     scored = (
-        f"Scored on {found['studies']:,} studies, to within {found['auroc_margin']:.3f}. With "
-        "labels shuffled between the scans, only the gradients can give them away. "
+        f"Scored on {found['studies']:,} studies, to within {found['auroc_margin']:.3f} AUROC. In "
+        "the column `shuffled`, labels are shuffled between the scans, so only the gradients can "
+        "reveal them. "
     )
     if found["label_epsilon"] is None:
         return scored + "Labels are not protected: set `label_epsilon` under `[privacy]`."
     return scored + (
-        "Epsilon is {label_epsilon:g} for a finding and {study_epsilon:g} for a whole study, so "
-        "no attack on shuffled labels can expect more than {auroc_bound:.3f}."
+        "Epsilon is {label_epsilon:g} for a finding and {study_epsilon:g} for a whole study, so no "
+        "attack on shuffled labels can expect an AUROC above {auroc_bound:.3f}."
     ).format(**found)
 
 

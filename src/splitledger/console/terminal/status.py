@@ -26,7 +26,7 @@ def describe(
         score = "" if mean is None else f", held-out {newest.metric} {mean:.3f}"
         yield f"{name}: saved {saved:,} of {newest.steps_by_hospital[name]:,} steps{score}{retired}"
     if newest.score_by_hospital:
-        yield "each score is over that site's own findings and studies, however few: only it knows"
+        yield "each score covers only that site's own findings and studies, which may be few"
     for name, place in newest.roster.places.items():
         stage = "" if place.stage == "serving" else f"{place.stage}, "
         if name in newest.retired:
@@ -36,7 +36,7 @@ def describe(
         else:
             state = "ready" if status.ready else "not ready"
             held = f"{status.held_bytes >> 20} of {job.trunk_memory_mib} MiB"
-            yield f"{name}: {stage}{state}, at position {status.position:,}, holds {held}"
+            yield f"{name}: {stage}{state}, at log position {status.position:,}, using {held}"
     for name in statuses if not newest.ready else ():  # whose log may be old or empty
         if name not in newest.roster.places and not statuses[name]:
             yield f"{name}: does not answer, and may have been added"
@@ -73,7 +73,7 @@ def describe_waiting(said: dict[str, str]) -> Iterator[str]:
 
 
 def describe_snapshot(number: int, snapshot: Snapshot) -> str:
-    how = "complete" if snapshot.complete else f"pending, without {', '.join(snapshot.awaited)}"
+    how = "complete" if snapshot.complete else f"pending, waiting for {', '.join(snapshot.awaited)}"
     epoch = f", epoch {snapshot.epochs}" if snapshot.epochs else ""
     best = ", and the best" if snapshot.is_best else ""
     return f"snapshot {number}, at step {snapshot.steps:,}{epoch}: {how}{best}"
@@ -90,15 +90,16 @@ def describe_pruning(status: Status, number: int) -> Iterator[str]:
     hospitals = [name for name in status.saved_by_hospital if name not in status.retired]
     if exposed := [name for name in hospitals if name in snapshot.parts]:
         yield (
-            f"- These could no longer rebuild from an empty disk: {', '.join(exposed)}. "
+            f"- These hospitals could no longer rebuild from an empty disk: {', '.join(exposed)}. "
             "Each needs a mirror, or a copy of its state folder, from after the snapshot."
         )
     yield (
-        "- Replay from kits would begin at the snapshot, taking the weights there on trust. "
-        "Replay of a folder with every hospital's studies and secret would still begin at the seed."
+        "- Replay from kits would begin at the snapshot, and could not check the weights before "
+        "it. Replay of a folder with every hospital's studies and secret would still begin at the "
+        "seed."
     )
     if retired := [name for name in status.saved_by_hospital if name in status.retired]:
-        yield f"- That would need {', '.join(retired)} too, although retired."
+        yield f"- That replay would also need {', '.join(retired)}, although retired."
 
 
 def some_of(names: list[str]) -> str:

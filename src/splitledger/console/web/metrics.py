@@ -6,7 +6,9 @@ from splitledger.monitoring.metrics import Metrics
 
 def exposition(overview: Overview) -> bytes:
     metrics = Metrics("splitledger", run=overview.run)
-    metrics.gauge("look_timestamp_seconds", "When the console last looked", overview.time)
+    metrics.gauge(
+        "look_timestamp_seconds", "When the console last polled the servers", overview.time
+    )
     for phase in ("starting", "training", "paused", "closing", "finished"):
         metrics.gauge("phase", "1 for the run's phase", overview.phase == phase, phase=phase)
     metrics.gauge("job_steps", "Steps in the job", overview.total)
@@ -22,8 +24,10 @@ def exposition(overview: Overview) -> bytes:
     for member in overview.members:
         if member.raft_role != "unknown":
             votes, leads, name = not member.trouble, member.raft_role == "leader", member.name
-            metrics.gauge("ledger_member_voting", "1 if it votes", votes, member=name)
-            metrics.gauge("ledger_member_leading", "1 if it leads", leads, member=name)
+            metrics.gauge("ledger_member_voting", "1 if the member votes", votes, member=name)
+            metrics.gauge(
+                "ledger_member_leading", "1 if the member is the leader", leads, member=name
+            )
     return metrics.exposition()
 
 
@@ -32,17 +36,25 @@ def _hospitals(overview: Overview, metrics: Metrics) -> None:
         if each.health == "retired":
             continue
         name, is_failing = each.name, each.health in UNHEALTHY or each.health == "awaited"
-        metrics.gauge("hospital_job_steps", "Its steps in the job", each.total, hospital=name)
-        metrics.counter("hospital_saved_steps", "Its steps saved", each.saved, hospital=name)
-        metrics.counter("hospital_refused_steps", "Its steps refused", each.refused, hospital=name)
-        words = "1 if it should be saving steps, and is not"
+        metrics.gauge(
+            "hospital_job_steps", "The hospital's steps in the job", each.total, hospital=name
+        )
+        metrics.counter(
+            "hospital_saved_steps", "The hospital's saved steps", each.saved, hospital=name
+        )
+        metrics.counter(
+            "hospital_refused_steps", "The hospital's refused steps", each.refused, hospital=name
+        )
+        words = "1 if the hospital should be saving steps, and is not"
         metrics.gauge("hospital_not_saving", words, is_failing, hospital=name)
         if each.saved_at is not None:
-            words = "When its last saved step was seen"
+            words = "When the hospital's last saved step was seen"
             metrics.gauge("hospital_saved_timestamp_seconds", words, each.saved_at, hospital=name)
         if each.score is not None:
             gauge = f"hospital_{overview.metric.lower()}"
-            metrics.gauge(gauge, "The score that it shares", each.score, hospital=name)
+            metrics.gauge(
+                gauge, "The held-out score that the hospital shares", each.score, hospital=name
+            )
 
 
 def _servers(overview: Overview, metrics: Metrics) -> None:
@@ -50,11 +62,20 @@ def _servers(overview: Overview, metrics: Metrics) -> None:
     for server in overview.servers:
         name, vitals = server.name, server.vitals
         if server.stage in ("serving", "draining"):
-            metrics.gauge("trunk_ready", "1 if it takes steps", not server.trouble, server=name)
-        if vitals and (disk := vitals.disk):
-            metrics.gauge("trunk_disk_free_bytes", "Free on its disk", disk.free_bytes, server=name)
-        if vitals:
-            metrics.gauge("trunk_held_bytes", "Held for steps", vitals.held_bytes, server=name)
             metrics.gauge(
-                "trunk_load", "Steps running or waiting, a credit", vitals.load, server=name
+                "trunk_ready", "1 if the server accepts steps", not server.trouble, server=name
+            )
+        if vitals and (disk := vitals.disk):
+            metrics.gauge(
+                "trunk_disk_free_bytes",
+                "Free space on the server's disk",
+                disk.free_bytes,
+                server=name,
+            )
+        if vitals:
+            metrics.gauge(
+                "trunk_held_bytes", "Memory in use for steps", vitals.held_bytes, server=name
+            )
+            metrics.gauge(
+                "trunk_load", "Steps running or waiting, per credit", vitals.load, server=name
             )

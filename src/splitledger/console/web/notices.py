@@ -7,9 +7,11 @@ from splitledger.console.web.overview import UNHEALTHY, Notice, Overview
 from splitledger.storage.room import LEAST_FREE_BYTES
 
 _FIXES = {
-    "absent": "The others train on. Ask the site if its process runs, and what it waits for.",
-    "stalled": "The others train on. Ask the site what its `waiting` file says.",
-    "refused": "Have the site run `preflight`. `lease-expired` means too slow a link or server.",
+    "absent": "The other sites continue. Ask the site whether its process is running, and what it "
+    "waits for.",
+    "stalled": "The other sites continue. Ask the site what its `waiting` file says.",
+    "refused": "Have the site run `splitledger preflight KIT`. `lease-expired` means that a link "
+    "or a server is too slow.",
 }
 
 
@@ -24,7 +26,9 @@ def notices(overview: Overview, obstacle: str | None) -> Iterator[Notice]:
         return
     if not any(vitals.ready for vitals in answers):
         waits = sorted({vitals.waiting for vitals in answers if vitals.waiting})[:3]
-        fix = f"Nothing can be saved. They wait for {'; '.join(waits) or 'the ledger'}."
+        fix = (
+            f"Nothing can be saved. The servers are waiting for {'; '.join(waits) or 'the ledger'}."
+        )
         yield Notice(has_begun, "No trunk server is ready", fix)
         yield from _ledger(overview)
         return
@@ -32,11 +36,13 @@ def notices(overview: Overview, obstacle: str | None) -> Iterator[Notice]:
     yield from _servers(overview, has_begun)
     yield from _ledger(overview)
     if overview.phase == "paused":
-        yield Notice(False, "The run is paused", "`splitledger resume` lets it go on.")
+        yield Notice(False, "The run is paused", "To continue, run `splitledger resume DIR`.")
     for snapshot in overview.snapshots:
         if snapshot.final and snapshot.awaited:
             words = f"The final snapshot awaits {some_of(snapshot.awaited)}"
-            yield Notice(False, words, "If a site is gone for good, `splitledger retire` it.")
+            yield Notice(
+                False, words, "If a site will never return, run `splitledger retire DIR SITE`."
+            )
 
 
 def _hospitals(overview: Overview) -> Iterator[Notice]:
@@ -49,20 +55,27 @@ def _hospitals(overview: Overview) -> Iterator[Notice]:
         words = f"{_are(names)} having many steps refused: {refused} of the last {len(lately)}"
         yield Notice(2 * refused > len(lately), words, _FIXES["refused"])
     if names := [each.name for each in overview.hospitals if each.health == "awaited"]:
-        fix = "If a site has started, have it run `preflight`."
+        fix = "If a site has started, have it run `splitledger preflight KIT`."
         yield Notice(False, f"{_are(names)} yet to join", fix)
 
 
 def _servers(overview: Overview, has_begun: bool) -> Iterator[Notice]:
     for trouble in ("not answering", "not ready"):
         if names := [each.name for each in overview.servers if each.trouble == trouble]:
-            fix = "The others carry on. If a machine is gone for good, `splitledger retire` it."
+            fix = (
+                "The other servers continue. If a server will never return, run `splitledger "
+                "retire DIR SERVER`."
+            )
             yield Notice(False, f"{_are(names)} {trouble}", fix if has_begun else "")
     disks = {each.name: each.vitals.disk for each in overview.servers if each.vitals}
     if names := [
         name for name, disk in disks.items() if disk and disk.free_bytes < LEAST_FREE_BYTES
     ]:
-        yield Notice(False, f"{_are(names)} short of disk", "Make room, or `splitledger prune`.")
+        yield Notice(
+            False,
+            f"{_are(names)} low on disk space",
+            "Free some space, or run `splitledger prune DIR`.",
+        )
     for server in overview.servers:
         if (vitals := server.vitals) and vitals.ready and vitals.waiting:
             yield Notice(False, f"{server.name} is held up", f"It waits for {vitals.waiting}.")
@@ -71,9 +84,15 @@ def _servers(overview: Overview, has_begun: bool) -> Iterator[Notice]:
 def _ledger(overview: Overview) -> Iterator[Notice]:
     """Never urgent in itself: if the ledger stops, no server is ready, and that is."""
     if names := [member.name for member in overview.members if member.trouble]:
-        fix = "The ledger needs three of its four members. Start it again, or replace its machine."
+        fix = (
+            "The ledger needs three of its four members. Start this member again, or replace its "
+            "machine."
+        )
         if len(names) > 1:
-            fix = "It needs three. If this outlasts an election, see that they are running."
+            fix = (
+                "The ledger needs three of its four members. If this lasts more than a minute, "
+                "check that they are running."
+            )
         yield Notice(False, f"{_are(names)} not voting", fix)
 
 

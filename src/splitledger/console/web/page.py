@@ -27,7 +27,7 @@ def page(store: Store | None = None) -> Iterator[str]:
     yield frame.replace("{policy}", policy).replace("{style}", style)
     if store:
         if (overview := store.overview_json()) is None:
-            raise FatalError("The console has yet to see this run. Try again in a moment.")
+            raise FatalError("The console has no data about this run yet. Try again in a moment.")
         yield _record("overview", overview)
         for hospital, incarnation, number in store.sheets():
             sheet = store.sheet_json(hospital, incarnation, number)
@@ -41,9 +41,13 @@ async def write_page(folder: RunFolder, path: Path) -> None:
         with path.open("w", encoding="utf-8") as file:
             file.writelines(page(Store(folder.console)))
     except sqlite3.Error as error:
-        raise FatalError(f"{folder.console}: {error}. Make room, or remove that folder.") from None
+        raise FatalError(
+            f"{folder.console}: {error}. Free some disk space, or remove that folder."
+        ) from None
     except OSError as error:
-        raise BadInputError(f"{error.filename or path}: {error.strerror}. Check it.") from None
+        raise BadInputError(
+            f"{error.filename or path}: {error.strerror}. Check the path."
+        ) from None
 
 
 def _record(name: str, content: bytes) -> str:

@@ -45,7 +45,7 @@ async def serve(folder: RunFolder, listen: str, tls: tuple[Path, Path] | None = 
     host, port = split_address(listen)
     if not tls and not _is_loopback(host):
         raise BadInputError(
-            f"On {listen} the console's token would cross the network in the clear. Use "
+            f"On {listen} the console's token would cross the network unencrypted. Use "
             "`splitledger console --tls CERTIFICATE KEY`, or 127.0.0.1 and an SSH tunnel."
         )
     token, context = _token(folder.console / "token"), _context(*tls) if tls else None
@@ -81,7 +81,7 @@ class _Routes:
     @web.middleware
     async def _guard(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         if self._is_local and not _is_loopback(re.sub(r":[0-9]*$", "", request.host)):
-            raise web.HTTPMisdirectedRequest(text="Ask for this console as 127.0.0.1.")
+            raise web.HTTPMisdirectedRequest(text="Open this console at the address 127.0.0.1.")
         shown = request.headers.get("Authorization", "").encode(errors="replace")
         if request.path != "/" and not hmac.compare_digest(shown, self._expected):
             raise web.HTTPUnauthorized(headers={"WWW-Authenticate": "Bearer"})
@@ -123,9 +123,11 @@ def _token(path: Path) -> str:
                 file.write(secrets.token_urlsafe(24))
         token = path.read_text(errors="replace").strip()
     except OSError as error:
-        raise BadInputError(f"{path}: {error.strerror}. The console must write there.") from None
+        raise BadInputError(
+            f"{path}: {error.strerror}. The console needs to write to that file."
+        ) from None
     if len(token) < _SHORTEST_TOKEN or not re.fullmatch(r"[A-Za-z0-9_-]+", token):
-        raise BadInputError(f"{path}: too short or odd for a token. Remove it, to get a new one.")
+        raise BadInputError(f"{path}: not a valid token. Delete the file to get a new token.")
     return token
 
 

@@ -104,7 +104,11 @@ class Watch:
         except sqlite3.OperationalError:
             raise
         except (sqlite3.DatabaseError, msgspec.DecodeError) as error:
-            log.warning("%s is damaged (%s), so the log is read afresh", self._store.path, error)
+            log.warning(
+                "%s is damaged (%s), so the log is read again from the start",
+                self._store.path,
+                error,
+            )
             self._store.path.unlink()
             return None
 
@@ -212,8 +216,13 @@ class Watch:
             await asyncio.to_thread(self._at_hand.add_to, overview)
         overview.notices = [*notices(overview, self._network.trust.obstacle), *self._certificates]
         if self._forked:
-            words = f"{', '.join(sorted(self._forked))}: another log than the console has read"
-            overview.notices.insert(0, Notice(True, words, "`splitledger verify` says more."))
+            words = (
+                f"{', '.join(sorted(self._forked))}: the log differs from the log that the console "
+                "has read"
+            )
+            overview.notices.insert(
+                0, Notice(True, words, "For details, run `splitledger verify DIR`.")
+            )
         await self._write(overview)
 
     async def _write(self, overview: Overview | None) -> None:
@@ -233,7 +242,7 @@ class Watch:
     async def _mind_certificates(self) -> None:
         while True:
             warnings = await asyncio.to_thread(list, certificate_warnings(self._folder))
-            fix = "`splitledger certificate list` shows them all."
+            fix = "`splitledger certificate list DIR` shows all certificates."
             self._certificates = [Notice(False, words, fix) for words in warnings[:3]]
             await asyncio.sleep(_CERTIFICATES_EVERY_S)
 

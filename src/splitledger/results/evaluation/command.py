@@ -78,7 +78,7 @@ def of_the_alliance(operator: NodeConfig, number: int | None, out: Path) -> Outc
     shared, findings = state.evaluations_of(number), findings_of(job, job.hospitals[0])
     if not (table := _table(job, findings, shared, out)):
         raise FatalError(
-            f"No hospital has shared an evaluation of snapshot {number}. One that wishes to sets "
+            f"No hospital has shared an evaluation of snapshot {number}. To share, a hospital sets "
             "`share_evaluation = true` under `[policy]`, and runs `splitledger evaluate KIT`."
         )
     network = network_of(job, len(findings))
@@ -113,7 +113,7 @@ def _table(
 
 def _spoken(table: tables.Table, out: Path) -> list[str]:
     heading = f"Across the alliance. {page.ALLIANCE_MEANS}"
-    return [heading, *tables.aligned(table), f"That table is {out / 'alliance.csv'}."]
+    return [heading, *tables.aligned(table), f"That table is also in {out / 'alliance.csv'}."]
 
 
 def _written(evaluated: site.Evaluated, table: tables.Table | None, out: Path) -> list[str]:
@@ -129,7 +129,8 @@ def _written(evaluated: site.Evaluated, table: tables.Table | None, out: Path) -
         *(f"Warning: {words}" for words in page.warnings_of(evaluated)),
         *tables.aligned(tables.at_a_glance(model.network.task, results)),
         *([tables.THIN_MEANS] if any(map(tables.is_thin, results.values())) else []),
-        f"Its page is {its_page}. Its predictions, which are patient data, are {predictions}.",
+        f"The report is in {its_page}. The predictions, which are patient data, are in "
+        f"{predictions}.",
         "",
     ]
 

@@ -23,15 +23,16 @@ _INK, _GUIDE = "#0b5394", "#8792a1"
 _POLICY = "default-src 'none'; style-src 'unsafe-inline'; img-src data:"
 _METHOD = (
     "The hospital's own first and last layers, around the alliance's trunk, predicted each of its "
-    "held-out studies. None of those was trained on. Figures count each study once, and leave out "
-    f"unknown labels. Intervals come from {RESAMPLES:,} resamples of whole patients: Wilson's with "
-    "the effective sample size for figures from 0 to 1, and percentiles for the others. They show "
-    "the chance in which patients were held out. They do not show how much another training run, "
-    "another hospital or wrong labels would change the result."
+    "held-out studies. None of those studies was used in training. Figures count each study once, "
+    f"and leave out unknown labels. Intervals come from {RESAMPLES:,} resamples of whole patients: "
+    "Wilson's with the effective sample size for figures from 0 to 1, and percentiles for the "
+    "others. The intervals show the uncertainty that comes from which patients were held out. They "
+    "do not show how much another training run, another hospital or wrong labels would change the "
+    "result."
 )
 ALLIANCE_MEANS = (
-    "Each hospital that shares its evaluation counts alike. A hospital suppresses a finding that "
-    f"rests on few patients, and rounds its counts down to a multiple of {ROUNDED_TO}."
+    "Each hospital that shares its evaluation has the same weight. A hospital suppresses a finding "
+    f"that rests on few patients, and rounds its counts down to a multiple of {ROUNDED_TO}."
 )
 
 
@@ -51,14 +52,14 @@ def warnings_of(site: Evaluated) -> Iterator[str]:
     if snapshot.is_best:
         yield (
             f"This is epoch {snapshot.epochs}, which was chosen for its score on the hospitals' "
-            "held-out studies. So the figures are a little too good. Confirm them on new studies."
+            "held-out studies. So the figures are slightly optimistic. Confirm them on new studies."
         )
     if not (job.data.findings or job.data.npz):
         yield "These studies are synthetic, so the figures say nothing about real patients."
     elif not any(each.patient for each in site.identities):
         yield (
             "No study names its patient. If a patient has several studies, some may have been "
-            "trained on, so that the figures are too good and the intervals too narrow."
+            "trained on, so that the figures are optimistic and the intervals too narrow."
         )
 
 
@@ -102,7 +103,7 @@ def _finding(task: Task, finding: str, result: Result, plots: list[Plot]) -> Ite
     )
     yield _paragraph(f"{'; '.join(counts)}.", "quiet")
     if all(each.value is None for each in result.figures.values()):
-        yield _paragraph("The held-out studies do not allow it to be measured.", "warning")
+        yield _paragraph("This finding cannot be measured on these held-out studies.", "warning")
     else:
         if tables.is_thin(result):
             yield _paragraph("That is too few patients to rely on these figures.", "warning")

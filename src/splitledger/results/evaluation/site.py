@@ -44,7 +44,9 @@ async def evaluate(model: TrainedModel, specificities: Sequence[float]) -> Evalu
     name, credentials = model.config.name, Credentials(Path(model.config.credentials))
     site = open_hospital(BottomAndHead, model.job, name, credentials)
     if not site.held_out_batches:
-        raise BadInputError(f"{name} holds out no study. See `scans.held_out_share` for next time.")
+        raise BadInputError(
+            f"{name} has no held-out studies. For the next run, set `scans.held_out_share`."
+        )
     held_out = site.held_out([await _results(model, site, n) for n in range(site.held_out_batches)])
     identities, (predictions, labels, _) = site.held_out_identities(), held_out
 
@@ -62,6 +64,6 @@ async def _results(model: TrainedModel, site: BottomAndHead, batch: int) -> byte
         return site.held_out_results(model.own_part, batch, features)
     except NonFiniteError:
         raise FatalError(
-            f"Snapshot {model.chosen.number} gives values that are not finite for held-out studies "
-            f"of {model.config.name}. Choose another with `--snapshot`."
+            f"Snapshot {model.chosen.number} gives NaN or infinity for held-out studies of "
+            f"{model.config.name}. Choose another with `--snapshot`."
         ) from None
