@@ -71,7 +71,7 @@ async def _outlive_damage(
         try:
             if damage and (not isinstance(damage, MalformedError) or is_malformed(state)):
                 aside = set_aside(state)
-                log.warning("%s: the records are set aside in %s", damage, aside)
+                log.warning("%s: the damaged records have been moved to %s", damage, aside)
             damage = None
             return await node(waits)
         except Exception as error:
@@ -79,9 +79,9 @@ async def _outlive_damage(
             if isinstance(cause, DamagedError):
                 damage = cause
             elif isinstance(cause, StartAgainError):
-                log.info("starts again, as %s", cause)
+                log.info("restarts, because %s", cause)
             elif isinstance(cause, OSError) or is_passing(cause):
-                log.warning("cannot use the disk or memory, and will start again: %r", cause)
+                log.warning("cannot use the disk or memory, and will restart: %r", cause)
                 with waits.on(f"its disk or memory ({cause})"):
                     await asyncio.sleep(2 * Waits.NOTICE_S)
             else:

@@ -90,7 +90,7 @@ def a_blocked_port(kits: Kits) -> None:
 
 def a_second_process(kits: Kits) -> None:
     for name in (SITE, SERVER, "ledger-0"):
-        assert "is in use by another process. Stop that one" in complaint_of(kits, name)
+        assert "is in use by another process. Stop that process" in complaint_of(kits, name)
 
 
 def test_each_is_named_with_its_fix_and_loses_nothing(tmp_path: Path) -> None:

@@ -71,5 +71,5 @@ def test_a_port_that_cannot_exist_is_named(tmp_path: Path) -> None:
     credentials = Authorities.found(tmp_path / "authorities").issue("trunk-0", tmp_path / "own")
     with pytest.raises(BadInputError, match="Set `listen`"):
         asyncio.run(TlsNetwork(credentials, {}, "127.0.0.1:99999").serve(mock.AsyncMock()))
-    with pytest.raises(LinkError, match="is no address"):
+    with pytest.raises(LinkError, match="is not a valid address"):
         asyncio.run(Routes(None).connect("127.0.0.1:" + "9" * 5000))

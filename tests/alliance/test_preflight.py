@@ -87,7 +87,7 @@ def test_preflight_names_each_fix(tmp_path: Path) -> None:
             kits.edit(SITE, address, thin)
             found = preflight(kits)
         assert found["lease"].startswith("failed") and "raise `lease_s` to" in found["lease"]
-        assert "failed: The run was begun with another job" in found["numerics"]
+        assert "failed: The run was started with a different job" in found["numerics"]
 
         with blocked_port() as blocked:
             kits.edit(SITE, thin, blocked)
@@ -109,7 +109,9 @@ def test_a_hospital_outlasts_a_closed_proxy_and_an_expired_certificate(tmp_path:
         port = kits.enter_context(tinyproxy(tmp_path, allowed_port=7443))
         kits.edit(SITE, "threads =", f'proxy = "http://site:wrong@localhost:{port}"\nthreads =')
         kits.start(SITE)
-        wait_until(lambda: "the proxy wants a name and a password" in kits.waiting(SITE))
+        wait_until(
+            lambda: "the proxy requires a valid user name and password" in kits.waiting(SITE)
+        )
         kits.processes[SITE].kill()
         kits.edit(SITE, "site:wrong", "site:s3cret")
         kits.start(SITE)

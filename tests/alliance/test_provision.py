@@ -32,7 +32,7 @@ def test_kits_train_with_keys_made_on_site(tmp_path: Path) -> None:
         waits = "trunk-0, trunk-1: waiting for the ledger"
         wait_until(lambda: waits in splitledger("status", kits.root).stdout)
         second = splitledger("start", kits.kit("trunk-0"), status=2)
-        assert "is in use by another process. Stop that one" in second.stderr
+        assert "is in use by another process. Stop that process" in second.stderr
         root = kits.gather().root
     splitledger("verify", root)
     splitledger("replay", root)

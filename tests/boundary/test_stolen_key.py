@@ -50,7 +50,9 @@ def test_news_of_a_step_that_it_never_voted_for_is_not_acted_on(
 
             truth, feeds.news = feeds.news, lie
             sent = scene.record.sent
-            await scene.until(lambda: "Recompute" in sent or "cannot have happened" in caplog.text)
+            await scene.until(
+                lambda: "Recompute" in sent or "that this hospital never voted for" in caplog.text
+            )
             assert "Recompute" not in sent
 
     play(tmp_path, story)
@@ -63,7 +65,7 @@ def test_a_hospital_with_another_secret_is_told_so(tmp_path: Path) -> None:
         with pytest.raises(ExceptionGroup) as ended:
             await scene.hospital()
         assert isinstance(cause := first_cause(ended.value), FatalError)
-        assert "Restore its secret" in str(cause)
+        assert "Restore the file `secret`" in str(cause)
 
     play(tmp_path, story)
 

@@ -52,7 +52,7 @@ def test_a_folder_that_is_in_use_or_holds_another_job(tmp_path: Path) -> None:
     with prepared(job_file, RunFolder(root)):
         assert "in use" in refusal(job_file, root)
     said = refusal(write_job(tmp_path, "studies = [64]", "seed = 1"), root)
-    assert "another job" in said and "`seed` is 0 there, and 1 here" in said
+    assert "whose job differs" in said and "`seed` is 0 there, and 1 here" in said
     said = refusal(write_job(tmp_path, "studies = [64]", "privacy.label_epsilon = 2"), root)
     assert "`privacy.label_epsilon` is not set there, and 2.0 here" in said
 

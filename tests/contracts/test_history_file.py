@@ -179,7 +179,7 @@ def test_a_history_that_will_lack_an_outcome_says_so(tmp_path: Path, caplog) -> 
             pass
 
     asyncio.run(live())
-    assert "its history is older than its state" in caplog.text
+    assert "the history file is older than the state folder" in caplog.text
 
 
 def test_an_outcome_and_the_next_submission_share_one_sync(

@@ -157,7 +157,7 @@ async def test_what_the_protocol_does_not_expect_ends_the_conversation(bench: Be
     async with bench.served_by(echo) as network:
         for misread, complaint in [
             (lambda channel: channel.receive_payload(3), "bytes, not 3"),
-            (lambda channel: channel.receive(Done), "where none belongs"),
+            (lambda channel: channel.receive(Done), "an unexpected payload"),
         ]:
             with pytest.raises(LinkError, match=complaint):
                 async with network.dial(SERVER) as channel:

@@ -21,7 +21,10 @@ from tests.docs.pages import Block, blocks
 from tests.repository import EXAMPLES, ROOT
 
 # Words in the pages that stand for something which an earlier command has printed.
-_PLACEHOLDERS = {"DIGEST": r"is code (\w+), which is not in", "SEAL": r"last seal (\w+)"}
+_PLACEHOLDERS = {
+    "DIGEST": r"has the code digest (\w+), which is not in",
+    "SEAL": r"last seal (\w+)",
+}
 
 # On one machine all interfaces are shared, so a kit that arrives listens on its machine's alone.
 _PREAMBLE = r"""

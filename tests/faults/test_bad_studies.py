@@ -61,14 +61,14 @@ def test_a_batch_that_never_succeeds_ends_in_an_error(tmp_path: Path) -> None:
 
 
 def test_a_hospital_blames_its_studies_only_if_they_are_at_fault(tmp_path: Path) -> None:
-    for how, words in [("label", "Fix its studies"), ("trunk", "finite values by themselves")]:
+    for how, words in [("label", "Fix its studies"), ("trunk", "The batch's studies are finite")]:
         (home := tmp_path / how).mkdir()
         with pytest.raises(FatalError, match=f"(?s)hospital-0 .*{words}"):
             train(home, how)
 
 
 def test_a_rebuild_from_changed_studies_names_the_step(tmp_path: Path) -> None:
-    with pytest.raises(FatalError, match=rf"hospital-0/1/\d+ \(batch {BAD_BATCH}\) no longer"):
+    with pytest.raises(FatalError, match=rf"hospital-0/1/\d+ \(batch {BAD_BATCH}\) now gives"):
         train(tmp_path, "changed", event(0.8, "wipe", "hospital-0"))
 
 

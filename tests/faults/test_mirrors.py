@@ -36,7 +36,7 @@ def test_a_lost_disk_after_pruning_waits_for_the_mirror_and_goes_on_from_it(tmp_
             await cluster.finish()
 
     asyncio.run(lose_the_disk())
-    assert "copied from its mirror" in run.said_by(SITE)
+    assert "restored missing files of its state folder from its mirror" in run.said_by(SITE)
     assert min(sums_in(folder)) > 32
     run.assert_promises_kept()  # which covers its part of the snapshot from before the pruning
 
@@ -62,7 +62,10 @@ def test_a_damaged_mirror_and_another_hospitals_cost_only_time(tmp_path: Path) -
 
     asyncio.run(spoil())
     said = Run(folder).said_by(SITE)
-    assert "passes over checkpoint-999" in said and "copied from its mirror" not in said
+    assert (
+        "skips checkpoint-999" in said
+        and "restored missing files of its state folder from its mirror" not in said
+    )
     Run(folder).assert_promises_kept()
 
 

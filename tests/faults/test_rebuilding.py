@@ -21,7 +21,7 @@ def test_a_hospital_comes_back_with_the_disk_of_another(tmp_path: Path) -> None:
             await cluster.finish()
 
     asyncio.run(swap_and_finish())
-    assert "its state folder is that of hospital-1" in Run(folder).said_by("hospital-0")
+    assert "its state folder belonged to hospital-1" in Run(folder).said_by("hospital-0")
     Run(folder).assert_promises_kept()
 
 

@@ -136,7 +136,7 @@ def test_a_server_replaces_its_paused_forks(tmp_path: Path) -> None:
             fork.suspend()
         goal = kits.saved_by("hospital-0") + 50
         wait_until(lambda: kits.saved_by("hospital-0") >= goal, within_s=120)
-        assert "which has been stopped" in kits.said_by("trunk-0")
+        assert "which has been suspended" in kits.said_by("trunk-0")
 
 
 def test_a_server_that_can_fork_no_more_ends_so_that_it_is_started_again(tmp_path: Path) -> None:

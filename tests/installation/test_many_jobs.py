@@ -31,7 +31,7 @@ def test_three_jobs_through_two_blackouts_and_lost_disks(tmp_path: Path) -> None
 
         assert kits.until("second", "waiting")["unanswered"] == ["mercy", "st-marys"]
         review = splitledger("jobs", kits.kit("st-marys"), "second").stdout
-        assert "tiny.py" in review and "epsilon 2 a finding" in review
+        assert "tiny.py" in review and "epsilon 2 for each finding" in review
         splitledger("decline", kits.kit("mercy"), "second")
         splitledger("approve", kits.kit("st-marys"), "second")
         kits.submit("third", STUDIES, OWN_NETWORK, '[start]\nrun = "first"', approved_by=SITES)

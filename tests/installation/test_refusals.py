@@ -75,7 +75,7 @@ def test_a_hospital_cannot_submit_a_job(kits: Served) -> None:
 def test_a_message_of_one_job_does_not_reach_another(kits: Served) -> None:
     operator = Credentials(Path(load_kit(kits.root).credentials))
     assert ask(kits, operator, "", Inspect(), Status)
-    with pytest.raises(LinkError, match="trunk-0 takes no message for this job"):
+    with pytest.raises(LinkError, match="trunk-0 accepts no message for this job"):
         ask(kits, operator, kits.shown("offered")["run"], Inspect(), Status)
 
 

@@ -168,7 +168,7 @@ def test_cuts_are_for_a_whole_model_and_it_needs_them() -> None:
     job = job_of("none")
     with pytest.raises(BadInputError, match="cut_after`: it is missing"):
         network_of(replace(job, network=replace(job.network, cut_after=None)))
-    with pytest.raises(BadInputError, match="it gives three modules"):
+    with pytest.raises(BadInputError, match="returns a bottom, a trunk and a head"):
         network_of(replace(job, network=NetworkChoice(cut_after=PLAIN)))
 
 

@@ -98,7 +98,7 @@ def test_a_killed_fork_fails_only_its_own_pass_and_its_successor_has_the_same_bi
         except ModelError as error:
             failures.append(str(error))
     assert len(failures) == 1
-    assert "is lost" in failures[0]
+    assert "was lost" in failures[0]
     assert side_by_side(trunk, 6) == side_by_side(Trunk(JOB), 6)
     assert (
         len(fork_server.children()) == 7

@@ -183,7 +183,7 @@ def test_sound_networks_pass_the_check(caplog) -> None:
         ("colour", "the bottom cannot take `input_shape`"),
         ("fixed head", "the head gives 5 values .* `setting.findings`"),
         ("tuple", "the bottom's output is not one float32 tensor"),
-        ("double", "the head has other weights than float32"),
+        ("double", "the head has weights that are not float32"),
         ("shared", "the trunk and the head share a weight"),
         ("numpy", "the trunk is not deterministic"),
         ("rarely", "the trunk is not deterministic"),

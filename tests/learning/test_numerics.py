@@ -133,5 +133,5 @@ def test_a_crash_in_the_network_costs_one_step(
     assert run.report["refused_steps"] == 1
     said = [run.said_by(server) for server in ("trunk-0", "trunk-1")]
     assert [words.count("starting in run") for words in said] == [1, 1]
-    assert "the process that computed it is lost" in "".join(said)
+    assert "the worker process was lost" in "".join(said)
     run.assert_promises_kept()

@@ -238,7 +238,7 @@ def test_a_hospital_stops_at_a_log_that_lacks_a_step_in_its_history(kits: Kits) 
     recover(kits, "--without", "trunk-0", "--without", "trunk-1")
     kits.start("trunk-1", HOSPITAL)
     assert kits.processes[HOSPITAL].wait(timeout=200) == 1
-    assert "another log than this hospital was told of" in kits.said_by(HOSPITAL)
+    assert "a log that differs from what this hospital was told" in kits.said_by(HOSPITAL)
 
 
 def test_a_run_that_loses_every_ledger_disk_stops_and_can_be_recovered(tmp_path) -> None:

@@ -218,7 +218,7 @@ async def test_a_disk_that_cannot_be_read_for_a_while_is_not_taken_for_lost(tmp_
         (folder,) = rig.state(A).glob("etcd-*")
         (obstacle := folder / "member" / "wal" / "z.wal").mkdir()  # to read it is an `OSError`
         rig.start(A, B, C)
-        await until(lambda: "an error to pass" in rig.waiting(A))
+        await until(lambda: "a temporary error to pass" in rig.waiting(A))
         await until(lambda: all("ledger-0 or ledger-3," in rig.waiting(m) for m in (B, C)))
         obstacle.rmdir()
         await rig.assert_log(b"before")
@@ -234,7 +234,7 @@ async def test_a_cluster_whose_raft_log_has_grown_long_is_renewed(tmp_path: Path
         writes = asyncio.create_task(keep_writing(rig, committed))
         await until(lambda: all(rig.output(name).count("voting") >= 3 for name in MEMBERS))
         await stop(writes)
-        assert any("time to renew" in rig.output(name) for name in MEMBERS)
+        assert any("due to be renewed" in rig.output(name) for name in MEMBERS)
         await rig.assert_log()
         assert len(committed) > 500 and set(committed) <= set(rig.servers[0].log)
 

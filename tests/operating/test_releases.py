@@ -36,7 +36,7 @@ def test_both_ends_of_a_connection_name_both_releases(
 
 
 def test_a_log_is_not_read_by_another_release() -> None:
-    with pytest.raises(FatalError, match=r"begun with splitledger 9\.0"):
+    with pytest.raises(FatalError, match=r"started with splitledger 9\.0"):
         Begin("job", "numerics", release=OTHER).require(Begin("job", "numerics"))
 
 

@@ -103,7 +103,7 @@ def test_once_it_has_joined_not_even_its_certificate_changes_its_key(state: Stat
 
 @pytest.mark.parametrize("authority", [b"", certificate_of("core", issuer="core")])
 def test_no_server_serves_a_run_that_was_begun_under_another_authority(authority: bytes) -> None:
-    with pytest.raises(FatalError, match="another authority"):
+    with pytest.raises(FatalError, match="certificate authority differs"):
         Begin("job", "numerics", authority=authority).require(honest(Begin("job", "numerics")))
 
 

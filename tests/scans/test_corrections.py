@@ -56,7 +56,9 @@ def test_only_the_batches_that_are_saved_hold_their_studies(tmp_path: Path) -> N
     first.accept(Batches(6))
     flip_label(table, name := first.names_in(1)[0])
     flip_label(table, "00096.dcm")  # which is held out
-    with pytest.raises(BadInputError, match=f"or start it.*\n  {name}: has other labels$"):
+    with pytest.raises(
+        BadInputError, match=f"or start the hospital.*\n  {name}: has other labels$"
+    ):
         open_unchanged(job, NAME, b"secret", kept)
 
     studies, fingerprint = open_held(job, NAME, b"secret", kept)

@@ -26,14 +26,16 @@ def test_a_plan_that_is_far_off_is_warned_of(tmp_path: Path, planned: int, is_wa
 
 
 def test_a_count_that_the_log_would_ignore_is_refused_beforehand(tmp_path: Path) -> None:
-    with pytest.raises(BadInputError, match=r"over 4 times the 2 .* `studies` say about 9"):
+    with pytest.raises(BadInputError, match=r"over 4 times the 2 .* `studies` to about 9"):
         open_own(small_site(tmp_path, 2), NAME)
 
 
 def test_the_last_batch_that_is_tried_is_the_counted_one(tmp_path: Path) -> None:
     job = replace(small_site(tmp_path, 8), network=job_of(change="batch norm").network)
     open_own(replace(job, batch_size=7), NAME)
-    with pytest.raises(BadInputError, match=r"batch of 1, as hospital-0's .* one study more"):
+    with pytest.raises(
+        BadInputError, match=r"batch of 1, which is the size of hospital-0's .* one more study"
+    ):
         open_own(replace(job, batch_size=4), NAME)
 
 
@@ -54,7 +56,7 @@ def test_a_count_that_changes_during_a_run_stops_the_hospital_and_loses_nothing(
         fewer = "\n".join(row for row in whole.splitlines() if "00003" not in row)
         table.write_text(fewer)
         said = splitledger("start", kit.root, status=2).stderr
-        assert problem in said and "00003.dcm: is no longer among them" in said
+        assert problem in said and "00003.dcm: has been removed" in said
         kits.credentials(NAME).studies.unlink()  # so that only the log knows
         shutil.rmtree(kit.state(NAME))
         assert problem in splitledger("start", kit.root, status=1).stderr

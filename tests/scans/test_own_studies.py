@@ -53,7 +53,7 @@ def test_all_that_is_wrong_is_listed_at_once(tmp_path: Path) -> None:
         open_studies(job, NAME)
     for words in (
         r"1.png: cannot be read \(.*truncated.*\). Replace it",
-        r"2.png: cannot be read \(it is no DICOM",
+        r"2.png: cannot be read \(it is not a DICOM",
         r"line 5, 3.png: no such file .* remove the row",
         r"line 6, 4.png: `effusion` cannot be '2'",
         r"line 8, 5.png: an earlier row",
@@ -162,7 +162,7 @@ def test_a_dataset(tmp_path: Path, function: str) -> None:
 
 
 @pytest.mark.parametrize(
-    ("function", "words"), [("Augmented", "differs each time"), ("absent", "Install it")]
+    ("function", "words"), [("Augmented", "differs each time"), ("absent", "Install the module")]
 )
 def test_a_dataset_that_cannot_be_used(tmp_path: Path, function: str, words: str) -> None:
     with pytest.raises(BadInputError, match=words):

@@ -79,7 +79,9 @@ def test_rows_without_a_file_are_passed_over_only_on_request(tmp_path: Path) -> 
 )
 def test_a_name_that_resembles_a_finding_is_refused(tmp_path: Path, finding, cell) -> None:
     table, findings = f"{NIH}4.png,{cell},0,4\n", ("Hernia", finding)
-    with pytest.raises(BadInputError, match=f"`{cell}` where the job has `{finding}`.* Spell it"):
+    with pytest.raises(
+        BadInputError, match=f"`{cell}` where the job has `{finding}`.* Use the same spelling"
+    ):
         labels_of(site(tmp_path, table, findings))
     assert labels_of(site(tmp_path, table, findings, other_findings=(cell,)))[-1, 1] == 0
 
@@ -120,7 +122,7 @@ def test_a_finding_that_one_hospital_has_is_trained(tmp_path: Path, caplog) -> N
 def test_a_mistake_that_hospitals_share_is_said_once(tmp_path: Path) -> None:
     with pytest.raises(BadInputError, match=r"true of hospital-1, .*, hospital-10") as refusal:
         checked(tmp_path, ("Herna",), *[NIH] * 11)
-    assert str(refusal.value).count("Spell it") == 1
+    assert str(refusal.value).count("Use the same spelling") == 1
 
 
 @pytest.mark.parametrize(("rows", "sites_listed"), [(2, 2), (20, 1)])

@@ -142,24 +142,24 @@ FAULTS = {
         lambda at: (at / "a/0").unlink()
     ),
     "a frame is missing or repeated between 3 and 7. Export": lacking_a_frame,
-    "0 and copy lie at the same place. Remove the copy": (
+    "0 and copy have the same position. Remove the copy": (
         lambda at: shutil.copy(at / "a/0", at / "a/copy")
     ),
     "2 series. Give each series a folder": (
         lambda at: write_series(at / "a", BODY[:1], SeriesInstanceUID="1.3")
     ),
     "3 and 0 differ in size or direction. Take": lambda at: write_series(at / "a", BODY[:1, 1:]),
-    "one flat picture, .* Name the folder of its series": flat,
+    "a single 2D image, .* Name the folder of its series": flat,
     "mask a.nii is 4×5×8 pixels, and its scan is 4×6×8. Export the mask on the scan's own grid": (
         lambda at: write_nifti(at / "a.nii", BODY[:, 1:] % 2)
     ),
-    "mask a.nii lies 8.6 mm off its scan. Export": (
+    "mask a.nii is 8.6 mm away from its scan. Export": (
         lambda at: write_nifti(at / "a.nii", BODY % 2, np.diag([1, 1, 2, 1]))
     ),
     "mask has the value 2. Write 0 for background, 1 for liver, or name more": (
         lambda at: write_nifti(at / "a.nii", BODY % 3)
     ),
-    "mask 'a.nii' is no file .* Put it there": lambda at: (at / "a.nii").unlink(),
+    "mask 'a.nii' is not a file .* Put the file there": lambda at: (at / "a.nii").unlink(),
 }
 
 

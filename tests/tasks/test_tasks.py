@@ -162,10 +162,10 @@ def test_noisy_answers_still_teach_the_true_label(task, label, within, chance) -
 @pytest.mark.parametrize(
     ("network", "words"),
     [
-        ("tests.tasks.tasked:build", "promise nothing for a segmentation.* Remove the key"),
+        ("tests.tasks.tasked:build", "protect nothing in a segmentation.* Remove the key"),
         (
             "survival:build",
-            "promise nothing, as the task Survival .* Remove the key",
+            "protect nothing, because the task Survival .* Remove the key",
         ),
     ],
 )

@@ -358,7 +358,7 @@ async def test_a_ledger_or_a_server_that_fails_at_once_is_not_asked_without_paus
 @alone
 async def test_a_server_stops_at_other_terms_and_at_its_own_retirement(server: Lone) -> None:
     for entries, error, words in [
-        ([Mark(0), replace(TERMS, job="another")], FatalError, "another job"),
+        ([Mark(0), replace(TERMS, job="another")], FatalError, "a different job"),
         ([TERMS, Retire(T0)], FatalError, r"retired from the run\.$"),
         ([TERMS, Drain(T0, 0), Leave(T0, 2)], DrainedError, "drained"),
     ]:

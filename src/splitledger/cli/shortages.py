@@ -31,7 +31,7 @@ def shortages_outlasted() -> Iterator[None]:
         if not is_passing(cause):
             raise
         with contextlib.suppress(OSError):
-            print(f"waiting for an error to pass, to start again: {cause!r}", file=sys.stderr)
+            print(f"will restart once this temporary error has passed: {cause!r}", file=sys.stderr)
         while True:
             time.sleep(_APART_S)
             with contextlib.suppress(OSError, MemoryError, subprocess.CalledProcessError):

@@ -27,9 +27,9 @@ class Policy(Section, frozen=True, kw_only=True):
         """To be called before any of `code` is imported, and before a study is read."""
         if code not in self.model_code:
             raise BadInputError(
-                f"The job's network, {job.network.build}, is code {code}, which is not in "
-                "`policy.model_code` of this hospital's node file. Review it, and add it there, "
-                f'under a line `[policy]`, as `model_code = ["{code}"]`.'
+                f"The job's network, {job.network.build}, has the code digest {code}, which is "
+                "not in `policy.model_code` of this hospital's node file. Review the code, and add "
+                f'the digest there, under a line `[policy]`, as `model_code = ["{code}"]`.'
             )
         self.require_privacy(job)
 

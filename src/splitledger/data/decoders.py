@@ -52,7 +52,9 @@ def _attempt(decode: Decode) -> Floats | str:
         return str(error)
     except Exception as error:
         return _unreadable(why(error))
-    return scan if np.isfinite(scan).all() else _unreadable("it has pixels that are not finite")
+    return (
+        scan if np.isfinite(scan).all() else _unreadable("it has pixels that are NaN or infinite")
+    )
 
 
 def _unreadable(cause: str) -> str:

@@ -73,7 +73,7 @@ def read_series(folder: Path, frames: int, window: Window) -> Picture:
 def _read(path: Path) -> pydicom.FileDataset:
     study = pydicom.dcmread(path, force=True)
     if "PixelData" not in study:
-        raise ValueError(f"{path.name} holds no picture")
+        raise ValueError(f"{path.name} contains no image")
     # Files from before the standard had a header are of this syntax.
     if "TransferSyntaxUID" not in study.file_meta:
         study.file_meta.TransferSyntaxUID = pydicom.uid.ImplicitVRLittleEndian
@@ -99,17 +99,21 @@ def _some_frames(study: pydicom.Dataset, count: int) -> NDArray[Any]:
 def _require_one_series(slices: list[pydicom.FileDataset]) -> None:
     fix = "Give each series a folder of its own, and name that folder."
     if len(slices) < 2:
-        raise BadInputError(f"its folder has {len(slices)} DICOM files, which is no series. {fix}")
+        raise BadInputError(
+            f"its folder has {len(slices)} DICOM files, which is too few for a series. {fix}"
+        )
     if (count := len({each.get("SeriesInstanceUID") for each in slices})) > 1:
         raise BadInputError(f"its folder has {count} series. {fix}")
     for each in slices:
         if _frames(each) > 1:
-            raise BadInputError(f"{_name(each)} is a clip by itself. Name it, and not its folder.")
+            raise BadInputError(
+                f"{_name(each)} is a clip by itself. Name that file, and not its folder."
+            )
         facing = [own.get("ImageOrientationPatient") or [0] * 6 for own in (each, slices[0])]
         is_as_large = (each.Rows, each.Columns) == (slices[0].Rows, slices[0].Columns)
         if not (is_as_large and np.allclose(facing[0], facing[1], atol=0.01)):
             raise BadInputError(
-                f"{_name(each)} and {_name(slices[0])} differ in size or direction. Take the one "
+                f"{_name(each)} and {_name(slices[0])} differ in size or direction. Take the file "
                 "that does not belong, such as a localiser, out of the folder."
             )
 
@@ -128,7 +132,7 @@ def _sort_by_position(slices: list[pydicom.FileDataset]) -> NDArray[Any] | None:
         return None
     if gaps_mm.min() < _SAME_PLACE_MM:
         raise BadInputError(
-            f"{_pair(slices, gaps_mm.argmin())} lie at the same place. Remove the copy, or keep "
+            f"{_pair(slices, gaps_mm.argmin())} have the same position. Remove the copy, or keep "
             "one phase or echo in the folder."
         )
     if gaps_mm.max() > _WIDEST_GAP * gaps_mm.min():

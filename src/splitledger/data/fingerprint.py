@@ -80,10 +80,10 @@ class Fingerprint:
             try:
                 write_durably(self._path, msgspec.msgpack.encode(self._now))
             except OSError as error:
-                fix = "Let this user write there."
+                fix = "Give this user permission to write there."
                 raise BadInputError(f"{self._path}: {error.strerror}. {fix}") from None
         for change in self.changes.values():
-            log.info("accepted, as no saved step has read it: %s", change)
+            log.info("accepted a changed study, because no saved step has read it: %s", change)
         self._kept, self.changes = self._now, {}
 
     async def keep_noting(self, saved: Batches, epoch_batches: int) -> None:
@@ -115,8 +115,8 @@ class Fingerprint:
         """The first fingerprint is taken after the hospital has told the log its number."""
         if self._kept and len(self._kept) != len(self._now):
             then, now = ({place.name for place in places} for places in (self._kept, self._now))
-            lines = [f"{name}: is no longer among them" for name in sorted(then - now)]
-            lines += [f"{name}: is new among them" for name in sorted(now - then)]
+            lines = [f"{name}: has been removed" for name in sorted(then - now)]
+            lines += [f"{name}: has been added" for name in sorted(now - then)]
             heading = recount_problem(len(self._now), len(self._kept))
             raise BadInputError("\n  ".join([f"{self.own.origin}: {heading}", *lines]))
 
@@ -144,5 +144,5 @@ def _change(then: _Place, now: _Place) -> str | None:
     if (then.picture, then.labels) == (now.picture, now.labels):
         return None
     if then.name != now.name:
-        return f"{now.name}: is trained on in the place of {then.name}"
+        return f"{now.name}: has taken the place of {then.name}"
     return f"{now.name}: has {'another picture' if then.picture != now.picture else 'other labels'}"

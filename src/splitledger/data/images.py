@@ -83,7 +83,8 @@ def _read(path: Path, shape: Shape, window: Window) -> Picture:
         if len(picture.values) not in (1, shape[0]):
             raise BadInputError(
                 f"its fourth axis has {len(picture.values)} channels, and the network takes "
-                f"{shape[0]}. Keep only those in the file, or ask for another `input_shape`."
+                f"{shape[0]}. Remove the extra channels from the file, or ask for another "
+                "`input_shape`."
             )
         picture = picture._replace(values=np.stack([windowed(c, window) for c in picture.values]))
     elif path.is_dir():
@@ -94,12 +95,12 @@ def _read(path: Path, shape: Shape, window: Window) -> Picture:
         picture = _read_flat(path, window)
     if len(shape) == 3 and picture.size[0] > 1:
         raise BadInputError(
-            f"it has {picture.size[0]} slices or frames, and the network takes flat pictures. "
-            "Leave it out, or ask for a network whose `input_shape` has four numbers."
+            f"it has {picture.size[0]} slices or frames, and the network takes 2D images. Leave it "
+            "out, or ask for a network whose `input_shape` has four numbers."
         )
     if len(shape) == 4 and picture.size[0] == 1:
         raise BadInputError(
-            "it is one flat picture, and the network takes volumes or clips. Name the folder of "
+            "it is a single 2D image, and the network takes volumes or clips. Name the folder of "
             "its series, a cine file or a NIfTI file."
         )
     return picture
@@ -125,7 +126,7 @@ def _open(path: Path) -> Image.Image:
         with Image.open(path, formats=("PNG", "JPEG", "JPEG2000", "TIFF")) as opened:
             return ImageOps.exif_transpose(opened)
     except UnidentifiedImageError:
-        raise ValueError("it is no DICOM, NIfTI, PNG or JPEG file") from None
+        raise ValueError("it is not a DICOM, NIfTI, PNG or JPEG file") from None
 
 
 def _read_flat(path: Path, window: Window) -> Picture:
@@ -153,7 +154,7 @@ def _read_flat_mask(path: Path) -> Picture:
 def _require_fit(mask: Picture, scan: Picture, path: Path) -> None:
     fix = "Export the mask on the scan's own grid, or check that it is this study's."
     if len(mask.values) > 1:
-        fix = "Save it with one, and with each class as its number."
+        fix = "Save the mask with one channel, and with each class as its number."
         raise BadInputError(f"its mask {path.name} has {len(mask.values)} channels. {fix}")
     if mask.size != scan.size:
         sizes = f"{spelt(mask.size)} pixels, and its scan is {spelt(scan.size)}"
@@ -161,8 +162,8 @@ def _require_fit(mask: Picture, scan: Picture, path: Path) -> None:
     if scan.affine is None:
         return
     if mask.affine is None:
-        raise BadInputError(f"its mask {path.name} does not say where it lies. {fix}")
+        raise BadInputError(f"its mask {path.name} does not record its position. {fix}")
     corners = np.array([[0, 0, 0, 1], [*np.subtract(scan.size, 1), 1]]).T
     apart_mm = np.linalg.norm((mask.affine - scan.affine) @ corners, axis=0).max()
     if apart_mm > np.linalg.norm(scan.affine[:3, :3], axis=0).max() / 2:
-        raise BadInputError(f"its mask {path.name} lies {apart_mm:.3g} mm off its scan. {fix}")
+        raise BadInputError(f"its mask {path.name} is {apart_mm:.3g} mm away from its scan. {fix}")

@@ -51,7 +51,8 @@ def check_turn(provisioned: Job, in_the_log: Collection[str], name: str) -> None
         raise BadInputError(
             f"{name} is out of turn, and the studies of `data.npz` are dealt out in the order of "
             "admission. Admit the hospitals in the order of `admitted` in the alliance file. Or "
-            f"move {name} there to right after those that are admitted, and `provision` again."
+            f"move {name} in that list to just after the hospitals that are already admitted, and "
+            "run `splitledger provision` again."
         )
 
 

@@ -54,9 +54,9 @@ class Names:
         if slips:
             raise BadInputError(
                 f"{origin}: the labels have {', and '.join(slips[:_MOST_LISTED])}. Those studies "
-                "would be trained as not having the job's finding. Spell it alike in the labels "
-                "and in `data.findings`, with `|` between two findings. If the labels' name means "
-                "something else, list it in `scans.other_findings`."
+                "would be trained as not having the job's finding. Use the same spelling in the "
+                "labels and in `data.findings`, with `|` between two findings. If the labels' name "
+                "means something else, list it in `scans.other_findings`."
             )
         if len(self.unnamed) == len(self._findings):
             raise BadInputError(f"{origin}: {self.about(self.unnamed)}")

@@ -39,7 +39,7 @@ def warnings_of(job: Job, name: str, own: "OwnStudies") -> list[str]:
     has, planned = len(own.training), job.planned_of(name)
     misfit = (
         f"{name} has {has:,} studies to train on, and the job plans for {planned:,}. It will train "
-        f"on all of them, but its learning rates would suit better if `studies` said {has:,}."
+        f"on all of them, but its learning rates would fit better if `studies` said {has:,}."
     )
     is_far_off = not planned / 2 <= has <= 2 * planned
     warnings = own.patients_warning(), own.names_warning(), misfit if is_far_off else None
@@ -72,8 +72,8 @@ def open_unchanged(job: Job, name: str, secret: bytes, kept: Path) -> Studies:
     studies, fingerprint = open_held(job, name, secret, kept)
     if fingerprint and fingerprint.changes:
         heading = (
-            f"these studies have changed since {name} last started. Put them back as they were, "
-            "or start it, and it will accept those that no saved step has read."
+            f"these studies have changed since {name} last started. Put them back as they were, or "
+            "start the hospital, which will accept the changed studies that no saved step has read."
         )
         raise BadInputError(fingerprint.listed(heading, fingerprint.changes))
     return studies
@@ -110,7 +110,8 @@ def open_own(job: Job, name: str) -> "OwnStudies":
         raise BadInputError(
             f"{own.origin}: {name} has {has:,} studies to train on, which is over "
             f"{MOST_TIMES_PLANNED} times the {job.planned_of(name):,} that the job plans its "
-            f"learning rates for. Have the job's `studies` say about {has:,}, or hold more out."
+            f"learning rates for. Set the job's `studies` to about {has:,}, or hold out more "
+            "studies."
         )
     if has % job.batch_size == 1:
         check_lone_study(network, name)

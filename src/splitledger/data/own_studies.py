@@ -78,9 +78,9 @@ class OwnStudies:
         if len(nameless) < len(self._listed):
             which = f"{len(nameless):,} of {which}, such as {nameless[0].name},"
         return (
-            f"{self.origin}: {which} have no patient. A patient may then be both trained on and "
-            "held out, which makes the score too good. Give each a `patient`, or name the column "
-            "or key that has one in `scans.patient_column`."
+            f"{self.origin}: {which} have no patient ID. A patient may then be both trained on and "
+            "held out, which makes the score too good. Give each study a `patient`, or name the "
+            "column or key with the patient IDs in `scans.patient_column`."
         )
 
     def names_warning(self) -> str | None:
@@ -109,8 +109,8 @@ class OwnStudies:
         if problems:
             heading = (
                 f"{self.origin}: the loss of {self._job.network.build} cannot take these missing "
-                "labels, which it is given as NaN. Fill them in, or ask for a network that leaves "
-                "`loss` out, as the default one skips them."
+                "labels, which it is given as NaN. Fill them in, or ask for a network with the "
+                "default `loss`, which skips missing labels."
             )
             raise BadInputError("\n  ".join([heading, *sorted(problems)]))
 
@@ -158,10 +158,10 @@ class OwnStudies:
 
     def _check_sides(self) -> None:
         if not self.training:
-            fix = "List some that are not held out, and see that their files are there."
+            fix = "List some studies that are not held out, and check that their files are there."
             raise BadInputError(f"{self.origin}: {self._hospital} has no study to train on. {fix}")
         if not self.held_out:
-            fix = "Hold some out to score on."
+            fix = "Hold out some studies for scoring."
             if any(study.is_held_out is None for study in self._listed):
                 fix = f"Raise `scans.held_out_share` to take a whole patient. {_OVERRULE}"
             raise BadInputError(f"{self.origin}: no study is held out. {fix}")
@@ -203,5 +203,5 @@ def _some(problems: list[str], scans: Scans) -> list[str]:
         return problems
     rest = f"{len(problems) - _MOST_PROBLEMS_LISTED:,} more are not shown."
     if scans.folder and not scans.skip_missing_files:
-        rest += " To pass over the rows whose files are absent, set `scans.skip_missing_files`."
+        rest += " To skip the rows whose files are missing, set `scans.skip_missing_files`."
     return [*problems[:_MOST_PROBLEMS_LISTED], rest]

@@ -71,7 +71,7 @@ def list_folder(scans: Scans, wanted: Wanted) -> Listing:
             continue
         try:
             if name in studies:
-                raise ValueError("an earlier row has this file too. Remove one.")
+                raise ValueError("an earlier row has this file too. Remove one of the two rows.")
             studies[name] = _study_in(row, table, folder, scans, wanted)
         except ValueError as error:
             problems.append(f"line {line}, {name}: {error}")
@@ -102,14 +102,15 @@ def _study_in(row: Row, table: Table, folder: _Folder, scans: Scans, wanted: Wan
     labels = _IN_THE_CACHE if wanted.has_masks else table.labels(row)
     if not (path := folder.find(name)):
         raise ValueError(
-            f"no such file in {folder.root}. Put it there for this user to read, or remove the row."
+            f"no such file in {folder.root}. Put the file there, readable by this user, or remove "
+            "the row."
         )
     paths, decode = [path], functools.partial(images.read_scan, path, wanted.shape, scans.window)
     if wanted.has_masks:
         if not (mask := folder.find(row[table.mask_column])):
             raise ValueError(
-                f"its mask {row[table.mask_column]!r} is no file in {folder.root}. Put it there "
-                "for this user to read, or remove the row."
+                f"its mask {row[table.mask_column]!r} is not a file in {folder.root}. Put the file "
+                "there, readable by this user, or remove the row."
             )
         paths.append(mask)
         reading = wanted.shape, scans.window, wanted.label
@@ -144,8 +145,8 @@ def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
                 labels = _IN_THE_CACHE if wanted.has_masks else _labels_of(item, wanted, names)
                 if index < _ITEMS_READ_TWICE and decode().tobytes() != decode().tobytes():
                     raise BadInputError(
-                        "it differs each time. Move its random transforms to the network's "
-                        "`augment`, where they replay."
+                        "it differs each time that it is read. Move the random transforms to the "
+                        "network's `augment`, where they can be replayed."
                     )
                 patient = _patient_of(item, scans.patient_column)
                 studies.append(Study(name, labels, is_held_out, decode, None, patient))
@@ -170,9 +171,9 @@ def datasets(scans: Scans, hospital: str, origin: str) -> list[tuple[str, bool |
         return found
     except Exception as error:
         raise BadInputError(
-            f"{origin}: {why(error)}. Install it, or name its folder in `scans.path`. It takes the "
-            "hospital's name, and returns a `Dataset` with a length, or one to train on and one to "
-            "hold out."
+            f"{origin}: {why(error)}. Install the module, or name its folder in `scans.path`. The "
+            "function must take the hospital's name, and return a `Dataset` with a length, or two: "
+            "one to train on and one to hold out."
         ) from error
 
 
@@ -189,7 +190,7 @@ def _decoded(dataset: Any, index: int, wanted: Wanted) -> Floats:
     if mask.shape[1:] != scan.shape[1:]:
         raise BadInputError(
             f"its mask is {pictures.spelt(mask.shape[1:])} pixels, and its scan is "
-            f"{pictures.spelt(scan.shape[1:])}. Resample both alike."
+            f"{pictures.spelt(scan.shape[1:])}. Resample both to the same size."
         )
     return np.concatenate(
         [pictures.resized(scan, size), pictures.sampled(wanted.label(mask), size)]

@@ -136,7 +136,7 @@ def _read(table: Path) -> tuple[list[str], list[tuple[int, Row]]]:
             "file that names them: see docs/how-to/scans.md."
         ) from None
     except (UnicodeDecodeError, csv.Error):
-        raise BadInputError(f"{table}: not CSV in UTF-8. Save it as that.") from None
+        raise BadInputError(f"{table}: not CSV in UTF-8. Save the file as CSV in UTF-8.") from None
     blanks = [""] * len(columns)
     filled = [(n, dict(zip(columns, row + blanks, strict=False))) for n, row in rows if any(row)]
     return columns, filled

@@ -100,7 +100,7 @@ class Attempts:
         """Until it is granted a step has not begun, and may ask at one server after another."""
         server, may_move = self._servers.choose(), True
         with contextlib.ExitStack() as wait:
-            wait.enter_context(self._waits.on("a trunk server to take a step"))
+            wait.enter_context(self._waits.on("a trunk server to accept a step"))
             while redirect := await self._try(server, may_move, attempt, own, activations, wait):
                 server, may_move = self._servers.choose(redirect.server), not redirect.server
                 if server != redirect.server:

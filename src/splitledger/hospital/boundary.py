@@ -154,8 +154,9 @@ def _step_ids(value: object) -> Iterator[StepId]:
 
 def _stopped(kind: type) -> FatalError:
     return FatalError(
-        f"The boundary has stopped a {kind.__name__} that is not of a declared type and shape. "
-        "It did not leave. Have this hospital's code and model checked."
+        f"The boundary has stopped a {kind.__name__} message that is not of a declared type and "
+        "shape. The message did not leave the hospital. Have this hospital's code and model "
+        "checked."
     )
 
 
@@ -271,7 +272,7 @@ class Boundary:
                 note(said)
                 said = await channel.receive_any()
             if not isinstance(said, News):
-                raise LinkError(f"{server} does not keep to the protocol")
+                raise LinkError(f"{server} violates the protocol")
             return said
 
     async def propose(self, server: str, entry: Proposal) -> None:
@@ -320,5 +321,7 @@ class Boundary:
             raise LinkError(f"{server} has not finished in {longest_s:g} s") from None
         except DeclinedError as declined:
             if declined.reason in ("non-finite", "pruned") and not is_pass:
-                raise LinkError(f"{server} says {declined.reason} of what is no pass") from None
+                raise LinkError(
+                    f"{server} answered {declined.reason} to a request that is not a pass"
+                ) from None
             raise

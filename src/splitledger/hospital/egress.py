@@ -63,7 +63,8 @@ class EgressFile:
                 fcntl.flock(self._file, fcntl.LOCK_EX | fcntl.LOCK_NB)
             except BlockingIOError:
                 raise BadInputError(
-                    f"{path} is in use by another process. Stop that one, or set `egress`."
+                    f"{path} is in use by another process. Stop that process, or set `egress` in "
+                    "the node file to another path."
                 ) from None
             self._end = self._recover(path)
             os.fsync(self._file.fileno())
@@ -115,9 +116,13 @@ class EgressFile:
             is_new = not size_bytes and not anchor_path(path).exists()
             end = End() if is_new else read_anchor(path, self._secret)
             if end.size_bytes > size_bytes:
-                raise DamagedError(f"{path} has been cut short")
+                raise DamagedError(f"{path} has been truncated")
         except DamagedError as error:
-            log.warning("%s. The record goes on, and will always show this.", error)
+            log.warning(
+                "%s. The egress record continues, and `splitledger egress` will always report "
+                "this.",
+                error,
+            )
             self._write_at(size_bytes, scar := b"\nbroken off here\n")
             return End(size_bytes + len(scar))
         with contextlib.suppress(DamagedError):
@@ -146,7 +151,7 @@ def read_record(path: Path, secret: bytes) -> Iterator[Line]:
             raise  # as it is more than a line that is just being written
     if not is_anchored:
         raise DamagedError(
-            f"{path} does not hold the {anchor.size_bytes:,} bytes that its anchor vouches for"
+            f"{path} does not contain the {anchor.size_bytes:,} bytes that its anchor file records"
         )
 
 

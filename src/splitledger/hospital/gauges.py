@@ -48,17 +48,21 @@ class Gauges:
         metrics = Metrics("splitledger_site", run=self._config.run, hospital=self._config.name)
         state, latest, expires = self._state, self._latest, self._trust.own.expires.timestamp()
         metrics.gauge("written_timestamp_seconds", "When this file was written", time.time())
-        metrics.gauge("job_steps", "Its steps in the job", state.batches.total)
-        metrics.gauge("saved_steps", "Saved steps that its weights hold", state.batches.saved)
+        metrics.gauge("job_steps", "This hospital's steps in the job", state.batches.total)
+        metrics.gauge("saved_steps", "Saved steps applied to the weights", state.batches.saved)
         metrics.gauge("paused", "1 if the operator has paused the run", state.paused)
-        metrics.gauge("done", "1 if it has nothing left to do", state.scored)
-        metrics.gauge("waiting", "1 if it is held up", bool(self._waits.describe()))
-        metrics.gauge("certificate_expiry_timestamp_seconds", "When that expires", expires)
+        metrics.gauge("done", "1 if the hospital has finished", state.scored)
+        metrics.gauge("waiting", "1 if the hospital is waiting", bool(self._waits.describe()))
+        metrics.gauge(
+            "certificate_expiry_timestamp_seconds", "When the certificate expires", expires
+        )
         for event in ("submitted", "saved", "refused"):
-            metrics.counter("steps", "Since it started", self._told[event], event=event)
+            metrics.counter(
+                "steps", "Steps since the process started", self._told[event], event=event
+            )
         if latest.loss is not None:
-            metrics.gauge("loss", "Of its last saved step", latest.loss)
+            metrics.gauge("loss", "The loss of the last saved step", latest.loss)
         if latest.scores and latest.scores.mean is not None:
-            words = "The last held-out mean: its log says over what"
+            words = "The latest held-out score. The node's log lists the findings that it covers"
             metrics.gauge(latest.scores.metric.lower(), words, latest.scores.mean)
         return metrics.exposition()

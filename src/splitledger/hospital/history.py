@@ -44,7 +44,10 @@ class History:
         own = [step for step in steps if (run, step.id.hospital) == (self._run, oldest.hospital)]
         self.open = [step for step in own if step.id >= oldest]
         if len(self.open) < len(own):  # they may have been saved, so they must not be fenced
-            log.warning("its history is older than its state: it lacks %s", own[0].id.local_text)
+            log.warning(
+                "the history file is older than the state folder: it lacks step %s",
+                own[0].id.local_text,
+            )
 
     def note_place(self, item: Item) -> None:
         self._seen = max(self._seen, (item.position, item.chain_hash))

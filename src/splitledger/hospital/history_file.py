@@ -80,8 +80,8 @@ class HistoryFile:
                 fcntl.flock(self._slots, fcntl.LOCK_EX | fcntl.LOCK_NB)
             except BlockingIOError:
                 raise BadInputError(
-                    f"{path} is being written by another process. "
-                    "Stop that one, or name another `history` in this node file."
+                    f"{path} is being written by another process. Stop that process, or set "
+                    "`history` in the node file to another path."
                 ) from None
             self._history = os.open(path, os.O_WRONLY | os.O_CREAT, 0o644)
             files.callback(os.close, self._history)
@@ -97,8 +97,8 @@ class HistoryFile:
         self._keep(record)  # a process that was killed may have left it in the page cache alone
         if not record.offset <= size_bytes <= record.end:
             log.warning(
-                "%s is not as long as %s says, so one of them was replaced or damaged: "
-                "outcomes from before this start may be missing or repeated",
+                "%s does not have the length that %s records, so one of them was replaced or "
+                "damaged: outcomes from before this start may be missing or repeated",
                 *(self._path, progress_path(self._path)),
             )
             record = _Record(record.number + 1, size_bytes, b"", record.open_steps)

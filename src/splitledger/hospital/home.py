@@ -54,7 +54,7 @@ class HomeServer:
             asked.add(server)
             return await self._follow(server, follow)
 
-        at_home = self.insist("a trunk server that is in touch with the ledger", ask)
+        at_home = self.insist("a trunk server that can reach the ledger", ask)
         return await race(at_home, self._news_from_anywhere(follow, is_going_round))
 
     async def _news_from_anywhere(self, follow: Follow, is_going_round: asyncio.Event) -> News:
@@ -92,7 +92,7 @@ class HomeServer:
             if not is_settled():
                 await self._boundary.propose(server, entry)
 
-        with self._waits.on(what := "the ledger to take an entry"):
+        with self._waits.on(what := "the ledger to accept an entry"):
             while not is_settled():
                 try:
                     await self.insist(what, unless_settled)
@@ -101,12 +101,12 @@ class HomeServer:
                 await self._changed.until(is_settled, ANSWER_S)
 
     async def share(self, score: Score) -> None:
-        what = "the ledger to take its score"
+        what = "the ledger to accept its score"
         with contextlib.suppress(ClosedError):
             await self.insist(what, lambda server: self._boundary.propose(server, score))
 
     async def waive(self, waive: Waive) -> None:
-        what = "the ledger to take an entry"
+        what = "the ledger to accept an entry"
         with contextlib.suppress(ClosedError):
             await self.insist(what, lambda server: self._boundary.propose(server, waive))
 
@@ -150,10 +150,10 @@ def _stop_if_hopeless(server: str, error: LinkError) -> None:
             raise PrunedError(
                 "This hospital cannot rebuild its weights, as the run's history has been pruned. "
                 "Restore a copy of its mirror or of its state folder from after the pruned steps, "
-                "or have the operator retire it."
+                "or have the operator retire this hospital."
             )
         case DeclinedError(reason="forked"):
             raise FatalError(
-                f"{server} has another log than this hospital was told of. More disks were lost "
-                "than the run can survive: start a new run from a snapshot."
+                f"{server} has a log that differs from what this hospital was told earlier. More "
+                "disks were lost than the run can survive: start a new run from a snapshot."
             )

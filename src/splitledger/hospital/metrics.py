@@ -38,7 +38,7 @@ class MetricsFiles:
         try:
             _append(self._metrics, {"step": index, "loss": loss})
         except OSError as error:
-            log.warning("could not write a line: %s", error)
+            log.warning("could not write to the metrics file: %s", error)
         self._curves.add(index, {"training/loss": loss})
         self.loss = loss
 

@@ -112,7 +112,9 @@ class Mirror:
             self._is_failing = False
             if lacking:  # under the lock, or `consult` would find nothing lacking, and give up
                 await self._records.write(lacking)
-                raise StartAgainError("it has copied from its mirror what its state folder lacked")
+                raise StartAgainError(
+                    "has restored missing files of its state folder from its mirror"
+                )
         return True
 
     async def _lacking(self, files: MirrorFiles, names: list[str], own: bytes | None) -> list[Row]:
@@ -181,7 +183,7 @@ class Mirror:
         seal, data = sealed[:_SEAL_BYTES], sealed[_SEAL_BYTES:]
         if seal == self._seal(name, data):
             return data
-        log.warning("passes over %s in its mirror, which is damaged or not its own", name)
+        log.warning("skips %s in its mirror: that file is damaged, or is not this hospital's", name)
         return None
 
     def _seal(self, name: str, data: bytes) -> bytes:

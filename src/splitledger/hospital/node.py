@@ -206,7 +206,8 @@ class Hospital:
         """Or the log would ignore all that it signs."""
         if logged not in (b"", self._store.signer.key):
             raise FatalError(
-                "This hospital joined the run with another secret. Restore its secret."
+                "This hospital joined the run with a different secret. Restore the file `secret` "
+                "in its credentials folder."
             )
 
     def _require_own_count(self, logged: int) -> None:
@@ -319,8 +320,10 @@ class Hospital:
         return isinstance(item.fact, Saved) and not self._store.signer.has_signed(item.fact.save)
 
     async def _distrust_home(self) -> None:
-        log.warning("%s tells of what cannot have happened", self._servers.home)
-        self._servers.failed(self._servers.home, "it is not to be believed")
+        log.warning(
+            "%s reports a saved step that this hospital never voted for", self._servers.home
+        )
+        self._servers.failed(self._servers.home, "it reported a step that cannot have been saved")
         await asyncio.sleep(ANSWER_S)
 
     async def _checkpoint(self, snapshot: int | None = None) -> None:
@@ -404,8 +407,9 @@ class Hospital:
             raise
         if self._store.digest(gradient) != save.private_digest:
             raise FatalError(
-                f"Step {save.step.id.text(self._run)} (batch {save.step.batch}) no longer gives "
-                "what it gave when it was saved. Restore this hospital's studies and its secret."
+                f"Step {save.step.id.text(self._run)} (batch {save.step.batch}) now gives a "
+                "different result than when it was saved. Restore this hospital's studies and its "
+                "secret."
             )
         return gradient
 
@@ -418,7 +422,10 @@ class Hospital:
                     is_made = self._changed.until(lambda: store.last_snapshot >= snapshot)
                     await race(self._follow(), is_made)
         except PrunedError:
-            log.warning("its part of snapshot %d is lost, as that history is pruned", snapshot)
+            log.warning(
+                "its part of snapshot %d is lost, because that part of the history is pruned",
+                snapshot,
+            )
         self._parts.note_all_kept()  # it may have been stopped halfway through a later snapshot
         self._is_caught_up = False
 

@@ -80,7 +80,7 @@ class Overruns:
         if len(slow_s) == _TRIALS and now_s() - self._slow_since_s >= patience_s:
             raise FatalError(
                 f"Every step overruns its lease. A pass through the trunk takes {pass_s:.1f} s "
-                f"from this hospital, and its lease is {lease_s:g} s. To go on, {fix}"
-                f"{' or remove it' if self._job.lease_s else ''}, and start the trunk servers and "
-                "this hospital again."
+                f"from this hospital, and its lease is {lease_s:g} s. To continue, "
+                f"{fix}{' or remove it' if self._job.lease_s else ''}, and start the trunk servers "
+                "and this hospital again."
             )

@@ -33,9 +33,8 @@ from splitledger.transport.upkeep import keep_up
 log = logging.getLogger(__name__)
 
 _DIVERGED = (
-    "Its studies give finite values by themselves, so the cause is in the trunk or in weights that "
-    "have diverged. Ask the operator for a new run with lower learning rates, which can `start` "
-    "from a snapshot."
+    "The batch's studies are finite, so the cause is the trunk, or weights that have diverged. Ask "
+    "the operator for a new run with lower learning rates, which can `start` from a snapshot."
 )
 
 
@@ -49,7 +48,10 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
     if job.disks.prune_unmirrored and not config.mirror:
         log.warning("has no mirror, and this job prunes history: it cannot survive a lost disk")
     if job.training.keeps_best and not policy.share_scores:
-        log.warning("its scores have no say in the best epoch, as `policy.share_scores` is false")
+        log.warning(
+            "its scores do not count towards choosing the best epoch, because "
+            "`policy.share_scores` is false"
+        )
     state, credentials = Path(config.state), Credentials(Path(config.credentials))
     secret, voucher = credentials.secret(), credentials.voucher(config.run)
     check_in_child(job, len(findings_of(job, config.name)), config.name)
@@ -110,12 +112,16 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
                 )
                 work.append(gauges.keep_writing())
             await race(*work)
-            log.info("its work is done, and its part of the final snapshot is filed")
+            log.info("its work is done, and its part of the final snapshot is stored")
 
     try:
         await live_in(state, train)
     except UntrainableError as error:
         if model.is_finite_alone(error.batch):
             raise FatalError(f"{error} {_DIVERGED}") from None
-        names = f" It has {', '.join(fingerprint.names_in(error.batch))}." if fingerprint else ""
+        names = (
+            f" The batch contains {', '.join(fingerprint.names_in(error.batch))}."
+            if fingerprint
+            else ""
+        )
         raise FatalError(f"{error} Fix its studies and start again.{names}") from None

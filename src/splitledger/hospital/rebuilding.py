@@ -126,8 +126,8 @@ class Rebuilder(contextlib.AbstractAsyncContextManager["Rebuilder"]):
             left = datetime.timedelta(seconds=round((self.facts - heard) / per_s))
             self._told_s, self._progress = (
                 now_s(),
-                f"{_REBUILT}: {heard / self.facts:.0%} done at {per_s:.1f} steps a second, "
-                f"about {left} left",
+                f"{_REBUILT}: {heard / self.facts:.0%} done at {per_s:.1f} steps/s, about {left} "
+                "left",
             )
 
     def _begin(self, save: Save) -> None:

@@ -14,7 +14,7 @@ from splitledger.protocol.steps import Reason
 
 NON_FINITE_TRIES = 3
 _REMEMBERED = 8  # refusals in a row
-_UNDER_WAY = "none has been refused, and the next is under way or waits its turn"
+_UNDER_WAY = "none has been refused, and the next is under way or queued"
 
 
 class UntrainableError(FatalError):
@@ -87,10 +87,10 @@ class Refusals:
         if reason == "hospital-silent" and len(self._in_a_row) == _REMEMBERED:
             needed_s = min(math.ceil(2 * max(self._head_s(), timing().reclaim_s)), SERVER_SILENCE_S)
             return (
-                ": it keeps a server waiting while memory is short there. Raise "
+                ": this hospital is slow to answer a server that is short of memory. Raise "
                 "`trunk_memory_mib` or `timing.reclaim_s` in every job file, the latter to "
                 f"{needed_s:g}"
             )
         if reason == "model-failed":
-            return ": the trunk cannot take this batch, and the servers' logs say why"
+            return ": the trunk fails on this batch, and the servers' logs say why"
         return ""

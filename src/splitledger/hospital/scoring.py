@@ -91,13 +91,15 @@ class Scorer:
                 await self._home.share(self._signer.signed(score))
         except NonFiniteError:
             log.warning(
-                "has no score for epoch %d: version %d of the trunk gives values that are not "
-                "finite, because of its running statistics or of a held-out study",
+                "has no score for epoch %d: version %d of the trunk gives NaN or infinity, because "
+                "of its running statistics or of a held-out study",
                 epochs,
                 version,
             )
         except PrunedError:
-            log.info("has no score for epoch %d: version %d is pruned", epochs, version)
+            log.info(
+                "has no score for epoch %d: version %d of the trunk is pruned", epochs, version
+            )
 
     async def _results(self, version: int, state: bytes, batch: int) -> bytes:
         activations = await self._workers.run(self._model.held_out_activations, state, batch)

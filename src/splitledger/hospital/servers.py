@@ -48,7 +48,7 @@ class Servers:
 
     def failed(self, server: str, why: object) -> None:
         if server in self._trusted():
-            log.warning("turns away from %s for a while: %s", server, why)
+            log.warning("avoids %s for a while: %s", server, why)
         self._failed_s[server] = now_s()
         if server == self.home or (self.home in self._beside_failures() and self._apart()):
             self.home = self._any()
@@ -64,7 +64,7 @@ class Servers:
         is_slow = any(sum(direction) == SLOW_STEPS for direction in zip(*recent, strict=True))
         if is_slow and now_s() - max(self._left_s.values(), default=-math.inf) > AVOID_S:
             slowest = max(self._were_slow, key=self._share_of_slow_payloads)
-            log.info("leaves %s for a while, as the path to it is slow", slowest)
+            log.info("avoids %s for a while, because the network path to it is slow", slowest)
             self._left_s[slowest] = now_s()
             self._were_slow.clear()
         self._vacated.append(server)

@@ -62,7 +62,7 @@ class OwnParts:
             if can_file():
                 await self._file(state.unfiled[0])
             else:
-                with self._waits.on("the trunk servers to file their part of the final snapshot"):
+                with self._waits.on("the trunk servers to store their part of the final snapshot"):
                     await self._changed.until(lambda: can_file() or not self._awaits_the_trunk())
 
     def _awaits_the_trunk(self) -> bool:
@@ -86,7 +86,9 @@ class OwnParts:
         store, expected = self._store, self._store.state.parts[snapshot]
         if store.digest(await self._files.read(snapshot) or b"") == expected:
             return True
-        log.warning("its part of snapshot %d is missing or damaged, and is made again", snapshot)
+        log.warning(
+            "its part of snapshot %d is missing or damaged, and is being recreated", snapshot
+        )
         checkpoint = store.checkpoint_at(snapshot)
         if not checkpoint or store.digest(checkpoint.states[-1]) != expected:
             return False

@@ -86,7 +86,10 @@ def first_state(drawn: Tensors, start: bytes | None) -> bytes:
     """The weights of a snapshot's part if there is one, else those drawn from the seed."""
     weights = weights_of(decode(start)) if start else drawn
     if {n: w.shape for n, w in weights.items()} != {n: w.shape for n, w in drawn.items()}:
-        raise BadInputError("`start` names a run with other findings or layers. Name another.")
+        raise BadInputError(
+            "`start` names a run with different findings or layers. Name a run that matches this "
+            "job."
+        )
     return encode(weights)
 
 

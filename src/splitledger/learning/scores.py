@@ -69,10 +69,12 @@ def describe(metric: str, summary: dict[str, Any]) -> list[str]:
     )
     enough = f"{_spelt(dict.fromkeys(totals, LEAST_STUDIES))} at every hospital"
     if not sound["findings"]:
-        lines.append(f"No finding has {enough}. Hold out more before you rely on that figure.")
+        lines.append(
+            f"No finding has {enough}. Hold out more studies before you rely on that figure."
+        )
     elif len(sound["findings"]) < covered:
         lines.append(
-            f"Over those with {enough} ({', '.join(sound['findings'])}): "
+            f"Over the findings with {enough} ({', '.join(sound['findings'])}): "
             f"{sound['mean']:.3f}, and {sound['worst']:.3f} at the worst hospital."
         )
     return lines
@@ -89,10 +91,14 @@ def _over(findings: list[str], scores: Mapping[str, Scores]) -> dict[str, Any]:
 def _warnings(scores: Mapping[str, Scores], measures: dict[str, list[Measure]]) -> list[str]:
     warnings = []
     if unscored := [name for name, each in scores.items() if each.mean is None]:
-        warnings.append(f"too few studies are held out to score at {_some(unscored)}: left out.")
+        warnings.append(
+            f"too few studies are held out to score at {_some(unscored)}: left out of the mean."
+        )
     known = {f: [each.value is not None for each in own] for f, own in measures.items()}
     if nowhere := [finding for finding in known if not any(known[finding])]:
-        warnings.append(f"no hospital holds out enough studies for {_some(nowhere)}: left out.")
+        warnings.append(
+            f"no hospital holds out enough studies for {_some(nowhere)}: left out of the mean."
+        )
     if uneven := [finding for finding in known if any(known[finding]) and not all(known[finding])]:
         warnings.append(
             "the hospitals' means are over different findings, as only some hold out enough "
@@ -106,8 +112,8 @@ def _warnings(scores: Mapping[str, Scores], measures: dict[str, list[Measure]]) 
     )
     if thin:
         warnings.append(
-            f"it includes scores that rest on fewer than {LEAST_STUDIES} studies of a kind: "
-            f"{_some([words for _, words in thin])}."
+            f"the mean includes scores that are based on fewer than {LEAST_STUDIES} studies of a "
+            f"kind: {_some([words for _, words in thin])}."
         )
     return warnings
 

@@ -104,7 +104,7 @@ class EtcdLedger:
                 )
         except (MemberError, TimeoutError) as error:
             if "has been compacted" not in str(error):
-                raise LedgerUnavailableError(f"could not trim: {error}") from error
+                raise LedgerUnavailableError(f"could not trim the log: {error}") from error
 
     async def raft_roles(self) -> dict[str, RaftRole]:
         """Whether each member that answers is the leader, a follower and so on, by its name."""
@@ -186,7 +186,7 @@ class EtcdLedger:
 
     def _unavailable(self, problem: str) -> LedgerUnavailableError:
         if len(self._spoilt) > 1:
-            return LedgerSpoiltError(f"the ledger is spoilt ({min(self._spoilt.values())})")
+            return LedgerSpoiltError(f"the ledger is corrupt ({min(self._spoilt.values())})")
         return LedgerUnavailableError(problem)
 
     def _note(self, written: _Written) -> None:

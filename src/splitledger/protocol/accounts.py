@@ -90,5 +90,5 @@ def recount_problem(has: int, joined_with: int) -> str:
     return (
         f"This hospital has {has:,} studies to train on, but it joined the run with "
         f"{joined_with:,}, and its batches were drawn from those. Put its studies and its "
-        "`[scans]` back as they were, and keep the change for the next run."
+        "`[scans]` back as they were, and save the change for the next run."
     )

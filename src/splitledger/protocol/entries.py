@@ -58,29 +58,29 @@ class Begin(Tagged, frozen=True):
     def require(self, own: "Begin") -> None:
         if own.release != self.release:
             raise FatalError(
-                f"The run was begun with {self.release}, but this is {own.release}. "
-                "Install that one, or start a new run from a snapshot."
+                f"The run was started with {self.release}, but this node runs {own.release}. "
+                "Install the run's release, or start a new run from a snapshot."
             )
         if own.job != self.job:
             raise FatalError(
-                f"The run was begun with another job: {difference(self.job, own.job)}. "
-                "Give this node the same job file."
+                f"The run was started with a different job: {difference(self.job, own.job)}. Give "
+                "this node the same job file."
             )
         if own.code != self.code:
             raise FatalError(
-                f"The run's network is code {self.code}, but this machine has {own.code}. "
-                "Install the same version of the package that `network.build` names, and of the "
-                "files that it reads."
+                f"The run's network has the code digest {self.code}, but this machine's has "
+                f"{own.code}. Install the same version of the package that `network.build` names, "
+                "and of the files that it reads."
             )
         if own.trunk not in (b"", self.trunk):
             raise FatalError(
-                "The run was begun with other weights than this server starts from. "
-                "Copy `start.safetensors` from another server's credentials."
+                "This server's initial weights differ from the run's. Copy `start.safetensors` "
+                "from another server's credentials."
             )
         if own.authority not in (b"", self.authority):
             raise FatalError(
-                "The run was begun under another authority than this server knows. "
-                "Copy `edge-authority.pem` from another server's credentials."
+                "This server's certificate authority differs from the run's. Copy "
+                "`edge-authority.pem` from another server's credentials."
             )
         if own.numerics != self.numerics:
             raise FatalError(

@@ -89,9 +89,10 @@ class Roster(msgspec.Struct):
             theirs = self.machines.of(other)
             if theirs != logged and host in (theirs, hosts.get(other)):
                 raise FatalError(
-                    f"The run counts {server} as on {logged}, but its node file puts it on {host} "
-                    f"with {other}, so one machine could hold all replicas of a step. Move it "
-                    "back, or `retire` it and add a server on that host under a new name."
+                    f"The run has {server} on the machine {logged}, but its node file puts it on "
+                    f"{host} with {other}, so one machine could hold all replicas of a step. Move "
+                    f"the server back, or run `splitledger retire DIR {server}` and add a server "
+                    "on that host under a new name."
                 )
 
     def at(self, *stages: Stage) -> list[str]:

@@ -83,7 +83,7 @@ class BlobStore:
                 return data
             trouble = "is damaged"
         except (OSError, MemoryError) as error:
-            trouble = f"cannot be read just now: {error!r}"
+            trouble = f"cannot be read at the moment: {error!r}"
         if self.holds(blob):
             log.warning("its replica of %s %s %s", blob.kind, blob.label, trouble)
             self._is_whole[blob] = False

@@ -80,7 +80,7 @@ def move_aside(paths: list[Path], state: Path, why: str) -> Path:
 
 async def insist(write: Callable[[], Awaitable[T]], waits: Waits) -> T:
     """Tries a write until the disk takes it."""
-    with waits.on("its disk to take a write (is it full, slow or failing?)"):
+    with waits.on("its disk to accept a write (is it full, slow or failing?)"):
         while True:
             try:
                 return await write()
@@ -97,7 +97,7 @@ def exclusive(folder: Path) -> Iterator[None]:
         lock.acquire(timeout=FOLDER_LOCK_S)
     except filelock.Timeout:
         raise BadInputError(
-            f"{folder} is in use by another process. Stop that one, or name another folder."
+            f"{folder} is in use by another process. Stop that process, or name another folder."
         ) from None
     try:
         yield

@@ -40,7 +40,9 @@ def _take_over(state: Path, own: str) -> None:
     if left and owner != own:
         aside = move_aside(left, state, "foreign")
         whose = owner or "an unknown node"
-        log.warning("its state folder is that of %s: what was there is now in %s", whose, aside)
+        log.warning(
+            "its state folder belonged to %s, so the contents have been moved to %s", whose, aside
+        )
     if on_file != own:
         write_durably(path, with_checksum(own.encode()))
 

@@ -58,5 +58,6 @@ def _warning(folder: Path, free_bytes: int, left_s: float) -> str:
     lasts = f", which will last about {left_s / 60:,.0f} minutes" if left_s < math.inf else ""
     return (
         f"The disk of {folder} has {free_bytes / 2**30:,.1f} GiB free{lasts}. A full disk loses "
-        "nothing, but its node waits. Make room, or have the servers' history pruned."
+        "nothing, but its node waits. Free some space, or have the operator run `splitledger prune "
+        "DIR`."
     )

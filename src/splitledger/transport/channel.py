@@ -153,7 +153,7 @@ class TlsChannel:
             if self._socket.write(frame) == len(frame) and self._socket.flush():
                 return self._end_frame(0)
         self.hang_up()
-        raise LinkError(f"{self.peer} has hung up, or has long stopped reading")
+        raise LinkError(f"{self.peer} has hung up, or stopped reading long ago")
 
     async def send(self, message: Message, payload: Buffer = b"") -> None:
         head = self._begin_frame(message, len(payload))
@@ -177,7 +177,7 @@ class TlsChannel:
 
     async def receive_any(self) -> Message:
         if self._unread_bytes:
-            raise LinkError(f"{self.peer} sent a payload where none belongs")
+            raise LinkError(f"{self.peer} sent an unexpected payload")
         try:
             while not (self._is_in_frame() and self._is_head_whole()):
                 if not (self._inbox and self._take_in()):
@@ -214,7 +214,9 @@ class TlsChannel:
         if self._mid_send:
             raise LinkError("an earlier frame was cut short")
         if self._carried_bytes >= 2 * WORN_BYTES:
-            raise LinkError(f"the connection to {self.peer} has worn out its keys")
+            raise LinkError(
+                f"the connection to {self.peer} has reached the usage limit of its TLS keys"
+            )
         body = encode(message)
         self._carried_bytes += _HEAD.size + len(body) + payload_bytes
         self._mid_send = True
@@ -285,7 +287,7 @@ class TlsChannel:
         if not self._inbox and self._take_in():
             self._skip_keepalives()
         if self._inbox and self._inbox[0] != _FRAME:
-            raise LinkError(f"{self.peer} sent something that is no frame")
+            raise LinkError(f"{self.peer} sent an invalid frame")
         return bool(self._inbox)
 
     def _is_head_whole(self) -> bool:

@@ -69,7 +69,10 @@ class ConnectionLimits:
             finally:
                 if deadline.expired():
                     is_evicted = deadline not in self._strangers
-                    self.tell(address, "too many at once" if is_evicted else "no handshake in time")
+                    self.tell(
+                        address,
+                        "too many handshakes at once" if is_evicted else "handshake timeout",
+                    )
                 self._strangers.pop(deadline, None)
 
     @contextlib.contextmanager

@@ -159,12 +159,12 @@ class TlsNetwork:
             return
         match await channel.receive_any():
             case OtherJob(is_opening=True):
-                raise _OpeningError(f"{peer} has yet to open this job again. See its log")
+                raise _OpeningError(f"{peer} has not reopened this job yet. See its log")
             case OtherRelease(own=theirs) if job_in(theirs) is None:
                 raise LinkError(_other_release(peer, theirs))
         raise LinkError(
-            f"{peer} takes no message for this job, as it is starting or runs another job. "
-            "See `splitledger jobs`"
+            f"{peer} accepts no message for this job, as it is starting or runs another job. See "
+            "`splitledger jobs DIR`"
         )
 
     async def serve(self, handler: Handler) -> None:
@@ -221,7 +221,7 @@ class TlsNetwork:
         except Exception as error:
             if isinstance(first_cause(error), FatalError | DamagedError):
                 raise  # which is news of this server, and not of its caller
-            log.exception("a conversation with %s has failed", channel.peer or address)
+            log.exception("a connection with %s has failed", channel.peer or address)
 
     async def _identify(self, channel: TlsChannel, address: str, job: str | None) -> None:
         """Shakes hands. A caller that is turned away is told why. It may be known to want `job`."""
@@ -260,4 +260,4 @@ class TlsNetwork:
 
 
 def _other_release(peer: str, release: str) -> str:
-    return f"{peer} runs {release}, but this node runs {RELEASE}. Install the run's on both"
+    return f"{peer} runs {release}, but this node runs {RELEASE}. Install the run's release on both"

@@ -33,7 +33,7 @@ class Routes:
     async def connect(self, address: str) -> socket.socket:
         """Raises `LinkError`, which says what stands in the way and how to fix that."""
         if not re.fullmatch(r"[\w.-]+:\d{1,5}", address, re.ASCII):  # it may have come from a peer
-            raise LinkError(f"{address!r} is no address. Give it as HOST:PORT")
+            raise LinkError(f"{address!r} is not a valid address. Give it as HOST:PORT")
         if self._proxy is None:
             return await self._connect(*split_address(address))
         with contextlib.ExitStack() as unless_connected:
@@ -70,7 +70,7 @@ class Routes:
         if host not in self._found:
             await asyncio.wait([asking], timeout=timing().silence_s)
         if host not in self._found:
-            raise LinkError(f"the name {host} is not found. Check it, and this machine's DNS")
+            raise LinkError(f"the name {host} is not found. Check the name, and this machine's DNS")
         return self._found[host]
 
     def _look_up(self, host: str) -> None:
@@ -99,8 +99,8 @@ def _check_tunnel(answer: bytes, address: str) -> None:
     status = int(said[1]) if said else None
     if status in (401, 407):
         raise LinkError(
-            "the proxy wants a name and a password that it knows. "
-            'Set `proxy = "http://NAME:PASSWORD@HOST:PORT"` in the node file'
+            "the proxy requires a valid user name and password. Set `proxy = "
+            '"http://NAME:PASSWORD@HOST:PORT"` in the node file'
         )
     if status != 200:
         raise LinkError(
@@ -145,12 +145,12 @@ async def accept(listener: socket.socket) -> tuple[socket.socket, tuple[str, int
 
 def _taken_from(inbox: socket.socket) -> tuple[socket.socket, tuple[str, int]]:
     if not (descriptors := socket.recv_fds(inbox, 1, 1)[1]):
-        raise OSError("there is no descriptor to spare")
+        raise OSError("there is no free file descriptor")
     with contextlib.ExitStack() as unless_connected:
         connection = unless_connected.enter_context(socket.socket(fileno=descriptors[0]))
         connection.set_inheritable(False)
         if connection.family != socket.AF_INET:
-            raise OSError("what was handed over is no connection")
+            raise OSError("what was handed over is not a connection")
         caller = connection.getpeername()
         unless_connected.pop_all()
     return connection, caller

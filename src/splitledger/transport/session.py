@@ -58,7 +58,7 @@ def compiled() -> Any:
     except ImportError as error:
         log.warning(
             "TLS will take twice the processor time, as its compiled part is missing (%s). Install "
-            "a C compiler and the headers of Python and OpenSSL 3, and then splitledger again.",
+            "a C compiler and the headers of Python and OpenSSL 3, and then reinstall splitledger.",
             error,
         )
         return None

@@ -19,7 +19,7 @@ from splitledger.identity.revocations import Revocations
 from splitledger.protocol.ports import DeclinedError, LinkError
 from splitledger.transport.channel import TlsChannel
 
-_REVOKED = f"the operator has revoked this node's certificate. Ask why. {RENEW}"
+_REVOKED = f"the operator has revoked this node's certificate. Ask the operator why. {RENEW}"
 
 
 class Trust:
@@ -67,8 +67,8 @@ class Trust:
             why = _REVOKED
         elif alert := re.search(r"alert (.*certificate.*|unknown ca|decrypt error)", str(error)):
             why = (
-                f"it rejects this node's certificate ({alert[1]}). "
-                "Check both machines' clocks, and run `splitledger preflight`"
+                f"it rejects this node's certificate ({alert[1]}). Check both machines' clocks, "
+                "and run `splitledger preflight KIT`"
             )
         else:
             return None
@@ -97,7 +97,9 @@ class Trust:
         if own.has_expired:
             return f"a new certificate, as its own expired on {own.expiry}. {RENEW}"
         if own.is_early:
-            return "its clock, which is behind the start of its certificate. Set the clock"
+            return (
+                "its certificate to become valid. This machine's clock may be behind: set the clock"
+            )
         if self.is_revoked:
             return f"a new certificate, as {_REVOKED}"
         return _first(self._rejected)

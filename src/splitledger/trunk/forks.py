@@ -133,7 +133,7 @@ class ForkedTrunk(Adding):
             if self._fork_server_status() is not None:
                 _end_without_fork_server()
             for pid in before & (stopped := set(_stopped_in_family(self._fork_server_pid))):
-                log.warning("ends its process %d, which has been stopped", pid)
+                log.warning("kills its worker process %d, which has been suspended", pid)
                 with contextlib.suppress(OSError):
                     os.kill(pid, signal.SIGKILL)
             before = stopped
@@ -169,13 +169,13 @@ class ForkedTrunk(Adding):
         """The last to have finished, whose caches are warm. Any thread may come here at once."""
         with contextlib.suppress(IndexError):
             while (fork := self._idle[work].pop()).has_ended():
-                log.warning("replaces a process that computed its %s", work)
+                log.warning("replaces a worker process that computed its %s and has died", work)
                 fork.close()
             return fork
         try:
             return self._fork(work)
         except OSError as error:
-            raise ModelError(f"no process can be made to compute it: {error!r}") from error
+            raise ModelError(f"no worker process can be started: {error!r}") from error
 
     def _fork(self, work: str) -> "_Fork":
         try:
@@ -186,7 +186,7 @@ class ForkedTrunk(Adding):
 
 
 def _end_without_fork_server() -> None:
-    log.error("its fork server has been killed, so it ends, to be started again")
+    log.error("its fork server has been killed, so this server exits and must be restarted")
     signal.raise_signal(signal.SIGKILL)  # an exit status would ask for a person
 
 
@@ -218,7 +218,7 @@ class _Fork:
             answer, [result] = receive(self._socket, Answer)
         except (OSError, MemoryError) as error:
             self.close()  # or the next pass could be given this one's answer
-            raise ModelError(f"the process that computed it is lost: {error!r}") from error
+            raise ModelError(f"the worker process was lost: {error!r}") from error
         if answer.is_passing:  # oneDNN never makes a kernel again, once it has lacked the memory
             self.close()
         if answer.error:

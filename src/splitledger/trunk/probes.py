@@ -33,4 +33,4 @@ class Probes:
                 for _ in range(probe.pieces):
                     await channel.send(Content(), _ZEROS)
                 return
-        raise LinkError(f"{channel.peer} is too slow to be timed")
+        raise LinkError(f"{channel.peer} is too slow for the speed test")

@@ -138,7 +138,7 @@ async def _live(
                 await serve_a_generation(network, waits)
                 if network.trust.revocations.generation == before:
                     return  # the job is closed, and this server holds all of it
-                log.warning("starts again, as the operator is recovering the ledger")
+                log.warning("restarts, because the operator is recovering the ledger")
 
     try:
         await live_in(state, serve)

@@ -36,7 +36,9 @@ def check_agreement(network: SplitNetwork, batches: tuple[int, int]) -> None:
             part.train(training)
         found = _results(in_parts, whole.model, network, studies, training)
         if generators != (random.getstate(), repr(np.random.get_state())):
-            raise CutError("`forward` draws from `random` or NumPy", "Use torch's own draws.")
+            raise CutError(
+                "`forward` draws from `random` or NumPy", "Use torch's random functions instead."
+            )
         scale = max([1e-30, *(float(each.norm()) for each in [*expected.values()][1:])])
         for name, wanted in expected.items():
             # Of a weight that has no effect, as a bias before a norm has none, it is all rounding.
@@ -45,7 +47,7 @@ def check_agreement(network: SplitNetwork, batches: tuple[int, int]) -> None:
                 raise CutError(
                     f"the three parts give other {name} than the whole model does, in "
                     f"{'training' if training else '`eval`'} on a batch of {studies}",
-                    "Move whatever `forward` does beside calling layers into a layer of its own, "
+                    "Move whatever `forward` does besides calling layers into a layer of its own, "
                     "or give `SplitNetwork` a bottom, a trunk and a head in place of `model`.",
                 )
 

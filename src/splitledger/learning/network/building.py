@@ -49,12 +49,19 @@ def build_network(choice: NetworkChoice, setting: Setting) -> SplitNetwork:
     network = as_defined(choice, setting)
     if network.model is None:
         if choice.cut_after or choice.weights:
-            problem = "`cut_after` and `weights` are for a whole model, but it gives three modules."
+            problem = (
+                "`cut_after` and `weights` are for a whole model, but the function returns a "
+                "bottom, a trunk and a head."
+            )
             raise fault(choice, f"{problem} Remove the keys, or return `SplitNetwork(model=...)`.")
         return network
     if choice.cut_after is None:
-        raise CutError("it is missing", "Name the bottom's last layer and the trunk's there.")
-    with blamed(choice, "the model cannot take `input_shape`", "Make the two agree."):
+        raise CutError(
+            "it is missing", "Name the bottom's last layer and the trunk's last layer in that key."
+        )
+    with blamed(
+        choice, "the model cannot take `input_shape`", "Change `input_shape` or the model."
+    ):
         bottom, trunk, head = cut(network.model, tuple(network.input_shape), choice.cut_after)
     if choice.weights:
         load_weights(network.model, [bottom, trunk], folder_of(choice) / choice.weights)
@@ -83,8 +90,10 @@ def as_defined(choice: NetworkChoice, setting: Setting) -> SplitNetwork:
     if not re.fullmatch(r"[A-Za-z]\w{0,30}", getattr(network.task, "metric", ""), re.ASCII):
         raise fault(choice, 'the task has no `metric`. Name it in one word: `metric = "F1"`.')
     if len(network.input_shape) not in (3, 4):
-        fix = "Give channels, height and width, with slices or frames second if it has them."
-        raise fault(choice, f"`input_shape` is not of one scan. {fix}")
+        fix = (
+            "Give channels, height and width, with slices or frames second for a volume or a clip."
+        )
+        raise fault(choice, f"`input_shape` is not the shape of one scan. {fix}")
     return network
 
 
@@ -97,13 +106,16 @@ def _check_modules(choice: NetworkChoice, network: SplitNetwork) -> None:
         if not isinstance(module, nn.Module):
             raise fault(choice, f"the {name} is a {type(module).__name__}. Make it an `nn.Module`.")
         if any((p.dtype, p.device.type) != (torch.float32, "cpu") for p in module.parameters()):
-            raise fault(choice, f"the {name} has other weights than float32 ones. Convert them.")
+            raise fault(
+                choice, f"the {name} has weights that are not float32 on the CPU. Convert them."
+            )
         for weight in module.parameters():
             if nn.parameter.is_lazy(weight):
                 raise fault(choice, f"the {name} has a lazy layer. Give every layer its sizes.")
             if (owner := owners.setdefault(id(weight), name)) != name:
                 raise fault(
-                    choice, f"the {owner} and the {name} share a weight. Give each its own."
+                    choice,
+                    f"the {owner} and the {name} share a weight. Give each part its own copy.",
                 )
 
 
@@ -250,9 +262,9 @@ def network_of(job: Job, findings: int | None = None) -> BuiltNetwork:
     if not findings and not (isinstance(network.task, Findings) and len(network.input_shape) == 3):
         raise fault(
             job.network,
-            "synthetic and MedMNIST studies are flat pictures with yes-or-no findings, which this "
-            "network is not for. Give the job `data.findings` and `[scans]`: "
-            "see docs/how-to/tasks.md.",
+            "synthetic and MedMNIST studies are 2D images with yes-or-no findings, which do not "
+            "suit this network. Give the job `data.findings` and `[scans]`: see "
+            "docs/how-to/tasks.md.",
         )
     if not network.fits(findings := findings or network.findings):
         wanted = _spelt(network.task.logit_shape(findings, network.input_shape))
@@ -289,7 +301,7 @@ def blamed(choice: NetworkChoice, problem: str, fix: str) -> Iterator[None]:
     except Exception as error:
         cause = f"{type(error).__name__}: {str(error).rstrip('.')}"
         if isinstance(error, FileNotFoundError):
-            fix = "Put it beside the code, and find it from `Path(__file__).parent`."
+            fix = "Put that file beside the code, and find it from `Path(__file__).parent`."
         raise fault(choice, f"{problem} ({cause}). {fix}") from error
 
 

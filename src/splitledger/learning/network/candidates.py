@@ -67,7 +67,9 @@ def candidates(
     pairs.sort(key=lambda pair: pair != given)
     chosen = next((pair for pair in pairs if not tried(*pair).problem), None)
     if chosen is None:
-        raise CutError(f"no two layers to depth {depth} will do", "Try a greater `--depth`.")
+        raise CutError(
+            f"no two layers down to depth {depth} allow a cut", "Try a greater `--depth`."
+        )
     start, end = map(layers.index, chosen)
     firsts = [tried(name, chosen[1]) for name in layers[:end]]
     return Candidates(chosen, firsts, [tried(chosen[0], name) for name in layers[start + 1 :]])

@@ -73,8 +73,8 @@ def check_network(job: Job, findings: int | None = None, node: str = "") -> None
 
 def check_lone_study(network: BuiltNetwork, hospital: str) -> None:
     """For a hospital whose own studies leave one over for its last batch."""
-    problem = f"it cannot train on a batch of 1, as {hospital}'s last one is"
-    fix = "Use GroupNorm for BatchNorm, or have that hospital hold out one study more."
+    problem = f"it cannot train on a batch of 1, which is the size of {hospital}'s last batch"
+    fix = "Use GroupNorm instead of BatchNorm, or have that hospital hold out one more study."
     values = network.made_up_scans(1)
     with blamed(network.choice, problem, fix):
         for part in network.parts:
@@ -100,13 +100,16 @@ def _check_initial_weights(network: BuiltNetwork) -> None:
             raise fault(network.choice, f"{problem} {_PURE}")
     if encode(network.secret_bottom(b"made up").initial) == encode(network.bottom.initial):
         log.warning(
-            "The bottom starts from weights that the trunk servers know too, "
-            "so they could work the scans out from its activations."
+            "The bottom starts from weights that the trunk servers know too, so they could "
+            "reconstruct the scans from its activations."
         )
 
 
 def _check_short_batch(network: BuiltNetwork, part: Part, inputs: Tensor) -> None:
-    problem = f"the {part.name} cannot train on a batch of {len(inputs)}, as a site's last one is"
+    problem = (
+        f"the {part.name} cannot train on a batch of {len(inputs)}, which is the size of a site's "
+        "last batch"
+    )
     with blamed(network.choice, problem, "Use GroupNorm there, or change `studies` by one."):
         skips = network.made_up_skips(part, len(inputs))
         part.train(part.initial, inputs.detach().clone(), skips=skips)
@@ -154,8 +157,8 @@ def _check_optimiser(network: BuiltNetwork, part: Part) -> None:
         return decode(state)
 
     fix = (
-        "Give a function that makes one, which needs no closure and keeps only tensors, such as "
-        "`lambda weights: torch.optim.AdamW(weights, lr=0.001)`."
+        "Give a function that returns an optimiser that needs no closure and keeps only tensors, "
+        "such as `lambda weights: torch.optim.AdamW(weights, lr=0.001)`."
     )
     _check_repeats(network, f"the {part.name}'s optimiser", fix, two_steps)
 
@@ -167,7 +170,10 @@ def _check_loss(network: BuiltNetwork, logits: Tensor) -> None:
         value = network.loss(logits, labels)
         return {"loss": value, "gradient": torch.autograd.grad(value, logits)[0]}
 
-    fix = f"It must make one number of logits {[*logits.shape]} and labels {[*labels.shape]}."
+    fix = (
+        f"The loss must return one number from logits {[*logits.shape]} and labels "
+        f"{[*labels.shape]}."
+    )
     _check_repeats(network, "the loss", fix, loss)
 
 
@@ -195,7 +201,9 @@ def _check_repeats(network: BuiltNetwork, what: str, fix: str, work: Callable[[]
     with blamed(network.choice, f"{what} fails", fix):
         first, second = encode(work()), encode(work())
     if first != second:
-        raise fault(network.choice, f"{what} is not deterministic. Let it draw no random numbers.")
+        raise fault(
+            network.choice, f"{what} is not deterministic. It must not draw random numbers."
+        )
 
 
 def _check_scans_stay(network: BuiltNetwork) -> None:

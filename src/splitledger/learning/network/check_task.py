@@ -83,7 +83,7 @@ def _check_augment(network: BuiltNetwork, augment: Augment) -> None:
 
 
 def _check_schedule(network: BuiltNetwork, schedule: Schedule) -> None:
-    fix = "Let it take the share of the work done, 0 to 1, and give a factor of 0 or more."
+    fix = "It must take the share of the work done, 0 to 1, and return a factor of 0 or more."
     points = [point / _SCHEDULE_POINTS for point in range(_SCHEDULE_POINTS)]
     with blamed(network.choice, "`schedule` fails", fix):
         shares = [float(schedule(done)) for done in points]
@@ -91,7 +91,7 @@ def _check_schedule(network: BuiltNetwork, schedule: Schedule) -> None:
             if not 0 <= share < math.inf:
                 raise ValueError(f"it gives {share:g} for {done:g}")
         if shares != [float(schedule(done)) for done in points]:
-            raise ValueError("it gives other factors the second time")
+            raise ValueError("it gives different factors the second time")
 
 
 def _labels(network: BuiltNetwork, studies: int) -> np.ndarray:

@@ -31,7 +31,7 @@ from splitledger.learning.network.recording import (
     tensors_in,
 )
 
-LISTING = "`splitledger cuts JOB.toml` lists the layers that it can be cut after."
+LISTING = "`splitledger cuts JOB.toml` lists the layers after which the model can be cut."
 _PARTS = ("bottom", "trunk", "head")
 
 
@@ -161,7 +161,9 @@ def plan(
     training, scoring = (_programs(each, first, second) for each in recordings)
     parts = [{True: own, False: other} for own, other in zip(training, scoring, strict=True)]
     if any(_ends(own[True]) != _ends(own[False]) for own in parts):
-        raise CutError("other tensors would cross in training than in `eval`", "Cut elsewhere.")
+        raise CutError(
+            "different tensors would cross the cut in training and in `eval`", "Cut elsewhere."
+        )
     owners: dict[int, str] = {}
     for part, programs in zip(_PARTS, parts, strict=True):
         held = _held(model, programs[True].uses | programs[False].uses)
@@ -205,7 +207,7 @@ def _own_name(model: nn.Module, name: str) -> str:
 def _programs(recording: Recording, first: str, second: str) -> list[Program]:
     start, end = _return_of(recording, first), _return_of(recording, second)
     if end < start:
-        raise CutError(f"`{second}` returns before `{first}` does", "Name the earlier one first.")
+        raise CutError(f"`{second}` returns before `{first}` does", "Name the earlier layer first.")
     scanned = [recording.scans]  # and all that depends on them
     known = set(scanned)
     for node in recording.nodes:

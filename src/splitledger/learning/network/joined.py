@@ -50,7 +50,10 @@ def restored(
         network.model.load_state_dict(tensors)
         return model
     if differing := tensors_of(model).keys() ^ tensors.keys():
-        raise ValueError(f"Only one of them has {min(differing)}. Use {about['build']} as it was.")
+        raise ValueError(
+            f"Only one of them has {min(differing)}. Use the version of {about['build']} that was "
+            "trained."
+        )
     fill(model, tensors)
     return model
 

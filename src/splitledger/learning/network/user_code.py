@@ -44,7 +44,7 @@ def digest_of(
 
 def file_digest(choice: NetworkChoice, name: str) -> str:
     """Raises `BadInputError` unless it is the one in `network.files`, if that has one."""
-    path, fix = folder_of(choice) / name, "Put the one that the job began with there."
+    path, fix = folder_of(choice) / name, "Restore the file that the job was started with."
     try:
         found = blake3(path.read_bytes()).hexdigest(16)
     except OSError as error:

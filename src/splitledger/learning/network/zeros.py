@@ -55,7 +55,7 @@ def without_minus_zero(gradients: Tensors) -> Tensors:
 def why_zeros_matter(bottom: Part, scans: Tensor) -> str | None:
     """Also tries it, since a hook on a tensor can read the whole gradient and is in no graph."""
     if name := last_arithmetic(bottom.train(bottom.initial, scans.clone()).output):
-        return f"its last arithmetic is `{name}`, and not a ReLU"
+        return f"its last operation is `{name}`, and not a ReLU"
 
     def gradients(is_sparse: bool) -> bytes:
         forward = bottom.train(bottom.initial, scans.clone())

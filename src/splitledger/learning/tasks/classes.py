@@ -45,7 +45,9 @@ class Classes(Task):
 
     def logit_shape(self, findings: int, input_shape: Shape) -> Shape:
         if findings < 2:
-            raise BadInputError("`Classes` needs two or more. Name every class in `data.findings`.")
+            raise BadInputError(
+                "`Classes` needs two or more classes. Name every class in `data.findings`."
+            )
         return (findings,)
 
     def label(self, given: Floats, findings: Sequence[str]) -> Floats:
@@ -55,8 +57,8 @@ class Classes(Task):
         is_own = np.arange(len(findings)) == given.item() if given.size == 1 else given == 1
         if is_own.shape != (len(findings),) or is_own.sum() != 1:
             raise ValueError(
-                f"it must be of exactly one of the classes {', '.join(findings)}. Give it one, "
-                "or add its class to the job's `data.findings`."
+                f"it must belong to exactly one of the classes {', '.join(findings)}. Give it one "
+                "class, or add its class to the job's `data.findings`."
             )
         label: Floats = is_own.astype(np.float32)
         return label
@@ -110,7 +112,7 @@ class Classes(Task):
     ) -> dict[str, list[Plot]]:
         def of(number: int) -> list[Plot]:
             said = np.bincount(predictions[labels[:, number] == 1].argmax(1), None, len(findings))
-            words = "What its studies were taken for", "Likeliest class", "Studies"
+            words = "Classes predicted for its studies", "Likeliest class", "Studies"
             curves = ranking.plots(predictions[:, number], labels[:, number])
             return [Plot(*words, np.array(findings), said, "bars"), *curves[::2]]
 

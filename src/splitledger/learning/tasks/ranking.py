@@ -39,8 +39,8 @@ _GLOSSARY = {
     ),
     "calibration_slope": Figure(
         "Calibration slope",
-        "It is 1 if the probabilities can be taken at their word. Below 1, they are too extreme. "
-        "Above 1, they lie too close together, as they often do after a short training.",
+        "It is 1 if the probabilities are well calibrated. Below 1, they are too extreme. Above 1, "
+        "they lie too close together, as they often do after a short training.",
         scale="linear",
     ),
     "brier": Figure(
@@ -49,7 +49,7 @@ _GLOSSARY = {
 }
 _AT_A_SPECIFICITY = {
     "sensitivity": "The share of the positive studies that are found, at the lowest threshold that "
-    "clears at least that share of the negative studies.",
+    "correctly rejects at least that share of the negative studies.",
     "threshold": "The probability from which a study is then called positive. It was chosen on "
     "these same studies, so confirm it on new studies before you use it.",
 }

@@ -35,8 +35,12 @@ class Regression(Task):
     prediction = "each finding's value, in the labels' unit"
     glossary = {
         "mae": Figure("Mean absolute error", "How far off a prediction is, in the labels' unit."),
-        "rmse": Figure("Root mean squared error", "Likewise, but large errors weigh more."),
-        "bias": Figure("Bias", "The mean of prediction minus label. Above 0, it reads high."),
+        "rmse": Figure(
+            "Root mean squared error", "Like the mean absolute error, but large errors count more."
+        ),
+        "bias": Figure(
+            "Bias", "The mean of prediction minus label. Above 0, predictions are too high."
+        ),
         "r2": Figure("R²", "The share of the labels' variance that is explained. 1 is perfect."),
         "lower_limit": Figure("Lower limit of agreement"),
         "upper_limit": Figure(

@@ -121,9 +121,9 @@ class Segmentation(Task):
 
     def protection(self, epsilon: float) -> str:
         raise BadInputError(
-            "`privacy.label_epsilon` would promise nothing for a segmentation: epsilon adds up "
-            "over a mask's pixels, so noise on each leaves the outline plain. Remove the key, "
-            "and use only trunk servers that may see the masks."
+            "`privacy.label_epsilon` would protect nothing in a segmentation: epsilon adds up over "
+            "a mask's pixels, so noise on each leaves the outline visible. Remove the key, and use "
+            "only trunk servers that may see the masks."
         )
 
 

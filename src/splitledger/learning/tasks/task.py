@@ -131,8 +131,9 @@ class Task(abc.ABC):
         The default refuses the job. To protect labels, override this method and `answers`.
         """
         raise BadInputError(
-            f"`privacy.label_epsilon` would promise nothing, as the task {type(self).__name__} "
-            "has no way to protect its labels. Remove the key, or see docs/how-to/tasks.md."
+            "`privacy.label_epsilon` would protect nothing, because the task "
+            f"{type(self).__name__} has no way to protect its labels. Remove the key, or see "
+            "docs/how-to/tasks.md."
         )
 
     def answers(

@@ -100,7 +100,7 @@ class Disk:
             if position > _number_in(self._reached_path):
                 write_durably(self._reached_path, with_checksum(b"%d" % position))
         except OSError as error:
-            log.warning("cannot note how far the log has come: %s", error)
+            log.warning("cannot record the log's position on disk: %s", error)
 
     def fresh_folder(self) -> Path:
         """It first deletes all but the most recent copy, or failed starts would fill the disk."""
@@ -154,7 +154,7 @@ def read_copy(folder: Path) -> Copy | None:
         return replace(store.as_copy(), is_cut_short=raft_log.has_a_hole)
     wal = files_in(folder / "member" / "wal", "*.wal")
     if raft_log.has_a_hole or any(BOOTSTRAP_KEY in path.read_bytes() for path in wal):
-        raise DamagedError("its log breaks off before the bootstrap")
+        raise DamagedError("its log ends before the bootstrap")
     return None
 
 
@@ -215,4 +215,4 @@ class _Store:
 
 def _require_ours(is_ours: bool) -> None:
     if not is_ours:
-        raise DamagedError("it holds a write that no trunk server would make")
+        raise DamagedError("it contains a write that no trunk server would make")

@@ -56,15 +56,15 @@ def find_etcd() -> Path:
     try:
         done = subprocess.run([found, "--version"], capture_output=True, text=True)
         if done.returncode < 0 or (done.returncode and _SHORTAGE.search(done.stderr)):
-            raise OSError(errno.ENOMEM, "it ran short of memory")
+            raise OSError(errno.ENOMEM, "it ran out of memory")
     except OSError as error:
         raise BadInputError(f"{found} cannot be run: {error}. {_FIX}") from None
     match = re.search(r"etcd Version: (\S+)", done.stdout)
     if match is None:
-        raise BadInputError(f"{found} does not say which version it is. {_FIX}")
+        raise BadInputError(f"{found} does not report its version. {_FIX}")
     if match[1] not in _TRIED:
         raise BadInputError(
-            f"{found} is etcd {match[1]}, and the ledger has been tried only on "
+            f"{found} is etcd {match[1]}, and the ledger has been tested only with "
             f"{', '.join(_TRIED)}. {_FIX}"
         )
     return Path(found)
@@ -82,7 +82,8 @@ def listen_addresses(config: NodeConfig) -> tuple[str, str]:
             numeric.append(f"{socket.gethostbyname(host)}:{port}")
         except OSError as error:
             raise BadInputError(
-                f"Cannot listen on {address}: {error}. Set `listen` and `listen_peer`."
+                f"Cannot listen on {address}: {error}. Set `listen` and `listen_peer` in the node "
+                "file to free addresses."
             ) from None
     return numeric[0], numeric[1]
 

@@ -58,7 +58,7 @@ async def be_admitted(name: str, members: Mapping[str, Member], through: Gateway
     """The first two of the steps above, up to the start of the etcd."""
     url, peers = url_of(members[name]), await through.peers()
     if not are_in_order(peers, members):
-        raise MemberError("its cluster has other members than this node's file names")
+        raise MemberError("its cluster's members differ from those in the node file")
     for member_id in [peer.id for peer in peers if peer.urls == [url]]:
         peers = await through.readdress(member_id, _parking_url(name, member_id))
     # A cluster has room for one learner. Once it is parked, its promotion leads to no removal.

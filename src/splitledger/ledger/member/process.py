@@ -83,7 +83,9 @@ async def run_member(config: NodeConfig) -> None:
                     keep_up(network, Waits()),
                     _keep_in_touch(network, member, number),
                 )
-                log.warning("starts afresh, as the operator has recovered the ledger")
+                log.warning(
+                    "starts with a new ledger, because the operator has recovered the ledger"
+                )
 
 
 async def _keep_in_touch(network: TlsNetwork, member: "_Member", generation: int) -> None:
@@ -187,7 +189,7 @@ class _Member:
             try:
                 return await call()
             except OSError as error:
-                self._say_waiting(f"an error to pass ({error})")
+                self._say_waiting(f"a temporary error to pass ({error})")
             await asyncio.sleep(MEMBER_RETRY_S)
 
     async def _serve(self, way_in: Invitation | Admission) -> str:
@@ -258,7 +260,7 @@ class _Member:
             await asyncio.sleep(CHECK_OWN_LOG_EVERY_S)
             with contextlib.suppress(OSError):
                 if not await self._at_disk.run(self._disk.is_sound, folder, committed):
-                    return "its log is damaged on the disk, or spoilt by a stray write"
+                    return "its log is damaged on the disk, or corrupted by a stray write"
 
     async def _keep_noting(self) -> None:
         """How far the log has come, so that the loss of every state folder at once is noticed."""
@@ -281,14 +283,14 @@ class _Member:
                 self._say_waiting(None)
             peers = await self._briefly(self._own.peers)
             if peers and not member_ids.are_in_order(peers, self._config.members):
-                return "its cluster has other members than this node's file names"
+                return "its cluster's members differ from those in the node file"
             await asyncio.sleep(LOOK_S)
 
     async def _until_long(self) -> str:
         """This asks for no commit, which the first member to give its etcd up may prevent."""
         while (await self._insist(self._own.status)).raft_index <= LONGEST_RAFT_LOG:
             await asyncio.sleep(LOOK_S)
-        return "it is time to renew the cluster"
+        return "its Raft log is long, so the cluster is due to be renewed"
 
     async def _until_outnumbered(self, way_in: Invitation | Admission) -> str:
         """One that still waits with the nonce that was invited may only be slow to get the log."""

@@ -83,7 +83,9 @@ def decide(disks: Mapping[str, Found], generation: Generation) -> BootstrapFrom 
     remembering = sum(disk.remembers for disk in disks.values()) - (len(copies) - len(believed))
     reached = max(disk.reached for disk in disks.values())
     if best.position < reached:
-        loss = f"the log had reached position {reached}, and no member's disk holds it so far"
+        loss = (
+            f"the log had reached position {reached}, and no member's disk has the log up to there"
+        )
     elif any(map(best.contradicts, believed)):
         loss = "two members' disks hold different logs"
     elif remembering < _SOUND_DISKS and any(copy.position > generation.start for copy in copies):

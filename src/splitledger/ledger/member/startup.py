@@ -63,7 +63,8 @@ class Startup:
             return True
         self._say_waiting(
             f"its address, {self._config.members[name].peer}, to lead to this machine. Check the "
-            "DNS entry and the firewall. If another machine has replaced this one, turn this off"
+            "DNS entry and the firewall. If another machine has replaced this one, turn this one "
+            "off"
         )
         await asyncio.sleep(MEMBER_RETRY_S)
         return False

@@ -34,7 +34,7 @@ class Pruning:
             if late := self._in_the_way():
                 words = (
                     f"{', '.join(late[:3])} to mirror old steps, since history has outgrown "
-                    "`disks.history_mib`. Training goes on. Start the hospital, give it a mirror "
+                    "`disks.history_mib`. Training continues. Start the hospital, give it a mirror "
                     "or retire it"
                 )
                 log.warning("cannot prune, and waits for %s", words)

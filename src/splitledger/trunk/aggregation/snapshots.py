@@ -74,7 +74,8 @@ class Snapshots:
         )
         if digest(trunk) != blob.digest:
             raise FatalError(
-                f"This server computes the trunk of snapshot {number} differently from the one "
-                "that filed it. Check its memory and processor, and its PyTorch."
+                f"This server computes the trunk of snapshot {number} differently from the server "
+                "that stored the snapshot. Check this machine's memory, processor and PyTorch "
+                "version."
             )
         await self._parts.write(number, trunk)

@@ -98,7 +98,7 @@ class Versions:
                     await channel.send(said, weights)
                     await channel.receive(Done)
             except LinkError as error:
-                self._peers.suspect(child, f"it has not taken a version of the trunk ({error})")
+                self._peers.suspect(child, f"it has not accepted a version of the trunk ({error})")
             sending.remove(child)
             self._offered.notify()
 
@@ -216,7 +216,7 @@ class Versions:
             state = self._model.advance(before, total, facts)
             return state, self._model.served(state)
 
-        with self._waits.on(f"the trunk's optimiser to get through round {facts.number}"):
+        with self._waits.on(f"the trunk's optimiser to complete round {facts.number}"):
             while True:
                 try:
                     return await self._workers.run(compute)
@@ -231,6 +231,7 @@ class Versions:
         if digest(served) != closed.round.served_digest:
             raise FatalError(
                 f"This server computes version {version} of the trunk differently from "
-                f"{closed.round.server}. Check its memory and processor, and its PyTorch."
+                f"{closed.round.server}. Check this machine's memory, processor and PyTorch "
+                "version."
             )
         return state

@@ -122,7 +122,7 @@ class Attachment:
         if attach.generation != self._archive.generation.number:
             raise DeclinedError("not-ready")
         await race(self.report_to(channel.peer, attach.election, channel.post), listen())
-        raise LinkError(f"{channel.peer} does not keep to the protocol")
+        raise LinkError(f"{channel.peer} violates the protocol")
 
     async def report_to(
         self, coordinator: str, election: int, post: Callable[[Report], None]

@@ -43,7 +43,10 @@ class Election:
                 stand_at_s = now_s() + RETRY_S
             elif now_s() >= stand_at_s + CANDIDATES_APART_S * self._candidates_ahead():
                 if await self._others_agree() and state.elections == elections:
-                    log.warning("stands for election, as %s no longer leads", state.coordinator)
+                    log.warning(
+                        "tries to become the coordinator, because %s no longer acts as one",
+                        state.coordinator,
+                    )
                     await self._reader.propose(Elect(self._peers.name, elections + 1))
                 stand_at_s = now_s() + CANDIDATES_APART_S
 

@@ -51,7 +51,7 @@ class Lifecycle:
 
     async def _leave(self, since: int) -> None:
         await self._until_logged(since)
-        with self._waits.on("the servers that stay to take its replicas"):
+        with self._waits.on("the remaining servers to copy its replicas"):
             for blob in list(self._blobs.held()):
                 await self._replicas.hand_over(blob)
         with self._waits.on("its last steps to end"):

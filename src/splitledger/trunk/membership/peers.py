@@ -97,7 +97,11 @@ class Peers:
 
     def suspect(self, server: str, why: str) -> None:
         if not self.is_suspected(server):
-            log.warning("suspects %s, and will ask it last for a while: %s", server, why)
+            log.warning(
+                "suspects that %s has failed, and prefers other servers for a while: %s",
+                server,
+                why,
+            )
         self._suspected_until_s[server] = now_s() + SUSPECT_S
 
     def archived_on(self, replicas: int) -> int:

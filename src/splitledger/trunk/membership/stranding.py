@@ -61,12 +61,12 @@ class Stranding:
         which = ", ".join(missing[:4]) + (" and others" if missing[4:] else "")
         words = (
             f"a trunk server on the machine {' or '.join(hosts[:4])} ({which}), as every step is "
-            f"kept on two {unit}. Start that server, or mend its link"
+            f"kept on two {unit}. Start that server, or fix its link"
         )
         if len(hosts) == 1:  # or it is more likely that this server is the one that is cut off
             retire = f"`splitledger retire DIR {missing[0]}`"
             if self._state.roster.fewest_machines > 1:
                 retire = f"`splitledger add-server` for a new machine, and then {retire}"
             likewise = ", and retires the others likewise" if missing[1:] else ""
-            words += f". If it is lost for good, the operator runs {retire}{likewise}"
+            words += f". If it will never return, the operator runs {retire}{likewise}"
         return words[:MAX_WAITING_CHARACTERS]

@@ -61,7 +61,11 @@ class Admission:
             overstayed += self.budget.outlasting(now_s(), self._usual_lease_s)
             for claim in self.budget.to_reclaim(now_s()) + overstayed:
                 if (deadline := self._deadlines.pop(claim, None)) and not deadline.expired():
-                    log.warning("drops a pass of %s, which keeps others waiting", claim.hospital)
+                    log.warning(
+                        "drops a pass of %s, which is slow to answer while other passes wait for "
+                        "memory",
+                        claim.hospital,
+                    )
                     deadline.reschedule(now_s())
 
     @contextlib.asynccontextmanager

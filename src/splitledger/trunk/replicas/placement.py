@@ -69,7 +69,7 @@ class Replicas:
 
     async def keep_for_good(self, blob: Blob, data: bytes) -> None:
         """Stores a version's sum or state where `repair.py` will look for it."""
-        with self._waits.on("another trunk server to take a replica"):
+        with self._waits.on("another trunk server to store a replica"):
             while True:
                 with contextlib.suppress(DeclinedError):
                     await self._keep(blob, data, self._peers.keepers(int(blob.label)))

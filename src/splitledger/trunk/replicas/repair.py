@@ -108,7 +108,7 @@ class Repair:
             await self._refill(blob)
         repaired = sum(map(self._blobs.holds, lacking))
         if repaired:
-            log.info("has fetched %d of %d replicas that it lacked", repaired, len(lacking))
+            log.info("has fetched %d of %d missing replicas", repaired, len(lacking))
         return repaired == len(lacking)
 
     def _lacking(self) -> list[Blob]:
