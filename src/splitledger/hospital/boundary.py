@@ -1,4 +1,4 @@
-"""The hospital's conversations with trunk servers. Nothing else in it touches the network.
+"""The hospital's conversations with trunk servers. No other hospital code touches the network.
 
 All that leaves goes through `Outlet.send`. That lets out only the messages in `Outgoing`, which
 hold small numbers, digests, signatures, reasons from a closed list and the hospital's own name and
@@ -74,7 +74,7 @@ _decode = msgspec.msgpack.Decoder(Outgoing).decode
 
 @dataclass(frozen=True)
 class Parcel:
-    """A payload and its digest, which is made by the thread that has just computed it."""
+    """A payload with its digest. The thread that computes the payload also computes the digest."""
 
     data: Buffer
     digest: bytes

@@ -1,4 +1,4 @@
-"""Metrics for a hospital's own IT, in a file for node_exporter, so that nothing need listen."""
+"""Writes metrics to a file for node_exporter, so that a hospital needs no listening port."""
 
 import asyncio
 import logging

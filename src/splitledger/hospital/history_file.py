@@ -1,4 +1,4 @@
-"""Writes the history so that a loss of power neither takes a line nor repeats one.
+"""Writes the history file so that a power failure neither loses a line nor repeats a line.
 
 It is a write-ahead log. Lines go first into the `.progress` file, with the offset at which they
 belong and the steps that are then open. Once that record is synced, they go into the history, which
@@ -68,7 +68,7 @@ class HistoryWriter:
 
 
 class HistoryFile:
-    """Every method blocks, and one that has raised `OSError` can be called again."""
+    """The history on disk. Every method blocks, and can be called again after an `OSError`."""
 
     def __init__(self, path: Path) -> None:
         make_folder(path.parent)

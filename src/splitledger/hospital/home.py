@@ -1,4 +1,4 @@
-"""What a hospital asks of its home server, which is everything but steps.
+"""A hospital's requests to its home server, which handles everything except steps.
 
 Each request is tried until it works. When the home fails, `servers.py` picks another.
 """

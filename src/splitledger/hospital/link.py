@@ -37,7 +37,7 @@ _LEAST_S = 1e-4
 
 
 class _Direction:
-    """The uplink or the downlink, as its recent payloads found it."""
+    """Measures the uplink or the downlink from its recent payloads."""
 
     def __init__(self) -> None:
         self._rates = collections.deque[float](maxlen=_REMEMBERED)  # in bytes a second

@@ -1,4 +1,4 @@
-"""A hospital's losses and scores, for its own people: metrics.jsonl, and TensorBoard's curves.
+"""Writes a hospital's losses and scores for its own staff, to metrics.jsonl and for TensorBoard.
 
 A score waits until the disk has taken it, as the report would otherwise leave the hospital out.
 A loss that the disk does not take is dropped, with a warning.

@@ -1,4 +1,4 @@
-"""What a hospital does when its steps outlast their leases, so that it never tries for ever.
+"""Handles steps that outlast their leases, so that a hospital does not retry for ever.
 
 After an overrun, `link.py` runs one step at a time. If even a lone step overruns a lease that
 cannot grow, the hospital times a *trial pass*, which changes nothing and so has no lease, and says

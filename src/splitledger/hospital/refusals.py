@@ -18,7 +18,7 @@ _UNDER_WAY = "none has been refused, and the next is under way or queued"
 
 
 class UntrainableError(FatalError):
-    """It does not say why. That may be the batch's studies, or weights that have diverged."""
+    """A batch keeps giving NaN or infinity, because of its studies or of diverged weights."""
 
     def __init__(self, batch: int) -> None:
         super().__init__(

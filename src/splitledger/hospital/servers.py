@@ -1,4 +1,4 @@
-"""Which trunk server a hospital turns to.
+"""Chooses the trunk server to which a hospital sends its next request.
 
 Any server can do anything. The hospital follows the log through one, its *home*, for as long as
 that answers. A step asks at the server that has just finished another, because on a long link only

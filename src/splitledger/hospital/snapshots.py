@@ -1,4 +1,4 @@
-"""A hospital's parts of snapshots.
+"""Makes and stores a hospital's parts of snapshots.
 
 When its feed marks a snapshot, it writes its weights to a file. It then proposes the file's
 digest to the ledger until its feed says that the part is filed. Training goes on meanwhile.

@@ -1,4 +1,4 @@
-"""Where a hospital stands after the facts that it has heard, and which fact can come next."""
+"""A hospital's state after the facts that it has received, and which fact can come next."""
 
 import msgspec
 
@@ -11,7 +11,7 @@ MOST_SNAPSHOTS = 10_000  # each takes room on the hospital's disk
 
 
 class HospitalState(msgspec.Struct):
-    """A checkpoint is one of these, so the names of its fields are a format on disk."""
+    """A checkpoint stores this state, so the names of its fields are a format on disk."""
 
     batches: Batches
     # Weights and optimiser, the newest last. A step in flight may have read any of them.

@@ -42,7 +42,7 @@ from splitledger.protocol.ports import (
 
 
 class _Written(NamedTuple):
-    """A write that has succeeded: through which member, and in which cluster."""
+    """Records the member and the cluster through which a write succeeded."""
 
     member: Gateway
     cluster_id: int
@@ -54,7 +54,7 @@ Write = Callable[[Gateway], Awaitable[Header]]
 
 
 class EtcdLedger:
-    """`protocol.ports.Ledger`. It uses only a cluster of that `generation` and `job`."""
+    """Implements `Ledger`. It uses only an etcd cluster of the given `generation` and `job`."""
 
     def __init__(
         self, addresses: list[str], tls: ssl.SSLContext, generation: int = 0, job: str = ""
@@ -232,7 +232,7 @@ class EtcdLedger:
 
 
 class _WatchTimer:
-    """Counts only time spent waiting for the member: our own slowness is not held against it."""
+    """Times only the waits for a member, so that this server's slowness is not blamed on it."""
 
     def __init__(self) -> None:
         self.quiet_s = 0.0  # since the watch last delivered anything

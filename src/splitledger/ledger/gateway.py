@@ -29,11 +29,11 @@ _ALARMS = (b"database space exceeded", b"corrupt cluster")
 
 
 class MemberError(Exception):
-    """The member could not be reached, or would not do it. A write may have happened even so."""
+    """The member was unreachable, or rejected the call. A write may still have happened."""
 
 
 class SpoiltError(MemberError):
-    """The member's etcd holds what no trunk server would write, or has raised an alarm."""
+    """The member's etcd is corrupt: it has data that no server would write, or an alarm."""
 
 
 class Header(Struct):
@@ -59,7 +59,7 @@ class Changes(Struct):
 
 
 class Peer(Struct, rename={"id": "ID", "urls": "peerURLs", "learner": "isLearner"}):
-    """One etcd, as its cluster lists it. A member's etcd has a new `id` at every start."""
+    """One etcd process, as its cluster lists it. A member's etcd has a new `id` at every start."""
 
     id: int
     urls: list[str]

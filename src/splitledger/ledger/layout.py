@@ -1,4 +1,4 @@
-"""How the log lies in etcd.
+"""Defines the keys and values under which the log is stored in etcd.
 
 An etcd cluster lives only as long as it keeps a quorum. Its successor is bootstrapped with the log
 as it stood (see member/startup.py). A cluster's first write, revision 2, is a transaction of

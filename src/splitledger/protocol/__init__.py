@@ -1,4 +1,4 @@
-"""The rules that all nodes keep. No I/O, no clock and no torch.
+"""The rules that all nodes follow. This package has no I/O, no clock and no torch.
 
 **When a step may start** is in `scheduler.py`, and the memory that it gets in `budget.py`.
 

@@ -15,7 +15,7 @@ _MOST_NEEDS = 8
 
 
 class Batches(msgspec.Struct):
-    """Which of a hospital's batches are saved. It stays small, as they are tried lowest first."""
+    """The set of a hospital's saved batches. It stays small, because low batches go first."""
 
     total: int
     below: int = 0  # every batch below this one is saved

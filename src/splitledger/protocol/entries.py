@@ -1,4 +1,4 @@
-"""What goes into the log, and what comes out of it.
+"""The entries that nodes propose to the log, and the facts that follow from those entries.
 
 An *entry* is only a proposal. The ledger puts entries in order and never looks inside them; any
 may be stale, or there twice. `state.py` reads them in that order and turns the ones that count into
@@ -34,14 +34,14 @@ Thousandths = Annotated[int, msgspec.Meta(ge=-_MOST_THOUSANDTHS, le=_MOST_THOUSA
 
 
 class Tagged(msgspec.Struct, frozen=True, array_like=True, tag=True, forbid_unknown_fields=True):
-    """Anything that is sent or stored. It is written as its class's name and then its fields.
+    """The base of all that is sent or stored. It is encoded as its class name, then its fields.
 
     A field too many is an error. Skipping it takes stack, which some readers have and some not.
     """
 
 
 class Begin(Tagged, frozen=True):
-    """The terms of the run. A node that would compute something else stays out."""
+    """The first entry: the run's terms. A node that would compute differently does not join."""
 
     job: str
     numerics: str
@@ -122,7 +122,7 @@ class Voucher(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_field
 
 
 class Join(Tagged, frozen=True):
-    """A hospital has started. This fences its earlier self and refuses what that left open."""
+    """A hospital has started. This fences its earlier incarnation, and refuses its open steps."""
 
     hospital: str
     incarnation: Number
@@ -156,7 +156,7 @@ class Save(Tagged, frozen=True):
 
 
 class Seal(Tagged, frozen=True):
-    """Whoever times the step's lease has read its `Save` in the log, and then looked at the clock.
+    """The server that times a step's lease has read its `Save` in the log, and then the clock.
 
     Nothing in a `Save` can show that it was in time, as it may be held up after it was written.
     """
@@ -204,7 +204,7 @@ class Elect(Tagged, frozen=True):
 
 
 class Mark(Tagged, frozen=True):
-    """Take a snapshot here."""
+    """A snapshot is to be taken at this position of the log."""
 
     snapshot: Number
 
@@ -261,7 +261,7 @@ def in_thousandths(value: float) -> int:
 
 
 class Waive(Tagged, frozen=True):
-    """A hospital will never ask to compute its first steps again, so their history may go."""
+    """A hospital will never recompute its first steps, so their history may be pruned."""
 
     hospital: str
     steps: Number
@@ -269,20 +269,20 @@ class Waive(Tagged, frozen=True):
 
 
 class Retire(Tagged, frozen=True):
-    """A hospital or a trunk server is gone for good."""
+    """A hospital or a trunk server leaves the run permanently."""
 
     node: str
 
 
 class Admit(Tagged, frozen=True):
-    """A new hospital. Its name must be one that no hospital of the run has had."""
+    """A new hospital enters the run, under a name that no hospital of the run has had."""
 
     hospital: str
     studies: Annotated[int, msgspec.Meta(ge=1, lt=2**31)]
 
 
 class Add(Tagged, frozen=True):
-    """A new trunk server. This and the next three are explained in `roster.py`."""
+    """A trunk server is added. `roster.py` explains `Add`, `Enlist`, `Drain` and `Leave`."""
 
     server: str
     address: Address
@@ -303,7 +303,7 @@ class Leave(Tagged, frozen=True):
 
 
 class Pause(Tagged, frozen=True):
-    """Hospitals that hear of this submit no more steps. Those that are open go on."""
+    """A hospital that reads this fact submits no more steps. Its open steps continue."""
 
     number: Number  # how many pauses there have been before
 
@@ -313,11 +313,11 @@ class Resume(Tagged, frozen=True):
 
 
 class Stop(Tagged, frozen=True):
-    """End the run early. Each hospital is left only the batches that may be in flight."""
+    """The run ends early. Each hospital trains only the batches that may be in flight."""
 
 
 class Prune(Tagged, frozen=True):
-    """Give up old versions of the trunk.
+    """Old versions of the trunk are deleted.
 
     An operator names a snapshot, and keeps only what the steps saved since then have read. The
     coordinator names the oldest version to keep, and that counts only if no hospital needs more.
@@ -400,7 +400,7 @@ class Retired(Tagged, frozen=True):
 
 
 class Admitted(Tagged, frozen=True):
-    """The first fact of a later hospital's feed, so it says what that has missed."""
+    """The first fact in the feed of a hospital that was admitted later: what it has missed."""
 
     hospital: str
     studies: int
@@ -417,7 +417,7 @@ class Stopped(Tagged, frozen=True):
 
 
 class Rearranged(Tagged, frozen=True):
-    """A change among the servers, or in what they keep. No hospital is told."""
+    """The set of servers, or what they keep, has changed. No hospital is told this fact."""
 
     entry: Add | Enlist | Drain | Leave | Elect | Prune
 

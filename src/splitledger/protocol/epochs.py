@@ -1,4 +1,4 @@
-"""Which epoch of a run is the best, for a job with `training.keep_best`.
+"""Chooses the best epoch of a run, for a job with `training.keep_best`.
 
 The log marks a snapshot as each epoch ends. Every hospital scores it, and those whose policy allows
 share that `Score`. Sites differ, so only the same sites' scores can be compared: an epoch is

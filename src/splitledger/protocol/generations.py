@@ -1,4 +1,4 @@
-"""Which ledger a run uses. Within the fault model it is always the first.
+"""Identifies the ledger that a run uses. Only `splitledger recover` starts a new generation.
 
 A ledger that is spoilt, or has lost too many disks, is replaced by `splitledger recover`. That
 command *ends* the ledger's generation, so that no trunk server reads any further. It then begins

@@ -36,7 +36,7 @@ def is_tight(lease_s: float, pass_s: float) -> bool:
 
 
 class LeaseGauge:
-    """A hospital's measure of the lease that its next step needs.
+    """Estimates, at a hospital, how long a lease the next step needs.
 
     It times whole steps, from the grant to the outcome. So it need not know what is slow: the link,
     the computing at either end, the servers' disks and links, or the ledger.

@@ -1,4 +1,4 @@
-"""Which trunk servers share a machine, and so may lose their disks together.
+"""Records which trunk servers share a machine, and so may lose their disks together.
 
 Servers share a machine if they have the same host in the alliance file. The log names each one's
 host, in `Begin` or in its `Add`, so that every server counts in the same way.

@@ -1,4 +1,4 @@
-"""All that nodes say to each other.
+"""Every message that one node can send to another.
 
 A *conversation* has a connection to itself, so nothing waits behind another's bulk data. Whoever
 dials speaks first, and either end may answer anything with `Failure`. A `+` marks a message that
@@ -60,13 +60,13 @@ class Failure(Tagged, frozen=True):
 
 
 class OtherRelease(Tagged, frozen=True):
-    """All that a server says to a caller of another release. No release may change its form."""
+    """A server's only answer to a caller of another release. No release may change its form."""
 
     own: Annotated[str, msgspec.Meta(pattern=r"^[ -~]{1,255}\Z")]
 
 
 class OtherJob(Tagged, frozen=True):
-    """All that a server says to a caller whose job has no process there."""
+    """A server's only answer to a caller whose job has no process on that server."""
 
     is_opening: bool  # it is starting one, so the caller should dial again
 
@@ -86,7 +86,7 @@ class Ask(Tagged, frozen=True):
 
 
 class Recompute(Tagged, frozen=True):
-    """Like `Ask`, for a pass that changes nothing: to score, or to recompute a saved step."""
+    """Asks, like `Ask`, for a pass that changes nothing: to score, or to recompute a step."""
 
     version: Number
     studies: BatchSize
@@ -98,7 +98,7 @@ class Grant(Tagged, frozen=True):
 
 
 class Redirect(Tagged, frozen=True):
-    """In place of `Grant`. The step has not begun, and is to ask again."""
+    """Is sent in place of `Grant`. The step has not begun, and the hospital must ask again."""
 
     server: str | None  # where, unless it has only waited long
 
@@ -116,7 +116,7 @@ class FeatureGradient(Tagged, frozen=True):
 
 
 class ActivationGradient(Tagged, frozen=True):
-    """With what the hospital signs in its vote or, after `Recompute`, holds to the log."""
+    """+ Its fields go into the hospital's vote, or after `Recompute` are compared with the log."""
 
     version: Number
     trunk_digest: Digest
@@ -124,7 +124,7 @@ class ActivationGradient(Tagged, frozen=True):
 
 
 class Vote(Tagged, frozen=True):
-    """The gradients of bottom and head are on the hospital's disk."""
+    """Tells the server that the gradients of bottom and head are on the hospital's disk."""
 
     step: Step
     version: Number
@@ -147,7 +147,7 @@ class Follow(Tagged, frozen=True):
 
 
 class Item(msgspec.Struct, frozen=True, array_like=True):
-    """A fact, and where the log decided it."""
+    """A fact, with the position at which the log decided it."""
 
     position: Number
     chain_hash: Digest
@@ -155,7 +155,7 @@ class Item(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Stranded(Tagged, frozen=True):
-    """Comes before the answer to `Follow`, from a server that lacks a second machine's servers."""
+    """Precedes the answer to `Follow` if the server can reach no server on a second machine."""
 
     waiting: Annotated[str, msgspec.Meta(pattern=r"^[^\x00-\x1f\x7f-\x9f]{1,500}\Z")]  # in words
 
@@ -171,11 +171,11 @@ class News(Tagged, frozen=True):
 
 
 class AskSnapshots(Tagged, frozen=True):
-    """Before a snapshot is used, as a feed does not show whether other hospitals' parts are in."""
+    """Asks which snapshots are complete. A feed does not show other hospitals' parts."""
 
 
 class Snapshots(Tagged, frozen=True):
-    """It names no other hospital."""
+    """Answers `AskSnapshots`, without naming any other hospital."""
 
     terms: Begin | None
     snapshots: list[Snapshot]
@@ -199,7 +199,7 @@ class Health(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Request(msgspec.Struct, frozen=True, array_like=True):
-    """For a credit, on behalf of an `Ask`."""
+    """Asks the coordinator for a credit, on behalf of a hospital's `Ask`."""
 
     ticket: int  # the server's own number for it
     step: StepId
@@ -208,7 +208,7 @@ class Request(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Report(Tagged, frozen=True):
-    """From a server to the coordinator."""
+    """Tells the coordinator a server's health, its steps, and the entries that it proposes."""
 
     health: Health
     credits: Number  # how many steps it can run at once
@@ -223,7 +223,7 @@ class Credits(Tagged, frozen=True):
 
 
 class Heartbeat(Tagged, frozen=True):
-    """From the coordinator to every server."""
+    """Tells every server that the coordinator is alive, and which servers are live."""
 
     is_fit: bool  # or else it asks to be replaced
     servers: dict[str, Health]  # those that are live
@@ -241,7 +241,7 @@ class PreVoted(Tagged, frozen=True):
 
 
 class Store(Tagged, frozen=True):
-    """+ Answered with `Done` once the blob is durable."""
+    """+ Asks a server to store a blob. It answers `Done` once the blob is durable."""
 
     blob: Blob
 
@@ -251,21 +251,21 @@ class Fetch(Tagged, frozen=True):
 
 
 class AddUp(Tagged, frozen=True):
-    """Answered with the weighted sum of these steps' gradients, as `Content`."""
+    """Asks for the weighted sum of these steps' gradients. The answer is `Content`."""
 
     steps: Annotated[list[Saved], msgspec.Meta(min_length=1)]
 
 
 class Content(Tagged, frozen=True):
-    """+"""
+    """+ Carries only its payload."""
 
 
 class FetchVersion(Tagged, frozen=True):
-    """Answered with the newest `Version` that the server has."""
+    """Asks for the newest `Version` of the trunk that the server has."""
 
 
 class Version(Tagged, frozen=True):
-    """+ The weights that are served. They may come before the log has their round."""
+    """+ Carries the weights that are served. They may arrive before the log has their round."""
 
     version: Number
     onwards: tuple[str, ...] = ()  # the servers to which the receiver is to spread them
@@ -288,7 +288,7 @@ Waiting = Annotated[str, msgspec.Meta(max_length=MAX_WAITING_CHARACTERS)]  # for
 
 
 class CheckIn(Tagged, frozen=True):
-    """Answered with `Addresses`."""
+    """Tells a server what a ledger member waits for. The answer is `Addresses`."""
 
     generation: Number
     waiting: Waiting
@@ -302,11 +302,11 @@ class Addresses(Tagged, frozen=True):
 
 
 class AskRevoked(Tagged, frozen=True):
-    """Answered with `Revoked`."""
+    """Asks for the revocation lists. The answer is `Revoked`."""
 
 
 class Revoked(Tagged, frozen=True):
-    """Each authority's signed list. An operator's is answered with the server's own."""
+    """Carries each authority's signed revocation list. A server answers with its own lists."""
 
     core: bytes
     edge: bytes
@@ -320,7 +320,7 @@ MAX_PROBE_PIECES = 64
 
 
 class Probe(Tagged, frozen=True):
-    """Answered with `Terms`. Then so many pieces of `Content` go there, and as many back."""
+    """Asks for `Terms`. Then `pieces` pieces of `Content` go each way, to time the link."""
 
     pieces: Annotated[int, msgspec.Meta(ge=0, le=MAX_PROBE_PIECES)]
 
@@ -335,7 +335,7 @@ Nonce = Annotated[bytes, msgspec.Meta(max_length=8)]
 
 
 class AskQueue(Tagged, frozen=True):
-    """With the first two fields of the last `QueueNews` from this server."""
+    """Asks for new notices. It repeats the first two fields of this server's last `QueueNews`."""
 
     process: Nonce
     heard: Number
@@ -343,7 +343,7 @@ class AskQueue(Tagged, frozen=True):
 
 
 class QueueNews(Tagged, frozen=True):
-    """+ The notices that have come since, or all of them if the process is another."""
+    """+ Carries the notices since `AskQueue.heard`, or all notices if the server has restarted."""
 
     process: Nonce
     heard: Number
@@ -353,13 +353,13 @@ class QueueNews(Tagged, frozen=True):
 
 
 class FetchCode(Tagged, frozen=True):
-    """Answered with the job's files, in pieces of `Content`."""
+    """Asks for a job's files. They come back in pieces of `Content`."""
 
     run: RunId
 
 
 class StoreCode(Tagged, frozen=True):
-    """Followed by the same, and answered with `Done` once they are durable."""
+    """Precedes a job's files, in pieces of `Content`. `Done` says that they are durable."""
 
     run: RunId
 
@@ -370,13 +370,13 @@ RaftRole = Literal["leader", "follower", "learner", "leaderless"]  # of a ledger
 
 
 class Inspect(Tagged, frozen=True):
-    """Declined as "forked" if the server has another chain hash at a position seen earlier."""
+    """Asks for `Status`. The server declines as "forked" if its chain hash differs at `seen`."""
 
     seen: tuple[Number, Digest] | None = None
 
 
 class Inventory(Tagged, frozen=True):
-    """Answered with `Content`: a list of the sums and checkpoints that the server holds."""
+    """Asks which sums and checkpoints the server holds. The answer is a list, as `Content`."""
 
     with_gradients: bool = False
 
@@ -411,11 +411,11 @@ class Status(Tagged, frozen=True):
 
 
 class Examine(Tagged, frozen=True):
-    """Answered with `Examined`. A console asks every server, and reads the rest in the log."""
+    """Asks for a server's `Vitals`. A console asks every server, and reads the rest in the log."""
 
 
 class Disk(msgspec.Struct, frozen=True):
-    """The whole of the disk on which a node's state folder lies."""
+    """The usage of the whole disk on which a node's state folder lies."""
 
     used_bytes: int
     free_bytes: int
@@ -438,7 +438,7 @@ class Examined(Tagged, frozen=True):
 
 
 class LookAround(Tagged, frozen=True):
-    """Answered with `Surroundings`: the ledger, which an operator cannot reach itself."""
+    """Asks a server about the ledger, which an operator cannot reach. See `Surroundings`."""
 
 
 class Surroundings(Tagged, frozen=True):

@@ -21,11 +21,11 @@ class NonFiniteError(Exception):
 
 
 class ModelError(Exception):
-    """The trunk's own code has raised. That may be the input's fault, or may pass."""
+    """The trunk's own code has raised an error, which is temporary or due to the input."""
 
 
 class Cut(msgspec.Struct, frozen=True):
-    """What one study weighs at the two cuts.
+    """The size of one study's tensors at the two cuts.
 
     In a sparse cut each study's activations begin with a bitmap, which has a bit for each value,
     lowest bit first. A value whose bit is 0 is left out. A gradient weighs the same on the way back

@@ -1,4 +1,4 @@
-"""All that can be said of an alliance's jobs, and who may say it.
+"""The signed notices that make up an alliance's queue, and who may sign each kind.
 
 The queue of jobs is a set of signed *notices*, of which every node keeps a copy. Two notices with
 the same `key` are about the same thing, and the one of higher `rank` replaces the other. So copies

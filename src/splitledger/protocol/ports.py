@@ -1,4 +1,4 @@
-"""All that a node may touch outside itself.
+"""The interfaces through which a node reaches the network, the ledger and its disk.
 
 Trunk servers and hospitals are handed these and import none of the real ones, and their only clock
 is the event loop's. So the code that runs on sockets, disks and etcd also runs in the simulator.
@@ -27,11 +27,11 @@ Args = TypeVarTuple("Args")
 
 
 class LinkError(Exception):
-    """The conversation is over: the peer is gone, silent, or not keeping to the protocol."""
+    """The conversation is over: the peer is gone, is silent, or has violated the protocol."""
 
 
 class DeclinedError(LinkError):
-    """One end says no. Raised in a handler it is sent as `Failure`, and raised at the other end."""
+    """A request is declined. A handler sends this error as `Failure`, and the peer raises it."""
 
     def __init__(self, reason: Reason) -> None:
         super().__init__(reason)
@@ -47,11 +47,11 @@ def declined_if_non_finite() -> Iterator[None]:
 
 
 class LedgerUnavailableError(Exception):
-    """Nothing is known: an entry may or may not have landed, and may land yet."""
+    """The outcome is unknown: an entry may or may not be committed, now or later."""
 
 
 class LedgerSpoiltError(LedgerUnavailableError):
-    """Several members hold what no trunk server would write."""
+    """The ledger is corrupt: several members hold data that no trunk server would write."""
 
 
 class LedgerBehindError(Exception):
@@ -62,7 +62,7 @@ class LedgerBehindError(Exception):
 
 
 class TrimmedError(Exception):
-    """The ledger no longer holds the entries up to `through`. Other trunk servers do."""
+    """The ledger has deleted the entries up to `through`. Other trunk servers still have them."""
 
     def __init__(self, through: int) -> None:
         super().__init__(through)
@@ -148,7 +148,7 @@ Row = tuple[str, int, bytes]  # table, key, value
 
 
 class Records(Protocol):
-    """Small checksummed values. Reads raise `DamagedError` rather than return a wrong one."""
+    """Stores small values with checksums. A read raises `DamagedError` if a value is damaged."""
 
     def read(self, table: str, key: int) -> bytes | None: ...
 
@@ -157,7 +157,7 @@ class Records(Protocol):
 
 
 class Blobs(Protocol):
-    """Large values, each checked against the digest in its name. Writes may raise `OSError`."""
+    """Stores large values, checked against the digest in each name. Writes may raise `OSError`."""
 
     def held(self) -> Sequence[Blob]:
         """All that are on the disk, also those in doubt."""
@@ -178,7 +178,7 @@ class Blobs(Protocol):
 
 
 class Parts(Protocol):
-    """A party's own parts of snapshots."""
+    """Stores a party's own parts of snapshots."""
 
     async def read(self, snapshot: int) -> bytes | None: ...
 
@@ -187,7 +187,7 @@ class Parts(Protocol):
 
 
 class MirrorFiles(Protocol):
-    """A hospital's second place for its checkpoints. Any call may raise `OSError`, or hang."""
+    """Stores a second copy of a hospital's checkpoints. Any call may raise `OSError`, or hang."""
 
     async def names(self) -> list[str]: ...
 

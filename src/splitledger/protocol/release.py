@@ -1,4 +1,4 @@
-"""Which splitledger this is. Every node of a run must say the same, to the letter.
+"""Names this release of splitledger. Every node of a run must have exactly the same name.
 
 Two releases may read an entry differently, or compute other bits, and neither would notice.
 

@@ -1,4 +1,4 @@
-"""Who may ask what of a trunk server. A caller's name, and so its role, is in its certificate."""
+"""Says which role may send which request to a trunk server. The certificate gives the role."""
 
 from splitledger.config.node import role_of
 from splitledger.protocol.entries import (

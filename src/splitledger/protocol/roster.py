@@ -1,4 +1,4 @@
-"""Which trunk servers are in the run. Each comes and goes in two moves.
+"""Tracks which trunk servers are in the run. A server joins in two stages, and leaves in two.
 
       Add              Enlist               Drain                 Leave
     -------> "added" -------> "serving" --------> "draining" --------> "drained"

@@ -1,4 +1,4 @@
-"""How saved steps enter the trunk. The log alone determines it, so replay finds the same."""
+"""Groups saved steps into rounds. The log alone determines the rounds, so replay finds the same."""
 
 import math
 

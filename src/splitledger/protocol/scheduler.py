@@ -1,4 +1,4 @@
-"""When a step may start, and where. It bears on speed and staleness, and never on safety.
+"""Decides when and where a step may start. This affects speed and staleness, but never safety.
 
 A step needs a *credit*, from before it reads any weights until its `Save` is proposed. Credits
 limit *staleness*: the saved steps that the weights which a step read did not yet contain. The
@@ -70,7 +70,7 @@ class Running(NamedTuple):
 
 
 class Situation(NamedTuple):
-    """All that the rules look at."""
+    """Everything that the scheduler's rules take into account."""
 
     waiting: list[Waiting]
     running: list[Running]
@@ -85,7 +85,7 @@ class Situation(NamedTuple):
 
 
 class Means(NamedTuple):
-    """What a server knows of itself."""
+    """A server's own capacity and speed, from which it works out the credits that it offers."""
 
     credits: int  # how many steps its processors can usefully work on at once
     passes: int  # how many fit its memory

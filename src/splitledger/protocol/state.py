@@ -1,4 +1,4 @@
-"""Where every step is decided.
+"""The state machine that reads the log's entries in order, and so decides every step.
 
 The ledger only orders entries. Each trunk server, and each audit, feeds them in that order to
 `State.read`, a pure function of the log so far, so all reach the same facts without talking.
@@ -85,7 +85,7 @@ from splitledger.protocol.steps import Step, StepId, first_chain_hash, next_chai
 
 
 class State(msgspec.Struct):
-    """All that follows from the log so far. Its fields are stored in checkpoints, by name."""
+    """Everything that follows from the log so far. Checkpoints store its fields by name."""
 
     position: int  # how many entries have been read
     chain_hash: bytes  # at `position`

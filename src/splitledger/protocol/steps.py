@@ -37,7 +37,7 @@ Reason = Literal[
 
 
 class StepId(msgspec.Struct, frozen=True, array_like=True, order=True, forbid_unknown_fields=True):
-    """Used for one attempt only: a refused batch is trained again under a new ID."""
+    """Identifies one attempt at a batch. A refused batch is trained again under a new ID."""
 
     hospital: str
     incarnation: Number

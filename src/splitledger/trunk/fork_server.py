@@ -43,14 +43,14 @@ log = logging.getLogger(__name__)
 
 
 class Setup(msgspec.Struct):
-    """Comes with the weights to start from, if those are not the seed's."""
+    """Tells the fork server the job. Initial weights follow, unless they come from the seed."""
 
     job: Job
     log_as: list[tuple[str, LogFormat]]
 
 
 class Built(msgspec.Struct, tag=True):
-    """Comes with the initial state."""
+    """Says that the fork server has built the trunk. The trunk's initial state follows."""
 
     cut: Cut
     pass_bytes: int
@@ -64,7 +64,7 @@ class Order(msgspec.Struct):
 
 
 class Answer(msgspec.Struct, tag=True):
-    """Comes with the result, or with what went wrong."""
+    """A fork's answer to an order, with either the result or the error."""
 
     size_bytes: int = 0  # of the activations' gradient in the shared memory
     gradient_norm: float = 0.0

@@ -1,4 +1,4 @@
-"""Has the trunk computed in other processes. The server's own has neither PyTorch nor user's code.
+"""Computes the trunk in other processes, so the server loads neither PyTorch nor users' code.
 
 Each pass has a *fork* to itself, from the upload until its gradient is sent. So no pass waits
 for another's interpreter, and a crash or a lack of memory costs that one step. The activations, and

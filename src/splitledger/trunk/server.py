@@ -1,4 +1,4 @@
-"""A trunk server: its parts put together, and each conversation handed to the right one."""
+"""A trunk server: it assembles its parts, and hands each conversation to the right part."""
 
 import asyncio
 import logging

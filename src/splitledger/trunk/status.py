@@ -1,4 +1,4 @@
-"""What a trunk server tells an operator of itself and of the run. No step rests on it."""
+"""Tells an operator the state of this server and of the run. No step depends on this module."""
 
 from collections.abc import Callable
 from dataclasses import dataclass

@@ -48,7 +48,7 @@ _ALARM_ACTION, _RAISE = 1, 1  # of `AlarmRequest`, and the one value of it that 
 
 
 class Disk:
-    """Every method may raise `OSError`, which shows nothing about what the disk holds."""
+    """A member's disk. Any method may raise `OSError`, which says nothing about its contents."""
 
     def __init__(self, config: NodeConfig, generation: int) -> None:
         self._state_dir = Path(config.state)

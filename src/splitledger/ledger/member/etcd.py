@@ -1,4 +1,4 @@
-"""The etcd program: finding a sound one, and running it as a child that dies with us."""
+"""Finds a supported etcd program, and runs it as a child process that dies with its parent."""
 
 import asyncio
 import contextlib

@@ -23,7 +23,7 @@ from splitledger.ledger.gateway import Gateway, MemberError, Peer
 
 
 class Admission(NamedTuple):
-    """A running cluster has taken us in as a learner."""
+    """Says that a running cluster has added this member as a learner."""
 
     urls: dict[str, str]  # of all the cluster's etcds, by a name. Ours has our own name.
     own: int

@@ -1,4 +1,4 @@
-"""A ledger member: it waits for a way in, runs one etcd for as long as that is of use, and again.
+"""A ledger member's loop: join or bootstrap a cluster, run one etcd while it works, and repeat.
 
 An etcd is given up when it exits, or when it has failed to commit for a while. Giving one up is
 always safe. It is also how we end the connections of a node that has been revoked, which etcd
@@ -101,7 +101,7 @@ async def _keep_in_touch(network: TlsNetwork, member: "_Member", generation: int
 
 
 class _Member:
-    """Of one generation."""
+    """A ledger member during one generation of the ledger."""
 
     def __init__(
         self,

@@ -48,7 +48,7 @@ class Invitation(msgspec.Struct, frozen=True):
 
 
 class RecoveryEndpoint:
-    """This member's own, for one wait."""
+    """This member's own endpoint, which is open during one wait for a cluster."""
 
     def __init__(self, name: str, members: "RecoveryEndpoints") -> None:
         self.nonce = secrets.token_hex(8)
@@ -110,7 +110,7 @@ class RecoveryEndpoint:
 
 @dataclass
 class RecoveryEndpoints:
-    """The members' recovery endpoints. One that is closed or out of reach answers None."""
+    """Calls the members' recovery endpoints. A closed or unreachable endpoint gives None."""
 
     _members: Mapping[str, Member]
     _generation: int

@@ -1,4 +1,4 @@
-"""How a member that has no etcd running comes to have one.
+"""Finds a member's way into a cluster: it joins a running cluster, or bootstraps a new one.
 
 A member cannot tell a good disk from an old one, and Raft is unsafe if a member forgets a vote or
 an acknowledgement. So *no member ever votes on a disk that it found at start*. Every etcd process

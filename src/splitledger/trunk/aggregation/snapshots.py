@@ -1,4 +1,4 @@
-"""The trunk's part of each snapshot. The coordinator files it, and then every server keeps it."""
+"""Stores the trunk's part of each snapshot: first on the coordinator, and then on every server."""
 
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass

@@ -1,4 +1,4 @@
-"""The sum of a round's gradients, made where they already lie.
+"""Adds up a round's gradients on the servers that already hold those gradients.
 
 The shards of many servers begin with the same server (`first_of_shard`). The coordinator asks each
 such server for the subtotal of its steps, and adds the subtotals up. So no gradient moves again

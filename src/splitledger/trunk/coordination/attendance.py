@@ -1,4 +1,4 @@
-"""Which hospitals are there. It is hearsay, held in memory, and no step's outcome rests on it.
+"""Tracks which hospitals are connected. This is only in memory, and decides no step's outcome.
 
 A hospital is *here* at a server where it asks for news or has a pass recomputed. Servers report
 that, and the coordinator retires one that none has seen for `retire_after_s`.

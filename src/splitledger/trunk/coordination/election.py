@@ -1,4 +1,4 @@
-"""How a server takes the coordinator's place: it proposes `Elect`, and the first to land counts.
+"""Elects a coordinator. A server proposes `Elect`, and the first proposal in the log wins.
 
 Servers that are no longer led stand one after another, in the order of the ring. Each first asks
 the others whether they have lost the coordinator too, as in Raft's pre-vote. So one that is itself

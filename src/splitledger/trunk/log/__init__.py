@@ -1,4 +1,4 @@
-"""The log, at one server.
+"""One trunk server's copy of the log, and its connection to the ledger.
 
 reader.py   reads it from the ledger, and proposes entries
 archive.py  feeds it to `protocol/state.py`, which decides, and keeps it on disk

@@ -44,7 +44,7 @@ class Checkpoint(msgspec.Struct):
 
 
 class LogView(Protocol):
-    """All that most parts of a server need of the log."""
+    """The view of the log that is enough for most parts of a server."""
 
     @property
     def state(self) -> State: ...

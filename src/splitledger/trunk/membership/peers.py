@@ -1,4 +1,4 @@
-"""The other trunk servers: which are live, and how much of the log they hold.
+"""Tracks the other trunk servers: which are live, and how much of the log each has stored.
 
 The log says which there are, and the coordinator's heartbeats say how they are. While no heartbeat
 comes, the last one stands. It is only ever advice on whom to ask first.

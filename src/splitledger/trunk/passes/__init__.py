@@ -1,4 +1,4 @@
-"""Runs steps for hospitals. In the order in which a step meets them:
+"""Runs steps for hospitals. A step meets the modules in this order:
 
 shares.py     how often one hospital may ask for things
 serving.py    the conversation with the hospital: forward, backward and the vote

@@ -1,4 +1,4 @@
-"""Runs `protocol/budget.py` against the clock: a pass gets its memory, and a step its lease too.
+"""Grants each pass its memory, and each step its lease, by the rules of `protocol/budget.py`.
 
 Each pass runs under one deadline, which is moved to the lease's end at the grant, and to the
 present if its memory is reclaimed. A pass that is no step has no deadline once it is granted.
@@ -25,7 +25,7 @@ log = logging.getLogger(__name__)
 
 @dataclass
 class Granted:
-    """A pass that has its memory, for one lease at most if it is a step's."""
+    """A pass that has been granted memory. A step's pass keeps it for one lease at most."""
 
     channel: Channel
     expires_s: float

@@ -1,4 +1,4 @@
-"""Sees each step that this server has granted through to its decision.
+"""Proposes entries for each step that this server has granted, until the log decides the step.
 
 A step is *open* here from its grant until the log has decided it, which may be long after its
 hospital has hung up. Its `Save` is proposed until `protocol/lease.py` has a verdict. Once the step

@@ -1,4 +1,4 @@
-"""How much of a server's attention, and of the log, one hospital may take.
+"""Limits how much of a server's time, and of the log, one hospital may use.
 
 An honest site never comes near these rates. One that exceeds them is not refused but kept waiting,
 which costs nobody else anything. Its memory is rationed by `Budget`, and its connections by
@@ -14,7 +14,7 @@ from splitledger.config.timing import RETRY_AT_ONCE_S
 
 
 class Allowance:
-    """For each hospital: `burst` at once, and from then on `per_s`."""
+    """A rate limit for each hospital: `burst` at once, and then `per_s` each second."""
 
     def __init__(self, per_s: float, burst: int) -> None:
         self._each_s = 1 / per_s

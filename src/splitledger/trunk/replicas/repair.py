@@ -1,4 +1,4 @@
-"""Keeps this server's disk holding what it should, and no more.
+"""Fetches the replicas that this server's disk lacks, and deletes those that it need not keep.
 
 Nobody hands out replicas. The log says which blobs matter, the ring says which three servers should
 hold each, on different machines, and every server fetches what it finds itself short of. That one
@@ -28,7 +28,7 @@ log = logging.getLogger(__name__)
 
 
 class _Outlook(NamedTuple):
-    """When any of this changes, the duties are shared out anew."""
+    """What determines the replicas that a server must keep. A change reassigns the replicas."""
 
     present: list[str]
     places: int  # in the ring. Each new one moves some replicas, even if its server never serves.
