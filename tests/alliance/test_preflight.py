@@ -65,7 +65,7 @@ def test_preflight_names_each_fix(tmp_path: Path) -> None:
             "has no certificate yet. Run `splitledger certificate request KIT`"
             in found["certificate"]
         )
-        assert found["connections"] == "skipped: fix the certificate first"
+        assert found["connections"] == "skipped: fix the certificate check first"
         assert found["data"] == "ok: 320 studies, 14 findings"
 
         with socket.create_server(split_address(load_kit(kits.kit("ledger-0")).listen)):

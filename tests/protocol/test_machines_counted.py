@@ -73,7 +73,7 @@ def test_a_server_may_move_to_a_new_host_but_not_in_with_another() -> None:
     roster = begun("aabc").roster
     roster.require_apart("trunk-0", on("ddbc"))
     for hosts in "aaac", "aadd", "dbac":
-        with pytest.raises(FatalError, match="counts trunk-2 as on b"):
+        with pytest.raises(FatalError, match="has trunk-2 on the machine b"):
             roster.require_apart("trunk-2", on(hosts))
 
 
