@@ -112,7 +112,7 @@ class Disk:
 
     def writing(self) -> contextlib.AbstractContextManager[None]:
         """What `storage.files.insist` says meanwhile."""
-        return self.waits.on("its disk to take a write")
+        return self.waits.on("its disk to accept a write")
 
     def lose_power(self) -> None:
         for shelf in self.shelves:

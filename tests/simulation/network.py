@@ -116,7 +116,7 @@ class End:
 
     async def receive_any(self) -> Message:
         if self._payload:
-            raise LinkError(f"{self.peer} sent a payload where none belongs")
+            raise LinkError(f"{self.peer} sent an unexpected payload")
         while not self._inbox:
             await self._wait()
         if self._inbox[0] is None:
