@@ -16,6 +16,7 @@ then mended it. Each mend has a test that failed before it.
 | A hospital that had a mirror could never train again. | The mirror hung in one read. The hospital meanwhile rebuilt its weights, and the operator pruned. The mirror's old checkpoint then overwrote the new one. | The mirror's checkpoint is compared with where the hospital stands when it is written, and not with what the disk held before the read. | `tests/contracts/test_mirror.py` |
 | With one of three trunk machines away, no step was saved in the 240 s after a blackout. | Nothing was trimmed, so the ledger had grown to 56 MB. No bootstrap could carry that in time over links of at most 100 Mbit/s. Even `retire` needs the ledger. | The ledger keeps at most 2,000 entries for a third machine. The same schedule then saved steps again after 35 s. | `tests/simulation/test_recoveries.py` |
 | With one of two machines away, each hospital added 8 entries a second to a ledger that cannot then be trimmed. | The two servers of the other machine granted steps, and refused each as `not-durable`. Forty hospitals would reach the size above within an hour. | Such servers start no step until they hear of a second machine. | `tests/simulation/test_lost_servers.py` |
+| The same happened while the disk of one of two machines took no write. | That server was live, so it counted as a second machine, but it stored none of the log. A server that is cut off from the ledger does the same. | A server no longer counts once the ledger holds 10,000 entries that it cannot trim. The nodes then name that server. | `tests/simulation/test_lost_servers.py` |
 | A server that was behind never caught up on a slow link. | It had a fixed 5 s to read all the entries that a bootstrap had carried. | The time doubles with each try. | `tests/ledger/test_client.py`, which slows that read |
 | After 199 snapshots of 400 hospitals, every command said that no server answers. | A status names every party of every snapshot, and had outgrown the 1 MiB of a message. | Operators and servers accept answers of 128 MiB. | `tests/contracts/test_network.py` |
 
@@ -33,6 +34,11 @@ The options were reasoned through, and only the chosen one was built.
 | Let every deadline of a bootstrap grow with the log | There are several such deadlines, and etcd takes no request above 1 GiB. The ledger would still stop in the end. |
 | Always trim what two machines have | It is the simplest, and enough for the fault model. But a server that restarts would more often have to copy from the others, and the third copy would be given up when nothing is wrong. |
 | **Trim what two machines have, once the third is 2,000 entries behind** | Chosen. The sums of those rounds are on two machines too, so the third copy of the log could not have saved them. |
+
+That rule needs two machines that store the log. Without them nothing may be trimmed, so the only bound is to stop writing. Our first mend did that
+only for a machine that is silent, and missed one whose disk is full. Training now also stops where it could have gone on for some hours, when one of two
+machines takes replicas but cannot reach the ledger. We prefer that wait, which names the server, to a ledger that never comes back from its next restart.
+The servers' empty entries still add about 100,000 entries a day, but of only a few bytes each.
 
 The simulator's oracle asked for three machines at every trim. It now accepts two for an entry that 2,000 others follow.
 

@@ -48,7 +48,7 @@ SCOPES = {
     "trunk/coordination/coordinator.py": Scope(SERVER, only=("_hear",)),
     "trunk/membership/lifecycle.py": Scope(SERVER),
     "trunk/membership/peers.py": Scope(
-        SERVER, only=("keepers", "archived_on", "kept_by_others", "_durable_on")
+        SERVER, only=("keepers", "archived_on", "kept_by_others", "durable_on")
     ),
     "trunk/passes/proposals.py": Scope(SERVER),
     "trunk/replicas/placement.py": Scope(SERVER),

@@ -5,9 +5,10 @@ from collections.abc import Iterator
 
 import pytest
 
-from splitledger.config.job import Job
+from splitledger.config.job import MEMBERS, Job
 from splitledger.config.timing import AVOID_S, timing
 from splitledger.hospital.servers import Servers
+from splitledger.trunk.membership import stranding
 from tests.simulation.machines import Alliance
 from tests.simulation.outsiders import Operator
 from tests.simulation.run import RESUME_S
@@ -96,6 +97,29 @@ def test_no_refusals_fill_the_ledger_while_one_of_two_machines_is_away(hosts: st
         assert len(history.submitted) == submitted
         away.come_up()
         assert saves_within(alliance, 3)
+
+
+@pytest.mark.parametrize("fault", ["its disk is full", "it has lost the ledger"])
+@pytest.mark.parametrize("hosts", ["ab", "aab"])
+def test_the_ledger_stops_growing_while_one_of_two_machines_does_not_store_the_log(
+    hosts: str, fault: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """That machine's server is live, so steps were once granted until no bootstrap could end."""
+    monkeypatch.setattr(stranding, "MOST_UNARCHIVED", 20)
+    with training_on(*hosts) as alliance:
+        server, history = alliance.servers[-1], alliance.oracle.histories["hospital-0"]
+        lost = MEMBERS if fault == "it has lost the ledger" else ()
+        cuts = [link for each in lost for link in ((server.name, each), (each, server.name))]
+        alliance.wires.cuts.update(cuts)
+        server.disk.failing = int(fault == "its disk is full")
+        run_for(alliance, 20)
+        submitted = len(history.submitted)
+        run_for(alliance, 10)
+        assert len(history.submitted) == submitted
+        assert f"on the machine b ({server.name})" in alliance.hospitals[0].says()
+        alliance.wires.cuts.subtract(cuts)
+        server.disk.failing = 0
+        assert saves_within(alliance, RESUME_S)
 
 
 def test_a_server_that_is_cut_off_from_two_machines_has_nobody_retired() -> None:

@@ -177,7 +177,7 @@ def repair_ignores_machines(patch: Patch) -> None:
 def trimming_ignores_machines(patch: Patch) -> None:
     @around(patch, Peers, "_copied_through")
     def _(true, self, servers, copies):
-        return min(sorted(map(self._durable_on, servers))[-copies:], default=0)
+        return min(sorted(map(self.durable_on, servers))[-copies:], default=0)
 
 
 @breaks("durable", seeds=DRAINING_SEEDS[:40])

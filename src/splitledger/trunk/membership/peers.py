@@ -114,7 +114,7 @@ class Peers:
         return self._copied_through(others, 2)
 
     def _copied_through(self, servers: Iterable[str], copies: int) -> int:
-        return self.machines.copied_through({s: self._durable_on(s) for s in servers}, copies)
+        return self.machines.copied_through({s: self.durable_on(s) for s in servers}, copies)
 
-    def _durable_on(self, server: str) -> int:
+    def durable_on(self, server: str) -> int:
         return self._healths[server].durable if server in self._healths else 0

@@ -4,6 +4,9 @@ A step needs replicas on two machines. A server that reads the ledger, but has h
 server on a second machine for some seconds, is *stranded*. It tells the operator and the hospitals
 the cause, and starts no step. Each step would be refused, and the refusals would fill a ledger that
 cannot be trimmed meanwhile. No step's safety rests on this.
+
+The log needs two machines too. So a live server does not count if it is so far behind that the
+ledger has grown large. Its disk may be full, or it may be cut off from the ledger.
 """
 
 import asyncio
@@ -17,6 +20,8 @@ from splitledger.protocol.state import State
 from splitledger.trunk.membership.peers import Peers
 from splitledger.trunk.replicas.placement import FEWEST_REPLICAS
 
+MOST_UNARCHIVED = 10_000  # entries that the ledger cannot trim, and that a bootstrap must carry
+
 
 @dataclass
 class Stranding:
@@ -25,6 +30,9 @@ class Stranding:
     _reads_the_ledger: Callable[[], bool]
     _waits: Waits
     words: str = ""  # for what it waits, or none
+
+    def __post_init__(self) -> None:
+        self._archived = self._state.position  # the most that two machines are known to have had
 
     @property
     def is_stranded(self) -> bool:
@@ -37,6 +45,7 @@ class Stranding:
         with self._waits.on(lambda: self.words):
             while True:
                 await asyncio.sleep(LOOK_S)
+                self._archived = max(self._archived, self._peers.archived_on(FEWEST_REPLICAS))
                 # Without the ledger no coordinator is elected, so nobody says who is there.
                 can_tell = self._reads_the_ledger() and not self._state.finished
                 missing = self._missing() if can_tell else []
@@ -47,12 +56,17 @@ class Stranding:
     def _missing(self) -> list[str]:
         """The servers of which any one would end the wait."""
         machines, keepers = self._peers.machines, self._peers.keepers(0)
-        present = list(filter(self._peers.is_lately_heard, keepers))
+        present = list(filter(self._is_of_use, keepers))
         if machines.are_enough(present, FEWEST_REPLICAS, keepers):
             return []
         absent = [server for server in keepers if server not in present]
         apart = [server for server in absent if machines.count([*present, server]) > 1]
         return apart or absent
+
+    def _is_of_use(self, server: str) -> bool:
+        peers, due = self._peers, self._state.position - MOST_UNARCHIVED
+        holds_up_trimming = max(self._archived, peers.durable_on(server)) < due
+        return server == peers.name or (peers.is_lately_heard(server) and not holds_up_trimming)
 
     def _describe(self, missing: list[str]) -> str:
         machines = self._peers.machines
@@ -61,7 +75,7 @@ class Stranding:
         which = ", ".join(missing[:4]) + (" and others" if missing[4:] else "")
         words = (
             f"a trunk server on the machine {' or '.join(hosts[:4])} ({which}), as every step is "
-            f"kept on two {unit}. Start that server, or fix its link"
+            f"kept on two {unit}. Start that server, or fix its link or its disk"
         )
         if len(hosts) == 1:  # or it is more likely that this server is the one that is cut off
             retire = f"`splitledger retire DIR {missing[0]}`"
