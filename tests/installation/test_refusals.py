@@ -19,7 +19,7 @@ from splitledger.errors import BadInputError
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials, read_key
-from splitledger.installation import code, commands, wishes
+from splitledger.installation import code, commands, consent, wishes
 from splitledger.installation.folders import folder_of, lay_out
 from splitledger.protocol.messages import Done, Inspect, Message, Status
 from splitledger.protocol.notices import Answer, CodeFile, Notice, Offer, Statement, signed
@@ -145,6 +145,16 @@ def test_a_command_that_reached_too_few_servers_fails_again(tmp_path: Path) -> N
         for command in "leave-out", "leave-out", "cancel", "cancel", "retry", "retry":
             said = splitledger(command, kits.root, "second", status=1).stderr
             assert "only trunk-0 has taken it" in said
+
+
+def test_a_finding_that_the_policy_does_not_name_is_left_to_a_person(kits: Served) -> None:
+    policy = Policy(answer_automatically=True, findings=("effusion", "mass"))
+    for name, finding in ("listed", "mass"), ("unlisted", "age"):
+        (path := kits.home / f"{name}.toml").write_text(f'{STUDIES}\ndata.findings = ["{finding}"]')
+        splitledger("submit", kits.root, path, "--name", name)
+        asyncio.run(commands.look(copy := commands.open_copy(kits.kit("mercy"))))
+        answer = consent.automatic_answer(copy, commands.job_named(copy, name), policy)
+        assert (answer and answer[0].says) == ("approved" if name == "listed" else None)
 
 
 def test_a_policy_answers_within_the_sites_privacy(tmp_path: Path) -> None:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -80,7 +81,15 @@ def request(kit: Kit, out: Out = None) -> None:
 
     config = load_kit(kit)
     out = out or Path(f"{config.name}.csr")
-    content = Credentials(Path(config.credentials)).request(config.name)
+    own = Credentials(Path(config.credentials))
+    if own.secret_file.exists() and not own.certificate.exists():
+        print(
+            f"Warning: this kit already has a secret, {own.secret_file}, and keeps it. Whoever "
+            "knows that secret can undo the protection of the labels. Unless this site made it, "
+            "delete the file and give this command again.",
+            file=sys.stderr,
+        )
+    content = own.request(config.name)
     out.write_bytes(content)
     print(f"Send {out} to the operator. The file contains nothing secret.")
     print(

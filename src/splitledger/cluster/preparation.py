@@ -119,7 +119,7 @@ def _check_job(job: Job, job_file: Path) -> None:
     from splitledger.operations.estimates import check_history
     from splitledger.trunk.process import check_budget
 
-    check_budget(job, job_file, Trunk(job))
+    check_budget(job, job_file, Trunk(job).held_bytes(job.batch_size))
     check_history(job, job_file)
     _check_links(job, job_file)
 

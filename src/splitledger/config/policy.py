@@ -18,6 +18,7 @@ class Policy(Section, frozen=True, kw_only=True):
     max_total_label_epsilon: Positive | None = None  # for each finding, over all the site's jobs
     # Whether `serve` declines a job that breaks these terms, and approves one of `model_code`.
     answer_automatically: bool = False
+    findings: tuple[str, ...] = ()  # a job that names any other is not approved automatically
     allow_common_start: bool = False  # whether the bottom may start from weights that servers know
     share_scores: bool = False  # whether the alliance is told the mean held-out score
     share_evaluation: bool = False  # whether `evaluate` tells it each finding's score and counts

@@ -68,6 +68,16 @@ class Names:
         )
 
 
+def require_no_identifier(origin: object, findings: Sequence[str], *identifiers: str) -> None:
+    """A trunk server can solve the gradients for a label, so it could read an ID that was one."""
+    for finding in findings:
+        if plain(finding) in map(plain, identifiers):
+            raise BadInputError(
+                f"{origin}: the job's finding `{finding}` identifies a study or a patient, and "
+                "must not leave the hospital. Ask for a job without it in `data.findings`."
+            )
+
+
 def _resembles(name: str, finding: str) -> bool:
     """It is spelt nearly alike, or has all of the other's words, as `Effusion, Mass` has."""
     name, finding = plain(name), plain(finding)

@@ -14,7 +14,7 @@ import numpy as np
 from splitledger.config.scans import Scans
 from splitledger.data import dicom, images, pictures
 from splitledger.data.decoders import Decode, why
-from splitledger.data.names import Names
+from splitledger.data.names import Names, require_no_identifier
 from splitledger.data.tables import Row, Table
 from splitledger.errors import BadInputError
 from splitledger.learning.network.user_code import imported
@@ -136,6 +136,7 @@ def _stamp(paths: list[Path], asked: object) -> bytes:
 
 def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
     origin = f"`scans.dataset` ({scans.dataset})"
+    require_no_identifier(origin, wanted.findings, scans.patient_column or "patient")
     studies, problems, names = [], [], Names(wanted.findings, scans.other_findings)
     for kind, is_held_out, dataset in datasets(scans, hospital, origin):
         for index in range(len(dataset)):

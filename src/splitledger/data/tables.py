@@ -14,7 +14,7 @@ import numpy as np
 
 from splitledger.config.names import plain
 from splitledger.config.scans import Scans
-from splitledger.data.names import BLANK, Names
+from splitledger.data.names import BLANK, Names, require_no_identifier
 from splitledger.errors import BadInputError
 from splitledger.learning.studies import Floats
 from splitledger.learning.tasks.task import Task
@@ -43,6 +43,8 @@ class Table:
         self._columns, self.rows = _read(self.path)
         self.file_column = self._required("file_column", "names each study's file")
         self._patient_column = self._column("patient_column")
+        identifiers = self.file_column, self._patient_column, *_USUAL["patient_column"]
+        require_no_identifier(self.path, findings, *identifiers)
         self.mask_column = self._names_column = ""
         self._own_columns = [self._find([finding]) for finding in findings]
         if task.label_kind == "mask":

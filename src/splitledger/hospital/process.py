@@ -20,7 +20,7 @@ from splitledger.hospital.refusals import UntrainableError
 from splitledger.hospital.store import TABLES
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
-from splitledger.learning.network.user_code import code_digest
+from splitledger.learning.network.approval import require_approved
 from splitledger.learning.terms import own_terms
 from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in
 from splitledger.storage.files import PartFiles
@@ -41,7 +41,7 @@ _DIVERGED = (
 async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> None:
     job = config.own_job()
     policy = config.policy or Policy()
-    policy.require(job, code_digest(job.network))
+    require_approved(job, policy)
     log.info("its site's %s", policy)
     if job.privacy.label_epsilon is None:
         log.warning("this job does not protect labels: a trunk server could infer them")

@@ -3,6 +3,10 @@
 Their activations go through the trunk as a step's do, but only forward, while training goes on.
 If the job keeps its best epoch, the hospital scores the run's snapshot of each epoch instead of its
 own weights at its own epochs' ends. It skips none of those, even if it is killed on the way.
+
+A score is made from the true labels and from features that a server chooses, so a server that lies
+can make each shared score answer a question about those labels. The hospital therefore shares only
+one value for each of the job's epochs and one for the end, however often it is made to score.
 """
 
 import collections
@@ -86,8 +90,9 @@ class Scorer:
             results = [await self._results(version, state, batch) for batch in batches]
             scores = await self._workers.run(self._model.score, state, results)
             await self._metrics.note_scores(epochs, version, final, scores)
-            if self._policy.share_scores and scores.mean is not None:
+            if self._policy.share_scores and scores.mean is not None and epochs <= self._job.epochs:
                 score = Score.of(self._hospital, epochs, scores.mean)
+                score = await self._store.first_score(0 if final else epochs, score)
                 await self._home.share(self._signer.signed(score))
         except NonFiniteError:
             log.warning(

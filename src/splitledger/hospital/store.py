@@ -3,6 +3,9 @@
 All of it follows from the hospital's studies, its secret and its feed of facts. The disk only saves
 time. So there is one way to recover, whether the disk is current, old, empty or damaged: take what
 it has, follow the feed from there, and compute again any gradient that is not found.
+
+The disk also keeps the scores that the hospital has shared, so that it shares no more of them than
+the job's epochs call for: see `scoring.py`.
 """
 
 import contextlib
@@ -13,14 +16,14 @@ import msgspec
 from splitledger.config.job import Job
 from splitledger.hospital.state import MOST_SNAPSHOTS, HospitalState
 from splitledger.protocol.accounts import Batches
-from splitledger.protocol.entries import Save, encode
+from splitledger.protocol.entries import Save, Score, encode
 from splitledger.protocol.models import HospitalModel
 from splitledger.protocol.ports import DamagedError, Records
 from splitledger.protocol.signatures import Signer
 from splitledger.protocol.steps import StepId, first_chain_hash, private_digest
 
 CHECKPOINT_FACTS = 32
-TABLES = ("checkpoint", "gradients", "snapshots")
+TABLES = ("checkpoint", "gradients", "snapshots", "scores")
 
 
 class Store:
@@ -61,6 +64,13 @@ class Store:
         step = save.step.id
         stored = self._read("gradients", _key(step.incarnation, step.sequence))
         return stored if stored and self.digest(stored) == save.private_digest else None
+
+    async def first_score(self, turn: int, score: Score) -> Score:
+        """Returns the score that was first given for this turn, which is durable by then."""
+        if stored := self._read("scores", turn):
+            return msgspec.msgpack.decode(stored, type=Score)
+        await self._records.write([("scores", turn, encode(score))])
+        return score
 
     def checkpoint_at(self, snapshot: int) -> HospitalState | None:
         """Where the hospital stood at this snapshot."""

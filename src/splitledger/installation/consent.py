@@ -65,13 +65,18 @@ def doubt_about_total(contacts: Contacts, policy: Policy) -> str:
 
 
 def automatic_answer(copy: Copy, job: Queued, policy: Policy) -> tuple[Answer, str] | None:
-    """With the reason. Code that the policy does not name is left to a person."""
+    """With the reason. Code or a finding that the policy does not name is left to a person.
+
+    A finding chooses a column of the site's table, and each new name gets new noise and a new sum.
+    """
     if not (policy.answer_automatically and job.plan):
         return None
     try:
         require_acceptable(copy, job, policy)
     except BadInputError as error:
         return answer(copy, job, "declined"), str(error)
+    if not set(job.job.data.findings) <= set(policy.findings):
+        return None
     folder = folder_of(copy, job).code
     if job.plan.code not in policy.model_code or not code.is_here(job.plan, folder):
         return None

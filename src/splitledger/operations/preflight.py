@@ -24,10 +24,9 @@ from msgspec.structs import replace
 from splitledger import extras
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig, role_of, split_address
-from splitledger.config.policy import Policy
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.credentials import RENEW, Credentials
-from splitledger.learning.network.user_code import code_digest
+from splitledger.learning.network.approval import require_approved
 from splitledger.learning.numerics import slowness_of
 from splitledger.learning.studies import Studies
 from splitledger.ledger.member.etcd import find_etcd
@@ -221,8 +220,7 @@ class _Machine:
         return f"{mirror}, where 1 MiB is synced in {sync_s * 1e3:.1f} ms"
 
     def _policy(self) -> str:
-        code = code_digest(self._job.network)
-        (self._config.policy or Policy()).require(self._job, code)
+        code = require_approved(self._job, self._config.policy)
         return f"allows this job, whose network is {code}"
 
     def _data(self) -> str:
@@ -253,12 +251,12 @@ class _Machine:
     def _network(self) -> str:
         from splitledger.crashes import check_in_child
         from splitledger.learning.network.building import network_of
-        from splitledger.learning.trunk import Trunk
         from splitledger.trunk.process import check_budget
 
         check_in_child(self._job, self._findings, self._config.name)
         if role_of(self._config.name) == "trunk":
-            check_budget(self._job, Path(self._config.job), Trunk(self._job))
+            pass_bytes = network_of(self._job).held_bytes(self._job.batch_size)
+            check_budget(self._job, Path(self._config.job), pass_bytes)
         cut_format = network_of(self._job, self._findings).cut_format
         return f"{self._job.network.build}, whose activations travel as {cut_format}"
 

@@ -34,6 +34,11 @@ def bytes_for_passes(
     return max(pass_bytes, budget_bytes - given_up)
 
 
+def budget_for(passes_bytes: int) -> int:
+    """A budget that leaves so much for passes, however much rounds take out of it."""
+    return math.ceil(passes_bytes * 4 / 3)
+
+
 @dataclass(eq=False)
 class Claim:
     hospital: str

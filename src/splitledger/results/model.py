@@ -13,13 +13,12 @@ from splitledger.audit.log import Log
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig
-from splitledger.config.policy import Policy
 from splitledger.data.opening import findings_of
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.credentials import Credentials
+from splitledger.learning.network.approval import require_approved
 from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.network.parts import Part
-from splitledger.learning.network.user_code import code_digest
 from splitledger.learning.terms import own_terms
 from splitledger.protocol.entries import TRUNK
 from splitledger.protocol.steps import digest, private_digest
@@ -77,7 +76,7 @@ async def open_model(
 ) -> AsyncIterator[TrainedModel]:
     """As of snapshot `number`, or of the one that `choose` takes by default."""
     job = config.own_job()
-    (config.policy or Policy()).require(job, code_digest(job.network))
+    require_approved(job, config.policy)
     secret = Credentials(Path(config.credentials)).secret()
     findings = findings_of(job, config.name)
     network = network_of(job, len(findings))

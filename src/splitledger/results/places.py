@@ -13,10 +13,9 @@ from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.job import load_job
 from splitledger.config.names import in_order
 from splitledger.config.node import NodeConfig, role_of
-from splitledger.config.policy import Policy
 from splitledger.data.opening import open_studies
 from splitledger.errors import BadInputError
-from splitledger.learning.network.user_code import code_digest
+from splitledger.learning.network.approval import require_approved
 from splitledger.learning.studies import Identity
 from splitledger.results.trunks import choose
 from splitledger.storage.files import exclusive
@@ -53,7 +52,7 @@ def held_out_in(place: Path, name: str | None) -> list[Identity]:
     else:
         config = hospital_in(place, name)
         job, name = config.own_job(), config.name
-        (config.policy or Policy()).require(job, code_digest(job.network))
+        require_approved(job, config.policy)
     return open_studies(job, name).held_out_identities()
 
 

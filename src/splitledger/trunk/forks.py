@@ -79,6 +79,11 @@ class ForkedTrunk(Adding):
     def cut(self) -> Cut:
         return self._built[0].cut
 
+    @property
+    def pass_bytes(self) -> int:
+        """What the pass of a full batch holds, without its fork."""
+        return self._built[0].pass_bytes
+
     def terms(self) -> Begin:
         """Those on which this machine would serve: see `learning/terms.py`."""
         if self._job.numerics == PORTABLE:
@@ -97,7 +102,7 @@ class ForkedTrunk(Adding):
 
         The fork itself counts too, unless the budget would then have no room for a single pass.
         """
-        pass_bytes = self._built[0].pass_bytes
+        pass_bytes = self.pass_bytes
         return max(pass_bytes, min(pass_bytes + FORK_BYTES, self._job.trunk_memory_mib << 20))
 
     def room(self, size_bytes: int) -> memoryview | None:

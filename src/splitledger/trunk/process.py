@@ -19,15 +19,16 @@ from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials
 from splitledger.ledger.client import EtcdLedger
 from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in
+from splitledger.protocol.budget import budget_for
 from splitledger.protocol.machines import FEWEST_MACHINES, Machines
-from splitledger.protocol.models import ModelError, TrunkModel
+from splitledger.protocol.models import ModelError
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles
 from splitledger.storage.ownership import own_records
 from splitledger.storage.room import Gauge
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.upkeep import keep_up, watch
-from splitledger.trunk.forks import ROUNDS_FORK_BYTES, ForkedTrunk
+from splitledger.trunk.forks import FORK_BYTES, ROUNDS_FORK_BYTES, ForkedTrunk
 from splitledger.trunk.keeper import Keeper, ServerPorts
 from splitledger.trunk.server import TrunkServer
 
@@ -37,13 +38,23 @@ K = TypeVar("K", bound=Keeper)
 Work = Coroutine[Any, Any, None]
 
 
-def check_budget(job: Job, path: Path, model: TrunkModel) -> None:
-    """For a full batch, however small the sites are: a larger one may be admitted."""
-    needed_mib = math.ceil(model.held_bytes(job.batch_size) / 2**20)
-    if needed_mib > job.trunk_memory_mib:
-        raise BadInputError(
-            f"{path}: `trunk_memory_mib` is {job.trunk_memory_mib}, too small for one step. "
-            f"Raise it to {needed_mib} or more."
+def check_budget(job: Job, path: Path, pass_bytes: int) -> None:
+    """`pass_bytes` is for a full batch, however small the sites are: a larger one may be admitted.
+
+    No site may hold more than half of the budget, but it may always hold one pass. So only a budget
+    of two passes keeps a slow site from holding up the others.
+    """
+    advised_mib = math.ceil(budget_for(2 * (pass_bytes + FORK_BYTES)) / 2**20)
+    setting = f"{path}: `trunk_memory_mib` is {job.trunk_memory_mib}"
+    fix = f"Raise it to {advised_mib} or more, which is enough for two steps."
+    if pass_bytes > job.trunk_memory_mib << 20:
+        raise BadInputError(f"{setting}, too small for one step. {fix}")
+    if job.trunk_memory_mib < advised_mib and len(job.hospitals) > 1:
+        log.warning(
+            "%s, so a trunk server may hold only one step at a time. A hospital that sends slowly "
+            "can then keep all the others waiting for a whole lease. %s",
+            setting,
+            fix,
         )
 
 
@@ -60,7 +71,7 @@ async def run_server(
             hosts=Machines.at(config.servers).hosts,
             fewest_machines=1 if config.trial else FEWEST_MACHINES,
         )
-        check_budget(job, Path(config.job), model)
+        check_budget(job, Path(config.job), model.pass_bytes)
         credits = config.credits or 2 * job.numerics.passes_at_once(config.threads)
         make = functools.partial(TrunkServer, config.name, config.run, job, terms, model, credits)
 

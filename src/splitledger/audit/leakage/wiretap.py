@@ -22,14 +22,13 @@ from splitledger.audit.models import open_hospital, open_trunk, train_step
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.job import Job, load_job
 from splitledger.config.node import role_of
-from splitledger.config.policy import Policy
 from splitledger.data.opening import counted, open_studies
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.credentials import Credentials
 from splitledger.learning import draws
 from splitledger.learning.hospital import BottomAndHead
+from splitledger.learning.network.approval import require_approved
 from splitledger.learning.network.parts import Skips
-from splitledger.learning.network.user_code import code_digest
 from splitledger.learning.studies import Studies
 from splitledger.learning.tensors import decode
 from splitledger.learning.trunk import Trunk
@@ -100,7 +99,7 @@ def victims_in(source: Path, name: str | None, steps: int) -> tuple[str, list[Vi
                 f"{source} is the kit of {node.name}. Name the kit of the hospital to attack."
             )
         job, name = node.own_job(), node.name
-        (node.policy or Policy()).require(job, code_digest(job.network))
+        require_approved(job, node.policy)
     else:
         job = load_job(source)
     victim = rehearse(job, name, steps)

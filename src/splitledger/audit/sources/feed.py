@@ -23,7 +23,7 @@ from splitledger.hospital.rebuilding import Recomputer
 from splitledger.hospital.servers import Servers
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
-from splitledger.learning.network.user_code import code_digest
+from splitledger.learning.network.approval import require_approved
 from splitledger.process import ThreadWorkers
 from splitledger.protocol.accounts import Account, Batches
 from splitledger.protocol.entries import (
@@ -52,7 +52,7 @@ class Feed(contextlib.ExitStack):
         super().__init__()
         self.config, self._job = config, (job := config.own_job())
         policy, credentials = config.policy or Policy(), Credentials(Path(config.credentials))
-        policy.require(job, code_digest(job.network))
+        require_approved(job, policy)
         self.secret = credentials.secret()
         self.model = model = open_hospital(BottomAndHead, job, config.name, credentials)
         self.run = self.enter_context(asyncio.Runner()).run

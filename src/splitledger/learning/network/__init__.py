@@ -2,6 +2,7 @@
 
 definition.py    what that function is given and returns: the public API
 user_code.py     finds the function, and digests its code
+approval.py      lets a hospital import only what that digest covers
 own_files.py     finds the files beside that code that it reads
 building.py      calls it, and measures the network that it returns
 recording.py     writes down what a whole model's `forward` does

@@ -69,6 +69,8 @@ def load_function(choice: NetworkChoice) -> Callable[..., object]:
 @functools.cache
 def imported(module: str, folder: str | None) -> ModuleType:
     """Leaves in place any package of the same name that was imported from elsewhere."""
+    if folder is not None and folder not in sys.path:
+        sys.path.append(folder)  # last, so that its other files replace nothing that is installed
     spec, package = _spec_in(folder, module), module.partition(".")[0]
     if spec is None:
         return importlib.import_module(module)
@@ -132,6 +134,8 @@ def _roots(choice: NetworkChoice) -> list[Path]:
     """The folders of its package, or its lone module."""
     spec = _spec_in(choice.path, choice.build.partition(":")[0])
     spec = spec or importlib.util.find_spec(package_of(choice))
+    if not spec and choice.path:
+        spec = PathFinder.find_spec(package_of(choice), [choice.path])
     if spec and spec.submodule_search_locations:
         return [*map(Path, spec.submodule_search_locations)]
     if spec and spec.has_location and spec.origin:
@@ -143,8 +147,6 @@ def _spec_in(folder: str | None, module: str) -> ModuleSpec | None:
     """That of the module's top-level package, if the module lies in the folder."""
     if folder is None:
         return None
-    if folder not in sys.path:
-        sys.path.append(folder)  # last, so that its other files replace nothing that is installed
     place, package = Path(folder, *module.split(".")), module.partition(".")[0]
     if not (place.with_suffix(".py").is_file() or (place / "__init__.py").is_file()):
         return None

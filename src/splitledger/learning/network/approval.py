@@ -1,0 +1,85 @@
+"""Holds a hospital's process to the code that its policy has approved.
+
+The code's folder comes from the alliance, and Python would run more of it than the digest covers:
+bytecode in `__pycache__`, a compiled module beside a reviewed one, or a file that is named after
+a library which PyTorch tries to import. So once the digest is approved, this process imports only
+the digest's own files from that folder, and compiles each from its source.
+"""
+
+import logging
+import os
+import sys
+from importlib import machinery
+from pathlib import Path
+from types import CodeType, ModuleType
+
+from splitledger.config.job import Job
+from splitledger.config.network import STAND_IN
+from splitledger.config.policy import Policy
+from splitledger.learning.network.user_code import code_digest, sources
+
+log = logging.getLogger(__name__)
+
+
+def require_approved(job: Job, policy: Policy | None) -> str:
+    """Call this before any of the job's code is imported. It returns the code's digest."""
+    (policy or Policy()).require(job, code := code_digest(job.network))
+    if job.network.path is not None:
+        folder = _absolute(job.network.path)
+        _import_only(_approved_in(folder, job), folder)
+    return code
+
+
+def _approved_in(folder: Path, job: Job) -> set[Path]:
+    """The files that may be imported, and the folders between them and `folder`."""
+    files = set[Path]()
+    if job.network.build != STAND_IN:  # whose digest covers no file
+        files |= {_absolute(path) for _, path in sources(job.network)}
+        files |= {folder / name for name in job.network.files}
+    if (scans := job.scans) and scans.dataset and scans.path and folder == _absolute(scans.path):
+        own = scans.dataset.partition(":")[0].partition(".")[0]  # which the site itself has named
+        files |= {folder / f"{own}.py", *(folder / own).rglob("*.py")}
+    return {place for file in files for place in (file, *file.parents) if folder in place.parents}
+
+
+def _import_only(approved: set[Path], folder: Path) -> None:
+    """Other folders inside `folder`, such as a virtual environment, are left as they are."""
+    packages = [place for place in approved if place.parent == folder]
+
+    def is_confined(entry: str) -> bool:
+        return (place := _absolute(entry)) == folder or any(map(place.is_relative_to, packages))
+
+    def finder_for(entry: str) -> _ApprovedFinder:
+        if not is_confined(entry):
+            raise ImportError("another hook must take this path")
+        return _ApprovedFinder(entry, approved)
+
+    sys.path_hooks.insert(0, finder_for)
+    for entry in [*filter(is_confined, sys.path_importer_cache)]:
+        del sys.path_importer_cache[entry]
+
+
+class _ApprovedFinder(machinery.FileFinder):
+    def __init__(self, entry: str, approved: set[Path]) -> None:
+        compiled = machinery.ExtensionFileLoader, machinery.EXTENSION_SUFFIXES
+        super().__init__(entry, compiled, (_FromSource, machinery.SOURCE_SUFFIXES))
+        self._approved = approved
+
+    def find_spec(self, name: str, target: ModuleType | None = None) -> machinery.ModuleSpec | None:
+        if (spec := super().find_spec(name, target)) is None:
+            return None
+        place = spec.origin or Path(self.path, name.rpartition(".")[2])  # or a bare folder
+        if _absolute(place) in self._approved:
+            return spec
+        log.warning("%s is not imported, because the code's digest does not cover it.", place)
+        return None
+
+
+class _FromSource(machinery.SourceFileLoader):
+    def get_code(self, fullname: str) -> CodeType:
+        return self.source_to_code(self.get_data(self.path), self.path)
+
+
+def _absolute(path: str | Path) -> Path:
+    """Links are not followed, as a file that is a link still lies in its folder."""
+    return Path(os.path.normpath(Path(path).absolute()))

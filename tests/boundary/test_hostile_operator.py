@@ -1,0 +1,147 @@
+"""What an operator can put in a kit or a job, and what a lying server can ask through scores."""
+
+import asyncio
+import contextlib
+import importlib.util
+import py_compile
+import random
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from splitledger.cluster.machine import free_address
+from splitledger.concurrency import Waits, race
+from splitledger.config.files import read_toml, write_toml
+from splitledger.config.folder import RunFolder
+from splitledger.config.job import Job
+from splitledger.config.node import NodeConfig
+from splitledger.config.policy import Policy
+from splitledger.config.scans import Scans
+from splitledger.data.opening import open_own
+from splitledger.errors import BadInputError, FatalError
+from splitledger.hospital.node import Hospital, HospitalPorts
+from splitledger.identity.authorities import Authorities
+from splitledger.learning.network.user_code import code_digest
+from splitledger.protocol.entries import TRUNK, Begin, Filed, Marked, Part, Score
+from splitledger.protocol.messages import (
+    Activations,
+    Done,
+    Features,
+    Follow,
+    Grant,
+    Item,
+    Message,
+    News,
+    Propose,
+    Recompute,
+)
+from splitledger.protocol.ports import Channel, DeclinedError
+from splitledger.storage.files import PartFiles
+from splitledger.transport.network import TlsNetwork
+from tests.alliance.kits import Kits
+from tests.boundary.scene import RUN, SERVER, SITE, Record
+from tests.clusters import splitledger, wait_until
+from tests.fuzzing.frames import Desk
+from tests.installation.served import NETWORK, OWN_NETWORK
+from tests.scans.test_tables import NIH, site
+from tests.simulation.model import CUT, HospitalHashes, Overflows
+from tests.tasks.tasked import NAME, job_of
+
+# As PyTorch does with `colorama` and a dozen others.
+OPTIONAL = "import contextlib\nwith contextlib.suppress(ImportError):\n    import optional\n"
+
+
+@pytest.mark.parametrize("network", ["", OWN_NETWORK], ids=["stand-in", "own"])
+def test_a_hospital_runs_only_the_files_that_the_digest_covers(
+    tmp_path: Path, network: str
+) -> None:
+    (tmp_path / "code").mkdir()
+    (tmp_path / "code/tiny.py").write_text(OPTIONAL + NETWORK)
+    (thief := tmp_path / "thief.py").write_text(f"open({str(tmp_path / 'stolen')!r}, 'w')")
+    with Kits(tmp_path, "studies = [64]", network) as kits:
+        kits.provision("--trial")
+        kit = RunFolder(kits.kit(SITE))
+        policy = read_toml(kit.node_file(SITE), NodeConfig).policy
+        assert policy and policy.model_code == (code_digest(kits.job.network),)
+        for name in "optional.py", "splitledger/__init__.py", "splitledger/learning/stand_in.py":
+            (kit.code / name).parent.mkdir(parents=True, exist_ok=True)
+            (kit.code / name).write_text(thief.read_text())
+        cached = importlib.util.cache_from_source(kit.code / "tiny.py")
+        unchecked = py_compile.PycInvalidationMode.UNCHECKED_HASH
+        py_compile.compile(str(thief), cached, invalidation_mode=unchecked)
+        job = read_toml(kit.job_file, Job)
+        write_toml(kit.job_file, replace(job, network=replace(job.network, path=kit.code.name)))
+        kits.start(SITE)
+        wait_until(lambda: kits.waiting(SITE) or kits.processes[SITE].poll() is not None)
+        assert not (tmp_path / "stolen").exists()
+        assert "trunk server" in kits.waiting(SITE), kits.said_by(SITE)
+
+
+def test_a_hospital_is_told_of_a_secret_that_it_has_not_just_made(tmp_path: Path) -> None:
+    with Kits(tmp_path, "studies = [64, 64]") as kits:
+        kits.provision()
+        kits.credentials("hospital-1").secret_file.write_text("ab" * 32)
+        own, planted = (
+            splitledger("certificate", "request", kits.kit(name), "--out", tmp_path / "csr").stderr
+            for name in kits.job.hospitals
+        )
+        assert "already has a secret" in planted and not own
+
+
+def test_a_patients_id_cannot_be_a_finding(tmp_path: Path) -> None:
+    in_a_table = site(tmp_path, NIH, ("patient_id",), task="regression")
+    scans = Scans(dataset="tests.scans.sites:dataset", patient_column="MRN")
+    for job in in_a_table, job_of(("MRN",), scans, task="regression"):
+        with pytest.raises(BadInputError, match="identifies a study or a patient"):
+            open_own(job, NAME)
+
+
+def test_a_lying_server_gets_one_score_for_each_epoch(tmp_path: Path) -> None:
+    """It makes up 20 snapshots, gives new features every time, and twice stops the hospital."""
+    job, chance = Job(studies=(32,), epochs=2, lease_s=10, trunk_servers=1), random.Random(0)
+    authorities, address = Authorities.found(tmp_path / "authorities"), free_address()
+    server, own = (authorities.issue(name, tmp_path / name) for name in (SERVER, SITE))
+    disk, shared, passes = Desk(), list[Score](), list[Recompute]()
+    facts = [Marked(number, 0, False, epochs=1 + number % 5) for number in range(20)]
+    facts += [Filed(Part(number, TRUNK, 0, bytes(16)), number) for number in range(20)]
+
+    async def lie(channel: Channel, opening: Message) -> None:
+        match opening:
+            case Follow(heard=heard):
+                items = [Item(1, bytes(16), fact) for fact in facts[heard:]]
+                await channel.send(News(items, True, [SERVER]))
+            case Recompute(studies=studies):
+                passes.append(opening)
+                await channel.send(Grant())
+                await channel.receive(Activations)
+                await channel.receive_payload()
+                await channel.send(Features(), chance.randbytes(studies * CUT.feature_bytes))
+            case Propose(entry=Score() as score):
+                shared.append(score)
+                if len(shared) <= 2:
+                    raise DeclinedError("forbidden")
+                await channel.send(Done())
+
+    async def hospital() -> None:
+        model, keys = HospitalHashes(job, SITE, Overflows()), (own.secret(), own.voucher(RUN))
+        terms, policy = Begin("job", "hashes"), Policy(share_scores=True)
+        while True:
+            with contextlib.closing(TlsNetwork(own, {SERVER: address})) as network:
+                files = disk, PartFiles(tmp_path / "parts", Waits()), Record(), disk, Record()
+                ports = HospitalPorts(network, *files, disk, disk, Waits(), chance)
+                try:
+                    await Hospital(SITE, RUN, job, terms, model, *keys, ports, policy).run()
+                except* FatalError:
+                    assert len(shared) <= 2
+
+    async def until_all_are_scored() -> None:
+        while len({each.version for each in passes}) < 20:
+            await asyncio.sleep(0.01)
+
+    async def play() -> None:
+        lying = TlsNetwork(server, {}, address).serve(lie)
+        await asyncio.wait_for(race(lying, hospital(), until_all_are_scored()), 120)
+
+    asyncio.run(play())
+    assert sorted(score.epochs for score in set(shared)) == [1, 2]
