@@ -53,6 +53,7 @@ The simulator's oracle asked for three machines at every trim. It now accepts tw
 
 - **Damage to the last two writes of a member's log** goes unnoticed. That disk then counts as the one that may be lost, and the member's next start
   repairs it. No reader can tell such damage from a write that a power cut tore, or zeros at the end from an old disk, which the fault model allows anyway.
+  With a second disk emptied, one member lagging and one away, which is beyond the model, a bootstrap did drop the damaged entry without a word.
 - A hospital that waits for its mirror asks for no news, so it is retired after `retire_after_s` like any absent one. This was only read.
 - A hospital salvages records from the folder `damaged-TIME` with the latest time. After a second damage and a clock that jumped back, that is
   the older folder, which costs a longer rebuild. This was only read.
