@@ -59,7 +59,7 @@ def run_to_an_end(home: Path, *lines: str, status: int = 0) -> str:
 
 
 def value_named(said: str) -> int:
-    return int(re.findall(r"[Rr]aise (?:it|`lease_s` in every job file) to (\d+)", said)[-1])
+    return int(re.findall(r"[Rr]aise (?:it|`lease_s`(?: in every job file)?) to (\d+)", said)[-1])
 
 
 def test_a_held_out_batch_that_takes_longer_than_a_lease_is_scored(tmp_path: Path) -> None:

@@ -103,9 +103,9 @@ def test_an_offer_holds_only_the_code_that_its_digest_names(kits: Served) -> Non
     job = commands.job_named(copy, "offered")
     empty = CodeFile(0, blake3().digest())
     for name in "colorama.py", "tiny/../../x.py", "/tiny/x.py", "tiny/__pycache__/x.py", "tiny.so":
-        with pytest.raises(BadInputError, match="no part of its network's code"):
+        with pytest.raises(BadInputError, match="not part of its network's code"):
             code.require_well_formed(replace(job.plan, files={**job.plan.files, name: empty}))
-    with pytest.raises(BadInputError, match="claims to be code stand-in"):
+    with pytest.raises(BadInputError, match="claims the code digest stand-in"):
         code.require_as_offered(replace(job.plan, code="stand-in"), folder_of(copy, job).code)
 
 
@@ -144,7 +144,7 @@ def test_a_command_that_reached_too_few_servers_fails_again(tmp_path: Path) -> N
         kits.kill("trunk-1")
         for command in "leave-out", "leave-out", "cancel", "cancel", "retry", "retry":
             said = splitledger(command, kits.root, "second", status=1).stderr
-            assert "only trunk-0 has taken it" in said
+            assert "only trunk-0 has stored it" in said
 
 
 def test_a_finding_that_the_policy_does_not_name_is_left_to_a_person(kits: Served) -> None:

@@ -23,7 +23,7 @@ class Total:
 
 @dataclass
 class Summary:
-    """Of the lines before any damage. The times and the seal are those of the node's own record."""
+    """Sums up the lines before any damage. Times and seal are those of the node's own record."""
 
     problems: list[str] = field(default_factory=list)
     first: float | None = None

@@ -63,7 +63,7 @@ def _run_command() -> None:
 
 
 def _discard_output() -> None:
-    """Or Python would try to write it once more as it exits, and complain."""
+    """Drops unwritten output, which Python would otherwise try to write again as it exits."""
     os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
 
 

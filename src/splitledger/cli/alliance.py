@@ -86,7 +86,7 @@ def request(kit: Kit, out: Out = None) -> None:
         print(
             f"Warning: this kit already has a secret, {own.secret_file}, and keeps it. Whoever "
             "knows that secret can undo the protection of the labels. Unless this site made it, "
-            "delete the file and give this command again.",
+            "delete the file and run this command again.",
             file=sys.stderr,
         )
     content = own.request(config.name)

@@ -203,7 +203,7 @@ class Hospital:
         self._has_joined = self._mirror.has_joined = joined.nonce == self._nonce
 
     def _require_own_key(self, logged: bytes) -> None:
-        """Or the log would ignore all that it signs."""
+        """The log would ignore everything that this hospital signs with a different key."""
         if logged not in (b"", self._store.signer.key):
             raise FatalError(
                 "This hospital joined the run with a different secret. Restore the file `secret` "
@@ -211,7 +211,7 @@ class Hospital:
             )
 
     def _require_own_count(self, logged: int) -> None:
-        """Or a batch's number would stand for other studies than it did."""
+        """With a different count, a batch's number would stand for different studies."""
         if logged not in (0, own := self._job.studies_of(self._name)):
             raise FatalError(recount_problem(own, logged))
 

@@ -38,7 +38,7 @@ class Overruns:
     @property
     def advice(self) -> str:
         """For `refusals.py` to give, while steps are refused for their leases."""
-        untried = "if that lasts, remove or raise `lease_s` in every job file"
+        untried = "if that continues, remove or raise `lease_s` in every job file"
         return self._found or (untried if self._job.lease_s else "")
 
     def note_saved(self) -> None:

@@ -1,4 +1,4 @@
-"""The process of one job at this node: started, listened to, and never left behind.
+"""Starts the process of one job at this node, reads its output, and makes sure that it ends.
 
 It stays in the process group of `serve`, so a signal to the group reaches both, and the kernel
 kills it if `serve` ends. `serve` itself only ever stops it as a crash would.
@@ -46,7 +46,7 @@ async def run_command(*arguments: object, is_quiet: bool = False) -> Exit:
         await _kill(process)
     await asyncio.to_thread(passing_on.join, _LAST_WORDS_S)
     if process.returncode < 0:
-        return Exit(process.returncode, f"it is ended by signal {-process.returncode}")
+        return Exit(process.returncode, f"it was killed by signal {-process.returncode}")
     return Exit(process.returncode, "".join(last).removeprefix("error: ") or "it says nothing")
 
 

@@ -55,8 +55,8 @@ def require_well_formed(plan: Plan) -> None:
         is_covered = name in network.files or _source_name(network, name)
         if not (is_within and is_covered) or {"..", "__pycache__"} & {*path.parts}:
             raise BadInputError(
-                f"Job {plan.name} has the file {name!r}, which is no part of its network's code. "
-                "Decline it, and tell the operator."
+                f"Job {plan.name} has the file {name!r}, which is not part of its network's code. "
+                "Decline the job, and tell the operator."
             )
     if sum(file.size_bytes for file in plan.files.values()) > MOST_CODE_BYTES:
         raise BadInputError(
@@ -83,8 +83,8 @@ def require_as_offered(plan: Plan, folder: Path) -> None:
     files = [(name, found[name].digest[:16].hex()) for name in sorted(network.files.keys() & found)]
     if (actual := digest_of(network, code, files)) != plan.code:
         raise BadInputError(
-            f"Job {plan.name} claims to be code {plan.code}, but its files are code {actual}. "
-            "Decline it, and tell the operator."
+            f"Job {plan.name} claims the code digest {plan.code}, but its files have the digest "
+            f"{actual}. Decline the job, and tell the operator."
         )
 
 
@@ -124,7 +124,9 @@ async def receive(channel: Channel, plan: Plan, folder: Path) -> None:
                     whole.update(piece := await channel.receive_payload(size_bytes))
                     await asyncio.to_thread(file.write, piece)
             if whole.digest() != expected.digest:
-                raise LinkError(f"{channel.peer} has sent another {name} than was offered")
+                raise LinkError(
+                    f"{channel.peer} has sent a {name} that differs from the offered file"
+                )
         await asyncio.to_thread(put_in_place, draft, folder)
 
 

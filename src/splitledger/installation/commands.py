@@ -1,4 +1,4 @@
-"""The commands that read the queue or add to it. Each may be cut short, and given again."""
+"""The commands that read the queue or add to it. Each can be interrupted, and then run again."""
 
 import asyncio
 import contextlib
@@ -58,8 +58,8 @@ async def up_to_date(copy: Copy) -> AsyncIterator[Contacts]:
         if not await contacts.compare_with_all():
             needed = contacts.network.trust.obstacle
             raise FatalError(
-                "No trunk server answers for the queue. Do they run `splitledger serve`?"
-                + (f" This needs {needed}." if needed else "")
+                "No trunk server answers about the queue. Check that the servers run `splitledger "
+                "serve`." + (f" This command needs {needed}." if needed else "")
             )
         yield contacts
 
@@ -73,7 +73,7 @@ def job_named(copy: Copy, name: str) -> Queued:
             raise BadInputError(f"There is no job {name}. Use one of: {names}.")
         case several:
             runs = ", ".join(job.run for job in several)
-            raise BadInputError(f"Several jobs are called {name}. Give one's run ID: {runs}.")
+            raise BadInputError(f"Several jobs are called {name}. Give a run ID instead: {runs}.")
 
 
 async def look(copy: Copy, name: str | None = None) -> tuple[dict[str, int], dict[str, str]]:
@@ -150,16 +150,18 @@ async def approve(copy: Copy, name: str, digest: str | None) -> Queued:
         if job.stays_away(own):
             how = "been left out of" if own in job.left_out else "declined"
             raise BadInputError(
-                f"This site has {how} job {name}, which is final. Ask for a new one."
+                f"This site has {how} job {name}, which is final. Ask the operator for a new job."
             )
         if job.plan and not job.is_approved_by(own):
             if job.is_over:
-                raise BadInputError(f"Job {name} has failed, as {job.failure}.")
+                raise BadInputError(f"Job {name} has failed, because {job.failure}.")
             if digest not in (None, job.plan.code):
-                raise BadInputError(f"Job {name} is code {job.plan.code}, not {digest}. Review it.")
+                raise BadInputError(
+                    f"Job {name} has the code digest {job.plan.code}, not {digest}. Review it."
+                )
             consent.require_acceptable(copy, job, policy := policy_of(copy))
             if doubt := consent.doubt_about_total(contacts, policy):
-                raise FatalError(f"{doubt} Give the command again when more servers answer.")
+                raise FatalError(f"{doubt} Run the command again when more servers answer.")
             if not await contacts.fetch_code(job.plan, folder := folder_of(copy, job).code):
                 raise FatalError(f"No trunk server that answers has the code of job {name}.")
             code.require_as_offered(job.plan, folder)
@@ -193,7 +195,10 @@ async def leave_out(copy: Copy, name: str, sites: list[str]) -> list[str]:
             raise BadInputError(f"Job {name} has no site {strangers[0]}. Check the name.")
         sites = sites or [*job.unanswered, *sorted(job.left_out)]
         if sites and not {*job.hospitals, *job.unanswered} - {*sites}:
-            raise BadInputError(f"Job {name} would have no site left. Wait for one, or cancel it.")
+            raise BadInputError(
+                f"Job {name} would have no site left. Wait for a site to approve it, or run "
+                f"`splitledger cancel DIR {name}`."
+            )
         for site in sites:  # also those that an earlier command may have told too few servers of
             await _say(copy, contacts, LeftOut(job.run, site))
         return sites
@@ -207,7 +212,10 @@ async def cancel(copy: Copy, name: str) -> Queued:
         until_s = now_s() + 2 * STOPPING_S + ORDER_PATIENCE_S
         while not (job := copy.queue.by_run[job.run]).is_over:
             if now_s() > until_s:
-                raise FatalError(f"Job {name} is cancelled, but has yet to end. See `jobs`.")
+                raise FatalError(
+                    f"Job {name} is cancelled, but has not ended yet. Follow it with `splitledger "
+                    "jobs DIR`."
+                )
             await asyncio.sleep(LOOK_S)
             await contacts.compare_with_all()
         return job
@@ -233,16 +241,18 @@ async def retry(copy: Copy, name: str) -> Queued:
 async def remove(copy: Copy, name: str, is_confirmed: bool) -> None:
     async with up_to_date(copy) as contacts:
         if not (job := job_named(copy, name)).is_over:
-            raise BadInputError(f"Job {name} has not ended. Cancel it first.")
+            raise BadInputError(
+                f"Job {name} has not ended. Cancel it first, with `splitledger cancel DIR {name}`."
+            )
         if heirs := copy.queue.heirs_of(job):
             raise BadInputError(
-                f"Job {heirs[0].name} starts from job {name}, and needs it to make up for a lost "
+                f"Job {heirs[0].name} starts from job {name}, and needs it to recover from a lost "
                 f"disk. Remove job {heirs[0].name} first."
             )
         if not contacts.has_heard_all:
             raise FatalError(
                 f"{', '.join(contacts.silent)} did not answer, and may know of a job that needs "
-                f"job {name}. Nothing is removed. Give the command again when more servers answer."
+                f"job {name}. Nothing is removed. Run the command again when more servers answer."
             )
         if is_confirmed:
             await _say(copy, contacts, Removed(job.run, job.attempt))
@@ -262,7 +272,7 @@ async def revoke(place: Path, lists: Revoked) -> dict[str, bool] | None:
 
 async def _say(copy: Copy, contacts: Contacts, statement: Statement) -> None:
     _require_kept(copy, holders := await contacts.say(statement))
-    _warn_of_silence(copy, holders, "goes on as before until it hears of this command")
+    _warn_of_silence(copy, holders, "continues as before until this command reaches it")
 
 
 def _warn_of_silence(copy: Copy, answering: list[str], so_it: str) -> None:
@@ -278,6 +288,6 @@ def _require_kept(copy: Copy, holders: list[str]) -> None:
     if not Machines.at(servers).survive_a_loss(servers.keys() & holders, among=servers):
         takers = f"only {', '.join(holders)} has" if holders else "no trunk server has"
         raise FatalError(
-            f"That is noted here, but {takers} taken it, so it may yet take effect or be lost. "
-            "Give the command again when more servers answer."
+            f"The command is recorded here, but {takers} stored it, so it may still take effect or "
+            "be lost. Run the command again when more servers answer."
         )

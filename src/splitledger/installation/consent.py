@@ -81,7 +81,9 @@ def automatic_answer(copy: Copy, job: Queued, policy: Policy) -> tuple[Answer, s
     if job.plan.code not in policy.model_code or not code.is_here(job.plan, folder):
         return None
     code.require_as_offered(job.plan, folder)
-    return answer(copy, job, "approved"), f"`policy.model_code` has its code, {job.plan.code}."
+    return answer(
+        copy, job, "approved"
+    ), f"`policy.model_code` lists its code digest, {job.plan.code}."
 
 
 def approved_jobs(copy: Copy) -> list[Queued]:

@@ -56,7 +56,7 @@ Opening = AskQueue | AskRevoked | FetchCode | StoreCode | Notice
 
 @dataclass
 class _Heard:
-    """From one server."""
+    """What this node has heard about the queue from one server."""
 
     process: bytes = b""
     count: int = 0

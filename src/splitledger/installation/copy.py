@@ -39,7 +39,7 @@ class Copy:
         self.credentials = own = Credentials(Path(config.credentials))
         if own.job:
             raise BadInputError(
-                f"{self.kit.root} is one job's folder. Name the kit that it lies in."
+                f"{self.kit.root} is one job's folder. Name the kit that contains this folder."
             )
         self.changed = Signal()
         self.held: dict[Key, Notice] = {}  # in the order in which they came

@@ -69,7 +69,11 @@ class Desk:
         author = self._copy.author_of(notice)
         if not (author and may_hand_on(channel.peer, author)):
             kind = type(notice.statement).__name__
-            log.warning("refuses a notice from %s, whose signer may not say %s", channel.peer, kind)
+            log.warning(
+                "refuses a notice from %s, whose signer is not allowed to sign %s",
+                channel.peer,
+                kind,
+            )
             raise DeclinedError("forbidden")
         await self._copy.take([notice])
         if self._copy.key_of(notice) not in self._copy.held:

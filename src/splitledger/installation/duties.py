@@ -115,7 +115,7 @@ class Node:
             except Exception as error:
                 if not (isinstance(error, OSError | BadInputError) or is_passing(error)):
                     raise
-                self._tell(chore.__name__, f"waits for an error to pass: {error}")
+                self._tell(chore.__name__, f"waits for a temporary error to pass: {error}")
             await asyncio.sleep(QUEUE_LOOK_S)
 
     def _tell(self, matter: str, words: str) -> None:
@@ -269,8 +269,8 @@ class Party(Node):
             if self._cannot_get(plan.start.run):
                 raise LostStartError(
                     f"This node has lost its part of the snapshot that job {job.name} starts from, "
-                    "and cannot make it again. Restore the earlier job's state folder or mirror, "
-                    "or have the operator leave this node out."
+                    "and cannot recreate it. Restore the earlier job's state folder or mirror, or "
+                    "have the operator leave this node out."
                 )
             self._lacking.setdefault(plan.start.run, REFILL_TURN_S)
             return f"its part of the snapshot that job {job.name} starts from"

@@ -1,4 +1,4 @@
-"""A job's folder in a kit. It is laid out like a kit, so every command that takes one takes it.
+"""A job's folder in a kit. It is laid out like a kit, so commands accept it in place of a kit.
 
 The first job's is the kit itself. A later job's is `jobs/NAME/`, and all its files but the state
 follow from the offer and from the kit's own node file. They are written anew before every start.

@@ -1,4 +1,4 @@
-"""Whether a node still holds all that it should of a job that has ended.
+"""Checks whether a node still has all of its data for a job that has ended.
 
 Only the job's own process can tell, and it takes seconds to start. So when that process has found
 nothing lacking, a digest of the whole state folder is noted. For as long as the folder has that

@@ -1,4 +1,4 @@
-"""From a job file to the plan that the sites are offered."""
+"""Turns a job file into the plan that is offered to the sites."""
 
 import asyncio
 import contextlib
@@ -51,7 +51,7 @@ def read_job(copy: Copy, path: Path, name: str, draft: Path) -> tuple[Job, str]:
     if warning := length_warning(job.total_steps, job.trunk_servers):
         log.warning(warning)
     if job.scans:
-        log.warning("The job's `[scans]` is left out: each site's node file has its own.")
+        log.warning("The job's `[scans]` is ignored: each site's node file has its own.")
     if job.network.build != STAND_IN and is_copied(job.network):
         copy_code(job.network, draft)
     npz, digest = job.data.npz and Path(job.data.npz).name, code_digest(job.network)
@@ -62,11 +62,15 @@ def read_job(copy: Copy, path: Path, name: str, draft: Path) -> tuple[Job, str]:
 def _check_fit(copy: Copy, path: Path, job: Job) -> None:
     servers, enrolled = copy.config.servers, copy.config.own_job().hospitals
     if job.event or job.pace:
-        raise BadInputError(f"{path}: `event` and `pace` need `run`. Remove them.")
+        raise BadInputError(
+            f"{path}: `event` and `pace` work only with `splitledger run`, on one machine. Remove "
+            "them."
+        )
     if strangers := [site for site in job.hospitals if site not in enrolled]:
         raise BadInputError(
             f"{path}: `studies` has {strangers[0]}, which is not enrolled. Use some of "
-            f"{as_choices(enrolled)}, or put it in the alliance file's `admitted` and `provision`."
+            f"{as_choices(enrolled)}, or add the hospital to `admitted` in the alliance file and "
+            "run `splitledger provision`."
         )
     if not set(job.servers) <= servers.keys():
         raise BadInputError(
@@ -111,7 +115,7 @@ async def _inheritance(copy: Copy, path: Path, start: Start) -> tuple[str, Inher
     if not (earlier := named[0]).has_final_snapshot:
         raise BadInputError(
             f"{path}: `start.run` is job {earlier.name}, which has not ended with a final "
-            "snapshot. Submit this job when it has."
+            "snapshot. Submit this job after that job has ended."
         )
     if earlier.is_removed:
         raise BadInputError(f"{path}: `start.run` is job {earlier.name}, which has been removed.")

@@ -117,7 +117,10 @@ class _Site(Party):
         for job in self._copy.queue.jobs:
             if self._name not in job.unanswered or job.is_over:
                 continue
-            words = f"job {job.name} waits for this site's answer: see `splitledger jobs`"
+            words = (
+                f"job {job.name} waits for this site's answer: see `splitledger jobs KIT "
+                f"{job.name}`"
+            )
             try:
                 policy = policy_of(self._copy)
                 if doubt := consent.doubt_about_total(self._contacts, policy):

@@ -1,4 +1,4 @@
-"""How a trunk server begins a job, and finds that it has ended.
+"""Begins a job at a trunk server, and detects when the job has ended.
 
 Every server does this by itself, from its copy of the queue and from what its own process for the
 job says. If several say the same thing, one notice replaces the others.
@@ -89,7 +89,7 @@ async def _see_out(copy: Copy, contacts: Contacts, job: Queued, desk: Desk) -> N
 
 
 class _Watch:
-    """Of one attempt at one job."""
+    """Watches one attempt at one job, to find out when and how that attempt ends."""
 
     def __init__(
         self, name: str, operator: Operator, job: Callable[[], Queued], saved: dict[str, int]
@@ -136,7 +136,10 @@ class _Watch:
             return NO_SITE
         errors = job.server_errors
         if 2 * len(errors) > len(job.job.servers):
-            why = f"most of its trunk servers stop. {min(errors)} says: {errors[min(errors)]}"
+            why = (
+                f"most of its trunk servers keep stopping with an error. {min(errors)} says: "
+                f"{errors[min(errors)]}"
+            )
         elif (sites := _awaited(job, status)) and all(job.site_is(s, "failing") for s in sites):
             why = f"it keeps stopping with an error at {', '.join(sites)}, whose logs say why"
         else:
@@ -167,7 +170,7 @@ class _Watch:
         if roster.machines.survive_a_loss(holders, serving := roster.at("serving")):
             return end
         self.awaited = (
-            f"a second machine to hold all of job {job.name}, which has trained all its steps. "
+            f"a second machine to store all of job {job.name}, which has trained all its steps. "
             f"Start or replace one of: {', '.join(s for s in serving if s not in holders)}"
         )
         return None

@@ -1,4 +1,4 @@
-"""Which closed jobs a trunk server opens, as callers ask for them.
+"""Decides which closed jobs a trunk server opens, according to what callers ask for.
 
 Each open job is a process, so only a few are open at once, and they take turns with any others.
 A hospital or an operator has one *wish* at a time, so none of them can take all the places. The

@@ -36,7 +36,7 @@ class Estimate(NamedTuple):
 
 
 class Result(NamedTuple):
-    """Of one finding at one hospital."""
+    """The figures of one finding at one hospital."""
 
     figures: dict[str, Estimate]  # the task's metric first, under its key in the report
     counts: dict[str, int]  # of studies, by kind

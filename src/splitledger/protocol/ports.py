@@ -121,7 +121,7 @@ class Network(Protocol):
         """Those that it has an address for."""
 
     def learn(self, addresses: Mapping[str, str]) -> None:
-        """Of servers that were added to the run. An address in the node's own file goes first."""
+        """Learns the addresses of added servers. An address in the node's file takes priority."""
 
     def dial(self, peer: str) -> AbstractAsyncContextManager[Channel]: ...
 
@@ -141,7 +141,7 @@ class Ledger(Protocol):
     async def trim(self, through: int) -> None: ...
 
     async def raft_roles(self) -> dict[str, RaftRole]:
-        """Of the members that answer. It is for people to read, and nothing is decided by it."""
+        """Returns the role of each member that answers. The roles are only for people to read."""
 
 
 Row = tuple[str, int, bytes]  # table, key, value

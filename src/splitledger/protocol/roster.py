@@ -126,6 +126,6 @@ class Roster(msgspec.Struct):
 
     @property
     def addresses(self) -> dict[str, str]:
-        """Of the servers that were added, and are still in the run."""
+        """The addresses of the servers that were added, and are still in the run."""
         present = self.at("added", "serving", "draining")
         return {name: address for name in present if (address := self.places[name].address)}

@@ -542,7 +542,7 @@ class State(msgspec.Struct):
         return None if hospital in self.retired else self.accounts.get(hospital)
 
     def batches_by_hospital(self) -> dict[str, Batches]:
-        """Of those that are not retired."""
+        """The saved batches of each hospital that is not retired."""
         return {name: of.batches for name, of in self.accounts.items() if name not in self.retired}
 
     def awaited_hospitals(self) -> list[str]:

@@ -125,7 +125,7 @@ class RecoveryEndpoints:
         return await self.nonces([member]) == {member: nonce}
 
     async def nonces(self, members: list[str]) -> dict[str, str]:
-        """Of those among `members` that are waiting."""
+        """Returns the nonce of each of `members` that is waiting."""
         asking = (self._ask(member, "nonce", None, str, MEMBER_ANSWER_S) for member in members)
         nonces = await asyncio.gather(*asking)
         return {name: nonce for name, nonce in zip(members, nonces, strict=True) if nonce}

@@ -26,7 +26,7 @@ Outline = dict[str, list[str]]  # the findings that a task measures, with the ki
 
 
 class Pooled(NamedTuple):
-    """Of one finding. Each hospital counts alike, as in the report."""
+    """One finding's figures across the alliance. Each hospital has the same weight."""
 
     mean: Estimate
     counts: dict[str, int]  # at least

@@ -110,7 +110,7 @@ class Attachment:
 
     async def answer(self, channel: Channel, attach: Attach) -> None:
         async def hear() -> Message:
-            """Or a server that is heard but deaf would go on counting as ready."""
+            """Times out, so that a server that can send but not receive stops being ready."""
             async with asyncio.timeout(timing().silence_s):
                 return await channel.receive_any()
 

@@ -278,7 +278,7 @@ class Passes:
         return await race(self._replicas.keep_gradient(blob, gradient), watch())
 
     def _require_in_touch(self) -> None:
-        """Or the hospital had better turn to another server."""
+        """Declines if this server is cut off, so that the hospital tries another server."""
         if not self._attachment.is_in_touch:
             raise DeclinedError("not-ready")
 

@@ -185,7 +185,7 @@ class Repair:
                 await self._blobs.drop(garbage)
 
     def _is_over(self, blob: Blob) -> bool:
-        """Of a blob that the log does not name: whether it never will."""
+        """Says whether a blob that the log does not name will never be named there."""
         if blob.kind == "gradient":
             return self._state.is_over(blob.step)
         version = int(blob.label)
