@@ -1,1 +1,1 @@
-"""Measures splitledger and its references side by side. See docs/reference/measurements.md."""
+"""Measures splitledger and its references side by side. See docs/how-to/benchmarks.md."""

@@ -4,7 +4,7 @@
 But it is easy to write a slow reference without meaning to, and then the ratio flatters us.
 
 **The decision.** Each reference runs in the fastest way that we could find for it, even where that makes
-us miss a target (bb6f215, d51f0d4). [The method](../docs/reference/measurements.md#benchmarks) says what each one is; this file
+us miss a target (bb6f215, d51f0d4). [The method](../docs/how-to/benchmarks.md) says what each one is; this file
 says how it came to be so.
 
 Unless said otherwise, a figure is one run on a quiet virtual machine with 32 cores, with 40 hospitals
@@ -106,7 +106,7 @@ Only `unsplit` shares neither, and there it rose from 0.32 to 0.41. The earlier 
 
 ## On a long link
 
-For [one large site](../docs/reference/measurements.md#one-large-site-beside-other-frameworks) the link is the limit, and not the processors. So the best ways on one machine
+For [one large site](../docs/reference/measurements.md#compared-with-other-frameworks) the link is the limit, and not the processors. So the best ways on one machine
 were not the best here. Each figure is one run of 18 s at 1 Gbit/s and 20 ms, in steps a second (8008d97). Several processes on the hospital's machine count as one site.
 
 | processes × steps in flight | FLARE | Flower | torch RPC |
