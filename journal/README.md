@@ -69,6 +69,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Many small sites](many-sites.md) | damped Muon, a centred gradient, and a common start on request | a strong secret start; a start that is half secret |
 | [Real networks](real-networks.md) | stronger centring | a small secret start; a trunk that pulls the bottoms together |
 | [Pace](pace.md) | a site that is ahead waits a little | priority in each server's queue |
+| [Slow steps](slow-steps.md) | a small site's longest wait grows with the time that steps take | no limit to that wait |
 | [Synthetic studies](synthetic-studies.md) | moderately faint findings | two fainter kinds |
 | [Numerics](numerics.md) | only those savings that keep PyTorch's bits | quicker sums in another order |
 | [Native kernels](native-kernels.md) | a job may give the trunk its own numerics; the default is portable | native by default; MKL's products |

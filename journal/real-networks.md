@@ -67,7 +67,7 @@ behind, each scoring still makes its version once.
 
 ## Small sites finish early
 
-This is not mended. The scheduler [holds a small site back](pace.md) for 2 s at most, which suits steps of a third of a second. In these
+This [was mended later](slow-steps.md). The scheduler [held a small site back](pace.md) for 2 s at most, which suits steps of a third of a second. In these
 runs the largest site saved a step only every 2 s or more, so all sites went nearly equally fast. The smallest had finished before half of the job, and
 the trunk moved on without it. A hospital also asks for one step at a time, so the largest site cannot get ahead while steps queue for a server's memory.
 
