@@ -2,7 +2,8 @@
 
 `mutmut run` itself passes over properties and other decorated functions, and deletes no statement.
 A mutant is named by its function and its line, as `git diff --word-diff` would show that, so that
-the name outlasts changes elsewhere in the file.
+the name outlasts changes elsewhere in the file. Messages are left out of it, so it also outlasts
+their rewording.
 """
 
 import collections
@@ -96,13 +97,20 @@ def _without_spaces(source: str, start: int, end: int) -> tuple[int, int]:
 def _word_diff(source: str, start: int, end: int, text: str) -> str:
     before, after = source[:start].rpartition("\n")[2], source[end:].partition("\n")[0]
     after = after.partition("  # ")[0]
-    lines = (" ".join((before + each + after).split()) for each in (source[start:end], text))
+    lines = (_without_wording(before + each + after) for each in (source[start:end], text))
     old, new = (re.findall(r"\w+|[-+*/<>=!|&]+|.", line) for line in lines)
     head = _alike(old, new)
     tail = _alike(old[head:][::-1], new[head:][::-1])
     gone, come = ("".join(words[head : len(words) - tail]) for words in (old, new))
     change = (f"[-{gone}-]" if gone else "") + (f"{{+{come}+}}" if come else "")
     return "".join([*old[:head], change, *old[len(old) - tail :]])
+
+
+def _without_wording(code: str) -> str:
+    """On one line, however it was wrapped, and with "..." for each string that has a space."""
+    code = re.sub(r'f?"(?:[^"\\]|\\.)*"', lambda it: '"..."' if " " in it[0] else it[0], code)
+    code = re.sub(r'"\.{3}"(\s+f?"[^"]*")+', '"..."', code)
+    return re.sub(r"(?<=[(\[]) |,? (?=[)\]])", "", " ".join(code.split()))
 
 
 def _alike(one: list[str], other: list[str]) -> int:

@@ -1,19 +1,34 @@
-"""Which code is mutated, and which tests are to notice, the quickest first."""
+"""Which code is mutated, and which tests are to notice, the quickest first.
+
+Tests on real clusters are too slow to run for each mutant. The journal lists what that leaves out.
+"""
 
 from typing import NamedTuple
 
-RULES = ["tests/protocol"]
-LEDGER = ["tests/ledger"]
+SEEDS = "tests/mutants/seeds.py"  # of use only for code that the simulator runs
+RULES = ["tests/protocol", SEEDS]
 SERVER = [
     "tests/trunk",
     "tests/contracts/test_passing_errors.py",
     "tests/simulation/test_callers.py",
+    SEEDS,
 ]
-BLOBS = [f"tests/contracts/test_{name}.py" for name in ("stores", "passing_errors")]
+BLOBS = [*(f"tests/contracts/test_{it}.py" for it in ("stores", "passing_errors")), SEEDS]
 HOSPITAL = [
     "tests/hospital",
     *(f"tests/contracts/test_{it}.py" for it in ("hospital_store", "history_file")),
+    SEEDS,
 ]
+MIRROR = ["tests/contracts/test_mirror.py"]
+QUEUE = ["tests/protocol/test_queue.py"]
+SPARSE = [
+    f"tests/learning/test_sparse.py::test_{it}"
+    for it in (
+        "every_bit_arrives_and_only_plus_zero_is_left_out",
+        "a_false_bitmap_does_not_leave_a_hospital",
+        "it_changes_no_bit_of_a_rounded_cut_or_of_noisy_scans",
+    )
+] + ["tests/learning/test_networks.py::test_a_packed_cut_has_its_declared_size_and_small_errors"]
 
 
 class Scope(NamedTuple):
@@ -23,19 +38,29 @@ class Scope(NamedTuple):
 
 SCOPES = {
     "protocol/accounts.py": Scope(RULES),
-    "protocol/generations.py": Scope(["tests/trunk", "tests/ledger/test_rules.py"]),
+    "protocol/generations.py": Scope(["tests/ledger/test_rules.py", *SERVER]),
     "protocol/lease.py": Scope(RULES),
-    "protocol/machines.py": Scope([*RULES, *SERVER]),
+    "protocol/machines.py": Scope(["tests/protocol", *SERVER]),
+    "protocol/models.py": Scope(
+        SPARSE, only=("bitmap_bytes", "gradient_bytes", "may_weigh", "split")
+    ),
+    "protocol/notices.py": Scope(
+        QUEUE, only=("signed", "author_of", "holder_of", "key_of", "rank_of")
+    ),
+    "protocol/queue.py": Scope(QUEUE),
     "protocol/rights.py": Scope(RULES),
     "protocol/roster.py": Scope(RULES),
     "protocol/signatures.py": Scope(RULES),
     "protocol/snapshots.py": Scope(RULES),
     "protocol/state.py": Scope(RULES),
-    "ledger/client.py": Scope(["tests/contracts/test_ledger.py"], only=("follow",)),
-    "ledger/member/rules.py": Scope(["tests/ledger/test_rules.py"]),
-    "ledger/member/member_ids.py": Scope(LEDGER),
-    "operations/recovery.py": Scope(LEDGER),
-    "trunk/aggregation/rounds.py": Scope(SERVER, only=("run", "_close_from", "_close")),
+    "ledger/client.py": Scope(
+        ["tests/ledger/test_following.py", "tests/contracts/test_ledger.py"], only=("follow",)
+    ),
+    "ledger/member/disk.py": Scope(["tests/ledger/test_rules.py"]),
+    "ledger/member/member_ids.py": Scope(["tests/simulation/test_recoveries.py", SEEDS]),
+    "ledger/member/rules.py": Scope(["tests/ledger/test_rules.py", SEEDS]),
+    "trunk/aggregation/pruning.py": Scope(SERVER),
+    "trunk/aggregation/rounds.py": Scope(SERVER, only=("_close_from", "_close")),
     "trunk/aggregation/snapshots.py": Scope(SERVER),
     "trunk/aggregation/sums.py": Scope(SERVER, only=("total", "_add_up", "_read", "_fetch")),
     "trunk/aggregation/versions.py": Scope(
@@ -48,14 +73,18 @@ SCOPES = {
     "trunk/coordination/coordinator.py": Scope(SERVER, only=("_hear",)),
     "trunk/membership/lifecycle.py": Scope(SERVER),
     "trunk/membership/peers.py": Scope(
-        SERVER, only=("keepers", "archived_on", "kept_by_others", "durable_on")
+        SERVER, only=("keepers", "archived_on", "kept_by_others", "_copied_through", "durable_on")
     ),
     "trunk/passes/proposals.py": Scope(SERVER),
     "trunk/replicas/placement.py": Scope(SERVER),
     "trunk/replicas/repair.py": Scope(SERVER),
     "storage/blobs.py": Scope(BLOBS),
     "storage/files.py": Scope(BLOBS, only=("write_durably", "sync_folder", "make_folder")),
+    "storage/mirror.py": Scope(MIRROR),
+    "hospital/egress.py": Scope(["tests/boundary/test_outlet.py"]),
     "hospital/history.py": Scope(HOSPITAL),
+    "hospital/mirror.py": Scope([*MIRROR, "tests/simulation/test_snapshot_losses.py", SEEDS]),
     "hospital/state.py": Scope(HOSPITAL),
     "hospital/store.py": Scope(HOSPITAL),
+    "learning/wire.py": Scope(SPARSE),
 }
