@@ -30,7 +30,6 @@ from splitledger.learning.tasks.findings import auroc
 from splitledger.learning.tensors import decode
 from splitledger.learning.terms import own_terms
 from splitledger.learning.trunk import Trunk
-from splitledger.learning.wire import wire_of
 from splitledger.protocol.models import RoundFacts
 from tests.clusters import event, splitledger, train, write_job
 from tests.learning import test_cutting
@@ -256,21 +255,6 @@ def test_the_digest_covers_the_whole_package_and_runs_none_of_it(tmp_path) -> No
 def test_the_package_imports_no_torch() -> None:
     script = "import sys, splitledger; assert not {'torch', 'numpy'} & sys.modules.keys()"
     subprocess.run([sys.executable, "-c", script], check=True)
-
-
-@pytest.mark.parametrize("shape", [(3, 5, 7), (9,), (4, 6)])
-@pytest.mark.parametrize(("cut", "error"), [("float32", 0), ("bfloat16", 2**-8), ("int8", 1 / 250)])
-def test_a_packed_cut_has_its_declared_size_and_small_errors(cut, error, shape) -> None:
-    wire = wire_of(cut, shape)
-    sizes = torch.tensor([1e-9, 1e3, 0]).view(3, *[1] * len(shape))  # each study has its own scale
-    sent = torch.randn((3, *shape), generator=torch.Generator().manual_seed(0)) * sizes
-    packed = wire.pack(sent)
-    assert len(packed) == 3 * wire.study_bytes
-    for study, received in zip(sent, wire.unpack(bytes(packed)), strict=True):
-        assert (received - study).abs().max() <= error * study.abs().max()
-    for poison in (np.nan, np.inf):
-        sent.view(-1)[0] = poison
-        assert not wire.unpack(wire.pack(sent)).isfinite().all()
 
 
 @pytest.mark.parametrize("kind", ["small", "resnet", "vit"])  # the last two send several tensors

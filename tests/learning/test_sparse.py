@@ -3,7 +3,6 @@
 import asyncio
 from functools import partial
 
-import numpy as np
 import pytest
 import torch
 from msgspec.structs import replace
@@ -130,16 +129,6 @@ def test_it_changes_no_bit_of_a_rounded_cut_or_of_noisy_scans(rounding) -> None:
     (sparse, sparse_bytes), (whole, whole_bytes) = noisy(f"sparse-{rounding}"), noisy(rounding)
     assert sparse == whole
     assert sparse_bytes < 0.8 * whole_bytes
-
-
-@pytest.mark.parametrize("values", [[0.0, -0.0, np.nan, np.inf, 1e-45, -1.0], [0.0] * 6])
-def test_every_bit_arrives_and_only_plus_zero_is_left_out(values) -> None:
-    wire, sent = wire_of("sparse", (2, 3)), torch.tensor([values, values[::-1]]).view(2, 2, 3)
-    packed, kept = wire.pack(sent), int(sent.view(torch.int32).count_nonzero())
-    assert torch.equal(wire.unpack(bytes(packed)).view(torch.int32), sent.view(torch.int32))
-    gradient = wire.pack_gradient(torch.ones_like(sent), bitmaps := wire.bitmaps_in(packed))
-    assert (len(packed), len(gradient)) == (2 * 4 + 4 * kept, 4 * kept)
-    assert torch.equal(wire.unpack_gradient(gradient, bitmaps) == 1, sent.view(torch.int32) != 0)
 
 
 @pytest.mark.parametrize("ending", SPOILT)

@@ -21,14 +21,10 @@ HOSPITAL = [
 ]
 MIRROR = ["tests/contracts/test_mirror.py"]
 QUEUE = ["tests/protocol/test_queue.py"]
-SPARSE = [
-    f"tests/learning/test_sparse.py::test_{it}"
-    for it in (
-        "every_bit_arrives_and_only_plus_zero_is_left_out",
-        "a_false_bitmap_does_not_leave_a_hospital",
-        "it_changes_no_bit_of_a_rounded_cut_or_of_noisy_scans",
-    )
-] + ["tests/learning/test_networks.py::test_a_packed_cut_has_its_declared_size_and_small_errors"]
+CUT = [
+    "tests/learning/test_wire.py",
+    "tests/learning/test_sparse.py::test_a_false_bitmap_does_not_leave_a_hospital",
+]
 
 
 class Scope(NamedTuple):
@@ -38,12 +34,10 @@ class Scope(NamedTuple):
 
 SCOPES = {
     "protocol/accounts.py": Scope(RULES),
-    "protocol/generations.py": Scope(["tests/ledger/test_rules.py", *SERVER]),
+    "protocol/generations.py": Scope(["tests/protocol", "tests/ledger/test_rules.py", *SERVER]),
     "protocol/lease.py": Scope(RULES),
-    "protocol/machines.py": Scope(["tests/protocol", *SERVER]),
-    "protocol/models.py": Scope(
-        SPARSE, only=("bitmap_bytes", "gradient_bytes", "may_weigh", "split")
-    ),
+    "protocol/machines.py": Scope(["tests/protocol", "tests/ledger/test_rules.py", *SERVER]),
+    "protocol/models.py": Scope(CUT, only=("bitmap_bytes", "gradient_bytes", "may_weigh", "split")),
     "protocol/notices.py": Scope(
         QUEUE, only=("signed", "author_of", "holder_of", "key_of", "rank_of")
     ),
@@ -86,5 +80,5 @@ SCOPES = {
     "hospital/mirror.py": Scope([*MIRROR, "tests/simulation/test_snapshot_losses.py", SEEDS]),
     "hospital/state.py": Scope(HOSPITAL),
     "hospital/store.py": Scope(HOSPITAL),
-    "learning/wire.py": Scope(SPARSE),
+    "learning/wire.py": Scope(CUT),
 }
