@@ -46,7 +46,10 @@ def mutants_of(file: str) -> Iterator[Mutant]:
     places = wrapper.resolve(PositionProvider)
     line_starts = [0, 0, *itertools.accumulate(map(len, source.splitlines(keepends=True)))]
     namesakes: collections.Counter[str] = collections.Counter()
-    for node, function in _walk(wrapper.module, ""):
+    nodes = list(_walk(wrapper.module, ""))
+    if missing := set(SCOPES[file].only) - {function for _, function in nodes}:
+        raise LookupError(f"{file} has no function {min(missing)}. Bring scope.py up to date.")
+    for node, function in nodes:
         if SCOPES[file].only and function not in SCOPES[file].only:
             continue
         for old, new in _changes(node, function):

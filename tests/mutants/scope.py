@@ -50,9 +50,11 @@ SCOPES = {
     "ledger/client.py": Scope(
         ["tests/ledger/test_following.py", "tests/contracts/test_ledger.py"], only=("follow",)
     ),
-    "ledger/member/disk.py": Scope(["tests/ledger/test_rules.py"]),
+    "ledger/member/disk.py": Scope([f"tests/ledger/test_{it}.py" for it in ("copies", "rules")]),
     "ledger/member/member_ids.py": Scope(["tests/simulation/test_recoveries.py", SEEDS]),
     "ledger/member/rules.py": Scope(["tests/ledger/test_rules.py", SEEDS]),
+    "operations/recovery.py": Scope(["tests/ledger/test_recovery_rules.py"]),
+    "installation/consent.py": Scope(["tests/installation/test_consent.py"]),
     "trunk/aggregation/pruning.py": Scope(SERVER),
     "trunk/aggregation/rounds.py": Scope(SERVER, only=("_close_from", "_close")),
     "trunk/aggregation/snapshots.py": Scope(SERVER),

@@ -1,0 +1,176 @@
+"""Which jobs count towards a site's total of label privacy, and what its policy answers."""
+
+import asyncio
+import shutil
+from pathlib import Path
+from unittest import mock
+
+import pytest
+
+from splitledger.config.folder import OPERATOR, RunFolder
+from splitledger.config.job import MEMBERS
+from splitledger.config.policy import Policy
+from splitledger.errors import BadInputError
+from splitledger.identity.certificates import Certificate
+from splitledger.identity.credentials import Credentials, read_key
+from splitledger.installation import consent
+from splitledger.installation.copy import Copy
+from splitledger.installation.folders import folder_of, lay_out
+from splitledger.operations.provision import provision
+from splitledger.protocol.notices import Began, CodeFile, Ended, Offer, Plan, Statement, signed
+from splitledger.protocol.queue import Queued
+from tests.clusters import write_job
+
+FOUNDER, LATECOMER = "hospital-0", "hospital-1"
+
+
+@pytest.fixture(scope="module")
+def alliance(tmp_path_factory: pytest.TempPathFactory) -> RunFolder:
+    """Its first job has spent ε = 1."""
+    home = tmp_path_factory.mktemp("alliance")
+    write_job(home, "studies = [64]", "trunk_servers = 1", "[privacy]\nlabel_epsilon = 1")
+    hosts = [f'{name} = "127.0.0.{n + 1}"' for n, name in enumerate([*MEMBERS, "trunk-0"])]
+    lines = ['job = "job.toml"', "admitted = [64]", "[hosts]", *hosts]
+    (home / "alliance.toml").write_text("\n".join(lines))
+    provision(home / "alliance.toml", folder := RunFolder(home / "alliance"), is_trial=True)
+    return folder
+
+
+class Site:
+    def __init__(self, alliance: RunFolder, home: Path, name: str = FOUNDER) -> None:
+        self._alliance = alliance
+        kit = RunFolder(shutil.copytree(alliance.kit(name).root, home / name))
+        self.copy = Copy(kit.node_file(name))
+
+    def hears(self, author: str, statement: Statement) -> Queued:
+        kit = self._alliance if author == OPERATOR else self._alliance.kit(author)
+        who = Credentials(kit.credentials(author))
+        notice = signed(statement, Certificate.read(who.certificate).der, read_key(who.key))
+        asyncio.run(self.copy.take([notice]))
+        return self.copy.queue.by_run[statement.run]
+
+    def is_offered(self, epsilon: float | None, *findings: str, **files: CodeFile) -> Queued:
+        text = f"studies = [64]\n[data]\nfindings = {list(findings)}\n[privacy]\n"
+        text += f"label_epsilon = {epsilon}" if epsilon else ""
+        attempt = self.copy.queue.next_attempt
+        plan = Plan(self.copy.config.run, f"job-{attempt}", text, "stand-in", files, {})
+        return self.hears(OPERATOR, Offer(plan.run, attempt, plan))
+
+    def says(self, job: Queued, *answers: str) -> Queued:
+        for each in answers:
+            asyncio.run(self.copy.say(consent.answer(self.copy, job, each)))
+        return self.copy.queue.by_run[job.run]
+
+    def accepts(self, job: Queued, total: float | None) -> bool:
+        try:
+            consent.require_acceptable(self.copy, job, Policy(max_total_label_epsilon=total))
+        except BadInputError:
+            return False
+        return True
+
+
+@pytest.fixture
+def site(alliance: RunFolder, tmp_path: Path) -> Site:
+    return Site(alliance, tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("answers", "trace", "total"),
+    [
+        ((), None, 5),
+        (("declined",), "began", 5),
+        (("approved",), None, 7),
+        (("approved", "declined"), None, 5),
+        (("approved", "declined"), "began", 7),
+        (("approved", "declined"), "history", 7),  # though the servers say nothing of it
+    ],
+)
+def test_an_approved_job_counts_unless_the_site_withdrew_in_time(
+    site, answers, trace, total
+) -> None:
+    earlier = site.says(site.is_offered(2), *answers)
+    if trace == "began":
+        site.hears("trunk-0", Began(earlier.run, earlier.attempt, 1))
+    if trace == "history":
+        (history := lay_out(site.copy, earlier).history_path).parent.mkdir(exist_ok=True)
+        history.touch()
+    job = site.says(site.is_offered(4), "approved")
+    assert site.accepts(job, total) and not site.accepts(job, total - 1e-6)
+
+
+def test_each_finding_has_its_own_total_however_it_is_spelt(site: Site) -> None:
+    site.says(site.is_offered(0.1, "Pleural_Effusion", "mass"), "approved")
+    assert site.accepts(site.is_offered(0.3, "nodule"), 0.3)
+    assert site.accepts(site.is_offered(0.2, "mass"), 0.3)  # though 0.1 + 0.2 > 0.3 in floats
+    job = site.is_offered(0.3, "nodule", "pleural effusion")
+    with pytest.raises(BadInputError, match=r"epsilon 0\.4 on pleural effusion"):
+        consent.require_within_total(site.copy, job, Policy(max_total_label_epsilon=0.3))
+
+
+def test_a_job_that_protects_no_label_spends_everything(site: Site) -> None:
+    bare = site.says(site.is_offered(None), "approved")
+    assert site.accepts(bare, None)
+    with pytest.raises(BadInputError, match="all its label privacy"):
+        consent.require_within_total(
+            site.copy, site.is_offered(1), Policy(max_total_label_epsilon=9)
+        )
+
+
+@pytest.mark.parametrize(
+    ("name", "known", "has_history", "counts"),
+    [
+        (LATECOMER, None, False, True),  # the job has not ended
+        (LATECOMER, (), False, True),  # it has failed, and may be tried again
+        (LATECOMER, (FOUNDER,), False, False),
+        (LATECOMER, (FOUNDER,), True, True),
+        (LATECOMER, (FOUNDER, LATECOMER), False, True),
+        (FOUNDER, (LATECOMER,), False, True),
+    ],
+)
+def test_the_first_job_counts_unless_it_ended_before_the_site_came(
+    alliance, tmp_path, name, known, has_history, counts
+) -> None:
+    site = Site(alliance, tmp_path, name)
+    if known is not None:
+        site.hears("trunk-0", Ended(site.copy.config.run, 0, "", (), known=known))
+    if has_history:
+        (history := site.copy.config.history_path).parent.mkdir(exist_ok=True)
+        history.touch()
+    assert consent.spent(consent.approved_jobs(site.copy)) == ({"all labels": 1} if counts else {})
+
+
+@pytest.mark.parametrize(
+    ("terms", "says"),
+    [
+        ({}, "approved"),
+        ({"answer_automatically": False}, None),
+        ({"findings": ("nodule",)}, None),
+        ({"findings": ("mass",)}, "approved"),
+        ({"model_code": ()}, None),
+        ({"max_label_epsilon": 1}, "declined"),
+        ({"max_total_label_epsilon": 1, "model_code": ()}, "declined"),
+    ],
+)
+def test_a_policy_approves_only_what_it_names(site: Site, terms: dict, says: str | None) -> None:
+    policy = Policy(**{"answer_automatically": True, "findings": ("mass", "nodule"), **terms})
+    found = consent.automatic_answer(site.copy, site.is_offered(2, "mass"), policy)
+    assert (found and found[0].says) == says
+    assert not consent.automatic_answer(site.copy, site.copy.queue.jobs[0], policy)
+
+
+def test_a_policy_approves_no_code_before_it_has_come_as_it_was_offered(site: Site) -> None:
+    job, policy = site.is_offered(2, code=CodeFile(1, bytes(32))), Policy(answer_automatically=True)
+    assert not consent.automatic_answer(site.copy, job, policy)
+    folder_of(site.copy, job).code.mkdir()
+    with pytest.raises(BadInputError, match="added or removed"):
+        consent.automatic_answer(site.copy, job, policy)
+
+
+@pytest.mark.parametrize(
+    ("total", "has_heard_all", "doubts"), [(4, False, True), (4, True, False), (None, False, False)]
+)
+def test_a_total_is_in_doubt_until_the_servers_are_heard(total, has_heard_all, doubts) -> None:
+    contacts = mock.Mock(has_heard_all=has_heard_all, silent=["trunk-1"])
+    assert (
+        bool(consent.doubt_about_total(contacts, Policy(max_total_label_epsilon=total))) == doubts
+    )

@@ -1,0 +1,208 @@
+"""What `recover` decides, in virtual time, with the trunk servers played by the test.
+
+test_recover.py gives the command to real clusters.
+"""
+
+import asyncio
+from dataclasses import dataclass, field
+from pathlib import Path
+from unittest import mock
+
+import pytest
+
+from splitledger.config.timing import LOSS_NOTICED_S
+from splitledger.errors import BadInputError, FatalError
+from splitledger.operations import recovery
+from splitledger.protocol.generations import (
+    AWAITED_LOG,
+    AWAITED_RECOVERY,
+    AWAITED_RECOVERY_WITHOUT,
+    Generation,
+)
+from splitledger.protocol.roster import Place, Roster, Stage
+from tests.simulation.world import Process, World
+
+PRESENT = Generation((2,))
+
+
+@dataclass
+class Server:
+    """It takes a second over each piece of news, and another to sync its log or become ready."""
+
+    log: str  # a letter for each entry
+    waits: str = AWAITED_RECOVERY
+    ready: bool = False
+    stages: dict[str, Stage] = field(default_factory=dict)  # as its log has them
+    generation: Generation = PRESENT
+    unread: str = ""  # what it reads from the old ledger before it stops
+    durable: int = 0
+    silent_for: int = 0  # so many questions about its log
+    has_heard: Generation | None = None
+
+    async def hear(self, news: Generation) -> None:
+        if news.rank <= (self.has_heard or self.generation).rank:
+            return
+        self.has_heard = news
+        await asyncio.sleep(1)
+        self.log, self.unread, self.generation = self.log + self.unread, "", news
+        self.waits = "" if news.number > PRESENT.number or self.waits == "stale" else self.waits
+        await asyncio.sleep(1)
+        self.durable = len(self.log)
+        self.ready = not news.is_ending and "added" not in self.stages.values()
+
+    def status(self) -> mock.Mock:
+        places = {name: Place(stage) for name, stage in self.stages.items()}
+        return mock.Mock(
+            **{name: getattr(self, name) for name in ("generation", "ready", "durable")},
+            position=len(self.log),
+            chain_hash=self.log[: self.durable],
+            roster=Roster({"trunk-0": Place(), "trunk-1": Place()} | places, 2),
+        )
+
+
+class Alliance:
+    """Plays the operator's connection and its authorities. A server that is None is down."""
+
+    def __init__(self, folder: Path, *servers: Server | None) -> None:
+        self.servers = {f"trunk-{number}": server for number, server in enumerate(servers)}
+        self.network = mock.Mock(servers=self.servers)
+        self.generation, self.declared, self.took_s = PRESENT, [], 0.0
+        self._folder, self._hearing = mock.Mock(authorities=folder), []
+
+    def recover(self, *without: str, start_s: float = 0) -> object:
+        world = World(0)
+        process = Process(world, "operator")
+        self._folder.node.return_value.credentials = "credentials"
+        stand_ins = dict.fromkeys(["Operator", "Authorities"], lambda *_: self)
+        with mock.patch.multiple(recovery, Credentials=mock.Mock(), **stand_ins):
+            task = process.create_task(recovery.recover_ledger(self._folder, [*without], start_s))
+            world.run(lambda: task.done() or world.now_s > 1000)
+            process.unwind()
+        self.took_s = world.now_s
+        assert not world.failure
+        return task.result()
+
+    def revoked(self) -> Generation:
+        return self.generation
+
+    def declare(self, generation: Generation) -> Generation:
+        self.declared.append(generation)
+        return generation
+
+    async def revoke(self, news: Generation) -> None:
+        for server in filter(None, self.servers.values()):
+            self._hearing.append(asyncio.create_task(server.hear(news)))
+
+    async def survey(self) -> dict[str, mock.Mock | None]:
+        statuses = {name: server and server.status() for name, server in self.servers.items()}
+        for name, status in statuses.items():
+            if status:
+                waits = self.servers[name].waits.replace("stale", AWAITED_RECOVERY)
+                status.waiting = {name: waits} if waits else {}
+        return statuses
+
+    async def inspect(self, name: str, seen: tuple[int, str]) -> mock.Mock | None:
+        await asyncio.sleep(0.1)
+        server = self.servers[name]
+        if server.silent_for:
+            server.silent_for -= 1
+            return None
+        if server.log[: seen[0]] != seen[1]:
+            raise FatalError("forked")
+        return server.status()
+
+    def close(self) -> None:
+        pass
+
+
+def test_the_new_ledger_begins_at_the_end_of_the_longest_log_once_all_have_stopped(
+    tmp_path,
+) -> None:
+    alliance = Alliance(tmp_path, Server("abcd", waits=""), Server("abc", unread="de"))
+    status = alliance.recover()
+    assert alliance.declared == [Generation((2,), is_ending=True), Generation((2, 5))]
+    assert (status.position, status.ready, status.generation) == (5, True, Generation((2, 5)))
+
+
+@pytest.mark.parametrize("silent_for", [0, 3])
+def test_no_ledger_begins_after_logs_that_differ(tmp_path: Path, silent_for: int) -> None:
+    alliance = Alliance(tmp_path, Server("abX"), Server("abcd", silent_for=silent_for))
+    with pytest.raises(FatalError, match="trunk-0 and trunk-1 have read different logs"):
+        alliance.recover()
+    assert [each.is_ending for each in alliance.declared] == [True]
+
+
+WITHOUT_A_MEMBER = AWAITED_RECOVERY_WITHOUT.format("ledger-3")
+
+
+@pytest.mark.parametrize(
+    ("waits", "without", "is_lost"),
+    [
+        ((AWAITED_LOG, AWAITED_LOG), (), True),
+        ((AWAITED_LOG, ""), (), False),
+        ((WITHOUT_A_MEMBER, ""), ("ledger-3",), True),
+        ((WITHOUT_A_MEMBER, ""), ("ledger-2",), False),
+        (("the ledger", "the ledger"), (), False),
+    ],
+)
+def test_only_a_ledger_that_is_said_to_be_lost_is_ended(tmp_path, waits, without, is_lost) -> None:
+    alliance = Alliance(tmp_path, Server("abc", waits[0]), Server("abc", waits[1], ready=True))
+    if is_lost:
+        assert alliance.recover(*without)
+    else:
+        with pytest.raises(FatalError, match="\ntrunk-0 waits for"):
+            alliance.recover(*without)
+        assert not alliance.declared and LOSS_NOTICED_S <= alliance.took_s < LOSS_NOTICED_S + 1
+
+
+def test_a_ledger_that_works_is_left_alone_whatever_is_said_of_an_earlier_one(tmp_path) -> None:
+    added = {"trunk-2": "added"}
+    late, joining = Server("ab", "stale", generation=Generation()), Server("", "", stages=added)
+    alliance = Alliance(tmp_path, Server("abc", "", ready=True, stages=added), late, joining)
+    assert (alliance.recover(), alliance.declared) == (None, [])
+
+
+@pytest.mark.parametrize(
+    ("stage", "without", "is_awaited"),
+    [
+        (None, (), True),  # only the operator's file knows of it
+        *((stage, (), True) for stage in ("added", "serving", "draining")),
+        *((stage, (), False) for stage in ("drained", "retired")),
+        ("serving", ("trunk-2",), False),
+    ],
+)
+def test_every_server_that_may_hold_more_is_heard(tmp_path, stage, without, is_awaited) -> None:
+    latest = Server("abcd", stages={"trunk-2": stage} if stage else {})
+    alliance = Alliance(tmp_path, Server("abc"), latest, None)
+    if is_awaited:
+        with pytest.raises(FatalError, match=r"^trunk-2 did not answer"):
+            alliance.recover(*without, start_s=5)
+        assert not alliance.declared and 5 <= alliance.took_s < 6
+    else:
+        assert alliance.recover(*without).generation == Generation((2, 4))
+
+
+def test_a_server_that_the_operator_goes_without_has_no_say(tmp_path: Path) -> None:
+    wrong = Server("abXYZ", stages={"trunk-0": "retired"})
+    alliance = Alliance(tmp_path, Server("abcd"), Server("abc"), wrong)
+    assert alliance.recover("trunk-2").generation == Generation((2, 4))
+
+
+@pytest.mark.parametrize(
+    ("servers", "without", "error", "words"),
+    [
+        ([None, None], (), FatalError, "trunk-0, trunk-1 did not"),
+        ([Server("abc"), Server("abc")], ("trunk-7",), BadInputError, "trunk-7"),
+        ([Server("abc"), Server("abc", generation=Generation((2, 3)))], (), FatalError, "old copy"),
+    ],
+)
+def test_nothing_is_declared_in_doubt(tmp_path, servers, without, error, words) -> None:
+    alliance = Alliance(tmp_path, *servers)
+    with pytest.raises(error, match=words):
+        alliance.recover(*without)
+    assert not alliance.declared
+
+
+def test_a_folder_without_authorities_recovers_nothing(tmp_path: Path) -> None:
+    with pytest.raises(BadInputError, match="authorities"):
+        Alliance(tmp_path / "missing", Server("abc"), Server("abc")).recover()
