@@ -975,3 +975,13 @@ This and the next two seeds failed on bd379ef, and none lost a step. We checked 
 - **Symptom.** A hospital whose steps came more than 6 s apart logged before each one that "this machine, its link, a trunk server or the ledger is slow".
 - **Fix.** The time for which its last step's payloads were on the link no longer counts as waiting. So on a thin link a real fault is told that much later.
   The message now gives only what the hospital knows, which is that no step has been refused.
+
+## `recover` misjudged a server that went down while the logs were compared
+
+- **Symptom.** Found by [mutation testing](mutation.md), and not in a run: no test noticed when the line that asks the servers again was deleted.
+  If the server with the longest log went down at that moment, `recover` said that two servers "have read different logs", and advised `--without`.
+  An operator who followed that advice would lose the steps that only this server held. If the server came back at once with an empty disk,
+  `recover` began the new ledger at position 0, before the ends of the other servers' logs.
+- **Cause.** One `except` caught both "the logs differ" and "did not answer". Asking again also replaced the lengths that the servers had reported.
+- **Fix.** The two errors are kept apart, and the new ledger begins at the length that was reported when every server had stopped reading.
+  `tests/ledger/test_recovery_rules.py` has both cases.

@@ -137,13 +137,22 @@ def test_no_copy_is_deleted_before_the_one_that_stays_is_synced(tmp_path, monkey
             synced[path.parents[2]] = set(tmp_path.glob("etcd-*"))
 
     disk, synced = member_disk(tmp_path, 0), {}
-    older, newer = write(disk.fresh_folder(), *ABC[:2]), write(disk.fresh_folder(), *ABC)
+    # The more recent copy is neither the first nor the last by name.
+    older, newer, last = sorted(disk.fresh_folder() for _ in range(3))
+    write(older, *ABC[:2]), write(newer, *ABC), write(last, *ABC[:3])
     monkeypatch.setattr(os, "fsync", sync)
     disk.read()
     disk.clear_for(current := write(disk.fresh_folder(), *ABC))
-    assert synced == {newer: {older, newer}, current: {newer, current}}
+    assert synced == {newer: {older, newer, last}, current: {newer, current}}
     disk.fresh_folder()  # for an etcd that never starts
     assert disk.read().copy == WHOLE
+
+
+def test_a_whole_copy_is_remembered_beside_a_folder_that_cannot_be_read(tmp_path: Path) -> None:
+    """That folder stays until its successor has caught up, so it is no sign of a lost disk."""
+    disk = member_disk(tmp_path, 0)
+    write(disk.fresh_folder(), *ABC), write(disk.fresh_folder(), request(8))
+    assert disk.read() == Found(WHOLE, epoch=3, remembers=True)
 
 
 def test_a_running_log_is_sound_if_it_reads_as_far_as_was_committed(tmp_path: Path) -> None:

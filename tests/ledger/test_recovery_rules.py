@@ -4,6 +4,7 @@ test_recover.py gives the command to real clusters.
 """
 
 import asyncio
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 from unittest import mock
@@ -37,6 +38,7 @@ class Server:
     unread: str = ""  # what it reads from the old ledger before it stops
     durable: int = 0
     silent_for: int = 0  # so many questions about its log
+    then: Callable[[], None] = lambda: None  # as it fails to answer one
     has_heard: Generation | None = None
 
     async def hear(self, news: Generation) -> None:
@@ -106,8 +108,9 @@ class Alliance:
         server = self.servers[name]
         if server.silent_for:
             server.silent_for -= 1
+            server.then()
             return None
-        if server.log[: seen[0]] != seen[1]:
+        if len(server.log) >= seen[0] and server.log[: seen[0]] != seen[1]:
             raise FatalError("forked")
         return server.status()
 
@@ -130,6 +133,27 @@ def test_no_ledger_begins_after_logs_that_differ(tmp_path: Path, silent_for: int
     with pytest.raises(FatalError, match="trunk-0 and trunk-1 have read different logs"):
         alliance.recover()
     assert [each.is_ending for each in alliance.declared] == [True]
+
+
+def test_a_server_that_dies_as_logs_are_compared_is_not_called_wrong(tmp_path: Path) -> None:
+    """The operator would be told to go without it, and lose the steps that only it holds."""
+    alliance = Alliance(tmp_path, Server("abc"), longest := Server("abcde", silent_for=1))
+    longest.then = lambda: alliance.servers.update({"trunk-1": None})
+    with pytest.raises(FatalError, match=r"^trunk-1 did not answer"):
+        alliance.recover()
+
+
+@pytest.mark.parametrize("log_then", ["abcde", ""])
+def test_a_server_that_restarts_as_logs_are_compared_cuts_no_log_short(tmp_path, log_then) -> None:
+    alliance = Alliance(tmp_path, Server("abc"), longest := Server("abcde", silent_for=1))
+    longest.then = lambda: setattr(longest, "log", log_then)
+    assert alliance.recover().generation == Generation((2, 5))
+
+
+def test_a_server_that_still_uses_the_old_ledger_is_waited_for(tmp_path: Path) -> None:
+    """Another may say that the ledger is lost, and the ledger may come back all the same."""
+    servers = (Server("abc", durable=3, ready=True, unread="d") for _ in range(2))
+    assert Alliance(tmp_path, *servers).recover().generation == Generation((2, 4))
 
 
 WITHOUT_A_MEMBER = AWAITED_RECOVERY_WITHOUT.format("ledger-3")
@@ -159,7 +183,7 @@ def test_a_ledger_that_works_is_left_alone_whatever_is_said_of_an_earlier_one(tm
     added = {"trunk-2": "added"}
     late, joining = Server("ab", "stale", generation=Generation()), Server("", "", stages=added)
     alliance = Alliance(tmp_path, Server("abc", "", ready=True, stages=added), late, joining)
-    assert (alliance.recover(), alliance.declared) == (None, [])
+    assert (alliance.recover(), alliance.recover("trunk-0"), alliance.declared) == (None, None, [])
 
 
 @pytest.mark.parametrize(

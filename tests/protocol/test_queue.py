@@ -2,6 +2,10 @@
 
 import itertools
 
+import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ed25519
 from msgspec.structs import replace
 
 from splitledger.config.job import Job
@@ -15,13 +19,19 @@ from splitledger.protocol.notices import (
     LeftOut,
     Offer,
     Plan,
+    Reached,
     Removed,
+    ServerReport,
+    SiteReport,
     Statement,
+    author_of,
     key_of,
     rank_of,
+    signed,
 )
 from splitledger.protocol.queue import CANCELLED, NO_SITE, NO_START, REMOVED, Queue, Queued
 from splitledger.protocol.steps import Blob
+from tests import signing
 
 FIRST, SITES = "0" * 8, ("mercy", "st-marys")
 Said = tuple[str, Statement]
@@ -129,3 +139,117 @@ def test_nodes_that_have_heard_the_same_in_any_order_run_the_same_job() -> None:
         assert states(queue) == ["first finished", "a running", "b waiting"]
         assert queue.running.is_approved_by("mercy") and not queue.running.takes_part("mercy")
         assert not queue.running.stays_away("st-marys")  # whose approval this copy lacks
+
+
+def test_a_job_is_known_by_its_name_or_its_run_and_takes_the_next_attempt_and_place() -> None:
+    namesake = replace(A, servers={"trunk-0": "host:1"})
+    began = "trunk-0", Began(B.run, 2, 5)
+    queue = queue_of(*OFFERS, ("operator", Offer(namesake.run, 3, namesake)), began)
+    assert [job.run for job in queue.named("a")] == [A.run, namesake.run]
+    assert [job.run for job in queue.named(namesake.run)] == [namesake.run]
+    assert [(job.label, job.place) for job in queue.jobs[:3]] == [("", 0), (A.run, 0), (B.run, 5)]
+    assert (queue.next_attempt, queue.next_place) == (4, 6)
+    assert (queue_of().next_attempt, queue_of().next_place) == (1, 1)
+    assert queue_of().running.hospitals == list(SITES)
+
+
+def test_only_a_server_ends_a_job_that_has_begun() -> None:
+    said = [FIRST_ENDS, *OFFERS, ("trunk-0", Began(A.run, 1, 1)), ("operator", Cancelled(A.run, 1))]
+    assert queue_of(*said, *answers(A, "declined", "declined")).running.name == "a"
+    job = queue_of(*said, ("trunk-0", Ended(A.run, 1, "broken", SITES[:1]))).by_run[A.run]
+    assert (job.failure, job.hospitals, job.has_final_snapshot) == ("broken", ["mercy"], False)
+
+
+def test_a_final_snapshot_ends_a_job_for_every_attempt() -> None:
+    queue = queue_of(FIRST_ENDS, ("operator", Offer(FIRST, 1, None)))
+    assert states(queue) == ["first finished"] and queue.open.has_final_snapshot
+
+
+def test_only_the_last_job_to_begin_keeps_the_ledger_and_not_once_it_is_removed() -> None:
+    def ran(job: Plan, number: int) -> list[Said]:
+        ended = Ended(job.run, number, "", SITES, final_position=9)
+        return [("trunk-0", Began(job.run, number, number)), ("trunk-0", ended)]
+
+    assert queue_of(FIRST_ENDS, *OFFERS, *ran(A, 1), *ran(B, 2)).open.name == "b"
+    assert not queue_of(FIRST_ENDS, *OFFERS, *ran(A, 1), ("operator", Removed(A.run, 1))).open
+    assert queue_of(FIRST_ENDS, ("operator", Removed(FIRST, 0))).by_run[FIRST].is_removed
+
+
+def test_what_was_reported_of_an_earlier_attempt_is_forgotten() -> None:
+    said: list[Said] = [
+        *OFFERS,
+        *(
+            ("mercy", SiteReport(A.run, 1, 1, "done")),
+            ("st-marys", SiteReport(A.run, 1, 1, "failing")),
+        ),
+        *(
+            ("trunk-0", ServerReport(A.run, 1, 1, "broken")),
+            ("trunk-1", ServerReport(A.run, 1, 1, "")),
+        ),
+        ("trunk-0", Reached(A.run, position=7)),
+    ]
+    job = queue_of(*said).by_run[A.run]
+    assert [job.site_is(site, "done") for site in (*SITES, "absent")] == [True, False, False]
+    assert job.server_errors == {"trunk-0": "broken"}
+    again = queue_of(*said, ("operator", Offer(A.run, 3, A))).by_run[A.run]
+    assert (again.sites, again.servers, again.reached.position) == ({}, {}, 7)
+    assert queue_of(*said).by_run[B.run].reached.position == 0
+
+
+def test_each_site_that_is_left_out_has_its_own_notice() -> None:
+    left_out = [("operator", LeftOut(A.run, site)) for site in SITES]
+    assert queue_of(*OFFERS, *left_out).by_run[A.run].failure == NO_SITE
+
+
+@pytest.mark.parametrize(
+    ("earlier", "later"),
+    [
+        (Cancelled(FIRST, 1), Cancelled(FIRST, 2)),
+        (SiteReport(FIRST, 1, 9, "running"), SiteReport(FIRST, 2, 1, "done")),
+        (ServerReport(FIRST, 1, 1, "broken"), ServerReport(FIRST, 1, 2, "")),
+        (Began(FIRST, 1, 9), Began(FIRST, 2, 1)),
+        (Reached(FIRST, 0, 9), Reached(FIRST, 1, 5)),
+        (Ended(FIRST, 2, "broken", (), 9), Ended(FIRST, 1, "", ())),
+        (Ended(FIRST, 2, "broken", ()), Ended(FIRST, 1, "broken", (), 9)),
+    ],
+)
+def test_a_later_notice_replaces_an_earlier_one(earlier: Statement, later: Statement) -> None:
+    assert key_of(earlier, "author") == key_of(later, "author") and rank_of(earlier) < rank_of(
+        later
+    )
+
+
+AUTHORITIES = signing.certificate_of("core", "core"), signing.AUTHORITY
+BEGAN, DONE = Began(FIRST, 1, 1), SiteReport(FIRST, 1, 1, "done")
+
+
+@pytest.mark.parametrize(
+    ("author", "issuer", "statement", "counts"),
+    [
+        ("trunk-0", "core", BEGAN, True),
+        ("trunk-0", "edge", BEGAN, False),
+        ("trunk-0", "core", Cancelled(FIRST, 1), False),
+        ("ledger-0", "edge", BEGAN, False),
+        ("operator", "edge", Cancelled(FIRST, 1), True),
+        ("operator", "edge", DONE, False),
+        ("mercy", "edge", DONE, True),
+        ("mercy", "stranger", DONE, False),
+        ("mercy", "edge", BEGAN, False),
+    ],
+)
+def test_a_notice_counts_only_from_one_who_may_say_it(author, issuer, statement, counts) -> None:
+    notice = signed(statement, signing.certificate_of(author, issuer), signing.key_of(author))
+    assert author_of(notice, AUTHORITIES) == (author if counts else None)
+    assert not author_of(replace(notice, statement=replace(statement, attempt=2)), AUTHORITIES)
+
+
+def test_a_notice_is_the_same_bytes_each_time_and_needs_an_elliptic_curve_key() -> None:
+    own, key = signing.certificate_of("mercy"), signing.key_of("mercy")
+    assert (notice := signed(DONE, own, key)) == signed(DONE, own, key)
+    assert author_of(notice, None) == "mercy"
+    like = x509.load_der_x509_certificate(own)
+    other_key, day = ed25519.Ed25519PrivateKey.generate().public_key(), like.not_valid_after_utc
+    draft = x509.CertificateBuilder(like.issuer, like.subject, other_key, 1, day, day)
+    other = draft.sign(signing.key_of("edge"), hashes.SHA256())
+    odd = replace(notice, certificate=other.public_bytes(serialization.Encoding.DER))
+    assert not author_of(odd, AUTHORITIES)

@@ -146,17 +146,21 @@ class _Recovery:
         )
         longest = max(statuses, key=lambda server: statuses[server].position)
         for server, status in statuses.items():
-            try:
-                while not await self._operator.inspect(
-                    longest, (status.durable, status.chain_hash)
-                ):
-                    statuses = await self._until_all(lambda _: True, 0, "did not answer.")
-            except FatalError:
-                raise FatalError(
-                    f"{server} and {longest} have read different logs. Compare them with the "
-                    "hospitals' histories, and name the servers that are wrong with `--without`."
-                ) from None
+            while not await self._compare(server, status, longest):
+                await self._until_all(
+                    lambda _: True, 0, "did not answer. Start it, and run the command again."
+                )
         return statuses[longest].position
+
+    async def _compare(self, server: str, status: Status, longest: str) -> Status | None:
+        """Raises unless this server's log is a prefix of the longest. None if that is silent."""
+        try:
+            return await self._operator.inspect(longest, (status.durable, status.chain_hash))
+        except FatalError:
+            raise FatalError(
+                f"{server} and {longest} have read different logs. Compare them with the "
+                "hospitals' histories, and name the servers that are wrong with `--without`."
+            ) from None
 
     async def _begin(self, new: Generation) -> Status:
         statuses = await self._until_all(
