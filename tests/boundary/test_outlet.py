@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 import threading
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -180,9 +182,56 @@ def test_a_loss_of_power_is_not_taken_for_tampering(tmp_path: Path) -> None:
     older_anchor = anchor_path(path).read_bytes()
     record(path, range(2, 4))
     anchor_path(path).write_bytes(older_anchor)
-    path.write_bytes(path.read_bytes() + b"1799000000.1" + bytes(4096))
+    path.write_bytes(path.read_bytes() + (torn := b"1799000000.1" + bytes(4096)))
     record(path, range(4, 5))
     assert sizes_in(path) == [0, 1, 2, 3, 4]
+    assert [each.read_bytes() for each in tmp_path.glob("*.torn-*")] == [torn]
+
+
+def test_a_reader_takes_lines_beyond_the_anchor_and_forgives_only_one_that_is_half_written(
+    tmp_path: Path,
+) -> None:
+    record(path := tmp_path / "egress" / "site.log", range(2))
+    older_anchor = anchor_path(path).read_bytes()
+    record(path, range(2, 9))
+    anchor_path(path).write_bytes(older_anchor)
+    path.write_bytes(path.read_bytes() + bytes(512))
+    assert sizes_in(path) == [*range(9)]
+    path.write_bytes(path.read_bytes() + bytes(1))
+    with pytest.raises(DamagedError, match="changed"):
+        sizes_in(path)
+
+
+def test_a_record_that_was_cut_short_goes_on_after_a_scar(tmp_path: Path) -> None:
+    record(path := tmp_path / "egress.log", range(5))
+    path.write_bytes(b"")
+    record(path, range(1))
+    assert path.read_bytes().splitlines()[1] == b"broken off here"
+
+
+def test_the_anchor_vouches_for_no_line_that_a_killed_process_left_unsynced(tmp_path) -> None:
+    record(path := tmp_path / "egress.log", range(1))
+    synced = []
+    with mock.patch.object(os, "fsync", lambda at: synced.append(os.fstat(at).st_ino)):
+        record(path, range(0))
+    assert synced[:2] == [path.stat().st_ino, anchor_path(path).stat().st_ino]
+
+
+def test_a_line_that_a_full_disk_took_in_part_is_written_again(tmp_path, monkeypatch) -> None:
+    def write_in_part(descriptor: int, data: bytes, offset: int) -> int:
+        monkeypatch.undo()
+        return os.pwrite(descriptor, data[:9], offset)
+
+    monkeypatch.setattr(os, "pwrite", write_in_part)
+    record(path := tmp_path / "egress.log", range(1))
+    assert sizes_in(path) == [0]
+
+
+def test_only_so_many_lines_wait_in_memory(tmp_path: Path) -> None:
+    sizes = [0]
+    with mock.patch.object(os, "fdatasync", lambda at: sizes.append(os.fstat(at).st_size)):
+        record(tmp_path / "egress.log", range(1500))
+    assert max(later - size for size, later in itertools.pairwise(sizes)) < 66_000
 
 
 def test_a_line_waits_for_a_failing_disk(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -9,6 +9,7 @@ import os
 import random
 from collections.abc import AsyncIterator
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -19,6 +20,7 @@ from splitledger.hospital.history import History
 from splitledger.hospital.history_file import HistoryFile, HistoryWriter
 from splitledger.hospital.metrics import MetricsFiles, metrics_path
 from splitledger.protocol.entries import Joined, Refused, Retired, Saved
+from splitledger.protocol.messages import Follow, Item
 from splitledger.protocol.models import Measure, Scores
 from splitledger.protocol.steps import Step, StepId
 from tests.protocol.scripts import A, prepare, step
@@ -254,6 +256,23 @@ def test_a_join_names_only_the_steps_of_the_self_that_it_fences(tmp_path: Path) 
             history.submitted(step(0))
             history.submitted(later := step(0, incarnation=2))
             assert history.left_open(2) == (later,)
+
+    asyncio.run(live())
+
+
+@pytest.mark.parametrize(("run", "place"), [("run", (7, b"seventh")), ("another", (2, b"second"))])
+def test_a_server_is_held_to_the_furthest_place_that_this_runs_history_has_seen(run, place) -> None:
+    async def live() -> None:
+        history = History("run", store := mock.AsyncMock())
+        writing = asyncio.create_task(history.keep_writing())
+        for position, chain_hash in (7, b"seventh"), (3, b"third"):
+            history.note_place(Item(position, chain_hash, Retired(A)))
+        history.submitted(step(0))
+        await history.sync()
+        await stop(writing)
+        store.resume.return_value = store.tell.await_args.args[1]
+        await (history := History(run, store)).resume(START)
+        assert history.vouched(Follow(1, 2, b"second")) == Follow(1, *place)
 
     asyncio.run(live())
 

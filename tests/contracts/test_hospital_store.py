@@ -94,3 +94,17 @@ async def test_it_knows_which_snapshot_it_wrote_last(bench: Bench) -> None:
     assert store.last_snapshot == 3
     with store.rewound(3):
         assert store.last_snapshot == -1
+
+
+@on_both
+async def test_only_a_checkpoint_of_the_present_counts_for_the_mirror(bench: Bench) -> None:
+    store = store_on(bench)
+    assert (store.checkpointed_steps, store.most_heard, store.is_checkpoint_wanted) == (0, 0, False)
+    store.state.batches.add(0)
+    store.state.heard, store.is_checkpoint_wanted = 1, True
+    with store.rewound(0):
+        await store.checkpoint(0)
+    store.state.heard += 1
+    assert store.is_checkpoint_due
+    await store.checkpoint()
+    assert (store.checkpointed_steps, store.is_checkpoint_wanted) == (1, False)

@@ -140,3 +140,25 @@ def test_a_mirror_that_answers_late_never_takes_a_hospital_back(
 def test_a_mirror_never_takes_a_hospital_back_from_a_later_snapshot(tmp_path: Path) -> None:
     at_snapshot = HospitalState(Batches(9), [b"weights"], b"", heard=40)
     assert heard_after_a_restart(tmp_path, mock.AsyncMock(), encode(at_snapshot)) == 40
+
+
+def test_a_mirrors_folder_is_private_and_durable_and_its_root_is_never_made(tmp_path: Path) -> None:
+    with mock.patch("splitledger.storage.mirror.sync_folder") as sync_folder:
+        asyncio.run(files_in(tmp_path).names())
+    sync_folder.assert_called_once_with(tmp_path)
+    assert (tmp_path / f"run.{SITE}").stat().st_mode & 0o777 == 0o700
+    asyncio.run(files_in(tmp_path).remove("what another process has removed"))
+    with pytest.raises(FileNotFoundError):
+        asyncio.run(files_in(tmp_path / "unmounted").names())
+
+
+@pytest.mark.filterwarnings("error")
+def test_a_call_that_is_given_up_on_ends_by_itself_and_holds_up_no_exit(tmp_path: Path) -> None:
+    answers, before = threading.Event(), set(threading.enumerate())
+    with mock.patch("splitledger.storage.mirror.sync_folder", lambda _: answers.wait()):
+        with pytest.raises(TimeoutError):
+            asyncio.run(asyncio.wait_for(files_in(tmp_path).names(), 0.01))
+        [thread] = set(threading.enumerate()) - before
+        answers.set()
+        thread.join()
+    assert thread.daemon

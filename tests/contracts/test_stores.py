@@ -240,3 +240,20 @@ def test_a_write_that_is_cancelled_as_its_node_ends_leaves_no_replica() -> None:
     blobs = BlobStore(mock.Mock(found=list, write=lambda *_: asyncio.sleep(1000)))
     asyncio.run(end_while_writing())
     assert not blobs.held() and not complain.called
+
+
+def test_a_shared_file_is_whole_though_another_writes_it_meanwhile(tmp_path, monkeypatch) -> None:
+    def another_writes(_: int) -> None:
+        monkeypatch.undo()
+        write_durably(path, b"another's", is_shared=True)
+
+    monkeypatch.setattr(os, "fsync", another_writes)
+    write_durably(path := tmp_path / "file", b"own", is_shared=True)
+    assert path.read_bytes() == b"own"
+
+
+def test_the_next_write_takes_the_place_of_a_draft_that_a_crash_left(tmp_path: Path) -> None:
+    with mock.patch.object(os, "fsync", side_effect=SystemExit), pytest.raises(SystemExit):
+        write_durably(tmp_path / "file", b"old")
+    write_durably(path := tmp_path / "file", b"new")
+    assert list(tmp_path.iterdir()) == [path]

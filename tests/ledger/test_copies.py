@@ -133,7 +133,7 @@ def test_a_disk_offers_its_most_recent_copy_and_says_if_any_has_a_hole(tmp_path:
 
 def test_no_copy_is_deleted_before_the_one_that_stays_is_synced(tmp_path, monkeypatch) -> None:
     def sync(descriptor: int) -> None:
-        if (path := Path(os.readlink(f"/proc/self/fd/{descriptor}"))).suffix == ".wal":
+        if (path := Path(f"/proc/self/fd/{descriptor}").readlink()).suffix == ".wal":
             synced[path.parents[2]] = set(tmp_path.glob("etcd-*"))
 
     disk, synced = member_disk(tmp_path, 0), {}

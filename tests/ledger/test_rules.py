@@ -77,6 +77,11 @@ def test_one_disk_that_remembers_is_not_enough() -> None:
     assert isinstance(verdict(disk("aXc"), disk("abc"), disk("abc")), BootstrapFrom)
 
 
+def test_a_disk_that_two_others_contradict_does_not_count_as_remembering() -> None:
+    holed = Found(disk("ab").copy, epoch=1, remembers=False)
+    assert "empty or damaged" in verdict(disk("ab"), holed, disk("aX")).on
+
+
 def test_a_first_bootstrap_that_was_cut_short_is_simply_done_again() -> None:
     assert chosen(disk(""), EMPTY, EMPTY) == ""
     assert chosen(disk("a"), Found(None, 1, True), EMPTY) == "a"
@@ -91,6 +96,10 @@ def test_no_log_is_bootstrapped_that_ends_before_a_noted_position(reached, allow
 def test_a_new_generation_begins_empty_where_the_last_was_cut_off() -> None:
     later = Generation(ends=(90, 70))
     assert verdict(EMPTY, EMPTY, EMPTY, generation=later) == (Bootstrap(2, 1, 70, 70), [])
+
+
+def test_a_generation_starts_at_the_last_of_its_cuts() -> None:
+    assert [Generation(ends).start for ends in [(), (5,), (5, 7, 9)]] == [0, 5, 9]
 
 
 def test_a_log_is_kept_only_if_no_later_recovery_cut_it_short() -> None:

@@ -6,9 +6,10 @@ Tests on real clusters are too slow to run for each mutant. The journal lists wh
 from typing import NamedTuple
 
 SEEDS = "tests/mutants/seeds.py"  # of use only for code that the simulator runs
-RULES = ["tests/protocol", SEEDS]
+RULES = ["tests/protocol", "tests/trunk/test_log_guards.py", SEEDS]
 SERVER = [
     "tests/trunk",
+    "tests/protocol/test_machines_counted.py",
     "tests/contracts/test_passing_errors.py",
     "tests/simulation/test_callers.py",
     SEEDS,
@@ -51,7 +52,7 @@ SCOPES = {
         ["tests/ledger/test_following.py", "tests/contracts/test_ledger.py"], only=("follow",)
     ),
     "ledger/member/disk.py": Scope([f"tests/ledger/test_{it}.py" for it in ("copies", "rules")]),
-    "ledger/member/member_ids.py": Scope(["tests/simulation/test_recoveries.py", SEEDS]),
+    "ledger/member/member_ids.py": Scope(["tests/ledger/test_member_ids.py", SEEDS]),
     "ledger/member/rules.py": Scope(["tests/ledger/test_rules.py", SEEDS]),
     "operations/recovery.py": Scope(["tests/ledger/test_recovery_rules.py"]),
     "installation/consent.py": Scope(["tests/installation/test_consent.py"]),
@@ -79,7 +80,9 @@ SCOPES = {
     "storage/mirror.py": Scope(MIRROR),
     "hospital/egress.py": Scope(["tests/boundary/test_outlet.py"]),
     "hospital/history.py": Scope(HOSPITAL),
-    "hospital/mirror.py": Scope([*MIRROR, "tests/simulation/test_snapshot_losses.py", SEEDS]),
+    "hospital/mirror.py": Scope(
+        ["tests/hospital", *MIRROR, "tests/simulation/test_snapshot_losses.py", SEEDS]
+    ),
     "hospital/state.py": Scope(HOSPITAL),
     "hospital/store.py": Scope(HOSPITAL),
     "learning/wire.py": Scope(CUT),

@@ -51,3 +51,8 @@ def test_an_admitted_hospital_counts_too_and_the_plan_stays(state: State) -> Non
         6,
         JOB.identity(),
     )
+
+
+def test_a_hospital_has_the_planned_studies_until_it_has_counted(state: State) -> None:
+    land(state, join(A, 200))
+    assert [state.accounts[name].studies for name in (A, B)] == [200, 64]

@@ -4,11 +4,13 @@ from msgspec.structs import replace
 
 from splitledger.config.job import Job
 from splitledger.config.training import Training
+from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import (
     Admit,
     Begin,
     Fact,
     Join,
+    Mark,
     Marked,
     Refuse,
     Retire,
@@ -117,3 +119,23 @@ def test_a_hospital_that_counts_its_studies_after_a_stop_trains_no_more_for_that
 def test_a_stop_after_the_end_changes_nothing() -> None:
     train(state := begun(), 20)
     assert kinds(state, Stop()) == [] and not state.stopped
+
+
+def test_a_stop_leaves_no_gap_below_a_saved_batch() -> None:
+    for saved, total in ((), 1), ((5, 3), 6):
+        batches = Batches(10, above=[*saved])
+        batches.cut_short(in_flight=1)
+        assert batches.total == total
+
+
+def test_the_final_snapshot_ends_the_last_epoch_though_no_other_was_marked() -> None:
+    train(state := begun(), 20, hospitals=(A,))
+    land(state, Retire(B))
+    assert [each.epochs for each in state.snapshots] == [10]
+
+
+def test_a_snapshot_that_ends_no_epoch_takes_no_score() -> None:
+    state = begun()
+    assert usual_snapshot(state.snapshots) == 0
+    land(state, Mark(0), Score(A, 0, 900))
+    assert not state.snapshots[0].scores

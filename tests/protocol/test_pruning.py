@@ -66,3 +66,12 @@ def test_what_an_account_notes_is_bounded_and_errs_towards_keeping() -> None:
     assert min(account.needs) == 7
     account.waive(51)
     assert not account.needs
+
+
+def test_a_full_account_never_notes_a_later_version_than_a_step_read() -> None:
+    account = Account(Batches(100), 100)
+    for batch, version in enumerate([*range(8), 3]):
+        account.batches.add(batch)
+        account.note_need(version)
+    account.waive(9)
+    assert list(account.needs) == [3]

@@ -245,7 +245,8 @@ def test_a_notice_counts_only_from_one_who_may_say_it(author, issuer, statement,
 
 def test_a_notice_is_the_same_bytes_each_time_and_needs_an_elliptic_curve_key() -> None:
     own, key = signing.certificate_of("mercy"), signing.key_of("mercy")
-    assert (notice := signed(DONE, own, key)) == signed(DONE, own, key)
+    notice = signed(DONE, own, key)
+    assert notice == signed(DONE, own, key)
     assert author_of(notice, None) == "mercy"
     like = x509.load_der_x509_certificate(own)
     other_key, day = ed25519.Ed25519PrivateKey.generate().public_key(), like.not_valid_after_utc

@@ -2,8 +2,9 @@
 
 import pytest
 
+from splitledger.protocol.entries import Mark, Order, Retire, Stop
 from splitledger.protocol.messages import Fetch, Message, Probe, Store
-from splitledger.protocol.rights import may_open
+from splitledger.protocol.rights import may_open, may_propose
 from splitledger.protocol.steps import Blob
 from tests.protocol.scripts import DIGEST, step
 
@@ -23,3 +24,16 @@ GRADIENT, SUM = Blob.gradient(step(0).id, DIGEST), Blob("sum", "1", DIGEST)
 )
 def test_who_may_open(opening: Message, callers: list[str]) -> None:
     assert [name for name in CALLERS if may_open(name, opening)] == callers
+
+
+@pytest.mark.parametrize(
+    ("order", "callers"),
+    [
+        (Mark(0), ["operator"]),
+        (Retire("trunk-1"), ["operator"]),
+        (Retire("hospital-1"), ["trunk-0", "operator"]),
+        (Stop(), ["trunk-0", "operator"]),
+    ],
+)
+def test_who_may_give_an_order(order: Order, callers: list[str]) -> None:
+    assert [name for name in CALLERS if may_propose(name, order)] == callers

@@ -4,7 +4,7 @@ import asyncio
 from unittest import mock
 
 from splitledger.concurrency import Waits
-from splitledger.config.timing import timing
+from splitledger.config.timing import USUAL_LEASE_S, timing
 from splitledger.protocol.budget import Budget
 from splitledger.protocol.entries import Add, Drain, Retire
 from splitledger.protocol.messages import Health, Heartbeat, Inspect
@@ -25,11 +25,11 @@ def hears_disks(server: Lone, durable: dict[str, int]) -> None:
     server.peers.note(T1, Heartbeat(True, healths, 0, b"", {}))
 
 
-async def living(server: Lone, has_steps: bool = False) -> None:
+async def living(server: Lone, has_steps: bool = False, lease_s: float | None = LEASE_S) -> None:
     server.archive.extend(server.ledger.entries)
     await server.follows_the_ledger()
     parts = server.archive, server.peers, server.reader, server.replicas
-    await started(Lifecycle(*parts, lambda: has_steps, server.blobs, Waits(), LEASE_S).run())
+    await started(Lifecycle(*parts, lambda: has_steps, server.blobs, Waits(), lease_s).run())
 
 
 async def stage_after(server: Lone, wait_s: float) -> str | None:
@@ -99,6 +99,19 @@ async def test_a_server_with_steps_leaves_only_when_their_leases_are_over(server
     await living(server, has_steps=True)
     assert await stage_after(server, timing().silence_s + LEASE_S - 1) == "draining"
     assert await stage_after(server, 2) == "drained"
+
+
+@alone
+async def test_the_wait_for_steps_follows_the_jobs_lease_or_else_the_usual_one(
+    server: Lone,
+) -> None:
+    for of_the_job_s, lease_s in (30, 30), (None, USUAL_LEASE_S):
+        server = Lone(server.process)
+        server.ledger.entries += encoded(Drain(T0, 0))
+        server.hears_of(T1, T2, durable=4)
+        await living(server, has_steps=True, lease_s=of_the_job_s)
+        assert await stage_after(server, timing().silence_s + lease_s - 1) == "draining"
+        assert await stage_after(server, 2) == "drained"
 
 
 @alone

@@ -3,13 +3,15 @@
 import asyncio
 import contextlib
 import dataclasses
+import itertools
 from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
-from splitledger.concurrency import now_s
+from splitledger.concurrency import now_s, stop
 from splitledger.config.timing import (
+    ANSWER_S,
     FLUSH_S,
     KEEPALIVE_S,
     NO_NEWS_S,
@@ -22,16 +24,21 @@ from splitledger.errors import DrainedError, FatalError
 from splitledger.protocol import points
 from splitledger.protocol.entries import (
     NO_OP,
+    TRUNK,
     Add,
     Admit,
     Drain,
+    Evaluation,
+    Join,
     Leave,
     Mark,
+    Part,
     Retire,
     Seal,
+    SharedFinding,
     encode,
 )
-from splitledger.protocol.generations import FIRST_GENERATION, Generation
+from splitledger.protocol.generations import AWAITED_RECOVERY, FIRST_GENERATION, Generation
 from splitledger.protocol.messages import (
     Attach,
     FetchLog,
@@ -45,6 +52,7 @@ from splitledger.protocol.ports import (
     DamagedError,
     DeclinedError,
     LedgerBehindError,
+    LedgerSpoiltError,
     LedgerUnavailableError,
     LinkError,
     TrimmedError,
@@ -54,7 +62,7 @@ from splitledger.trunk.coordination.attendance import Attendance
 from splitledger.trunk.coordination.coordinator import Coordinator
 from splitledger.trunk.log.archive import CHECKPOINT_RECORDS, Logged
 from splitledger.trunk.log.feeds import Feeds
-from splitledger.trunk.log.reader import MAX_UNWRITTEN, TRIM_ENTRIES
+from splitledger.trunk.log.reader import KEPT_FOR_A_THIRD, MAX_UNWRITTEN, TRIM_ENTRIES
 from tests.protocol.scripts import DIGEST, A, B, close, prepare, save, step
 from tests.simulation.disk import Harm
 from tests.trunk.lone import (
@@ -63,6 +71,7 @@ from tests.trunk.lone import (
     T1,
     T2,
     T3,
+    T4,
     TERMS,
     Lone,
     alone,
@@ -224,6 +233,19 @@ async def test_a_server_that_is_always_behind_the_heartbeats_still_compares_logs
 
 
 @alone
+async def test_the_heartbeat_that_ends_one_comparison_is_the_next_to_be_compared(
+    server: Lone,
+) -> None:
+    attachment, log = attachment_of(server), encoded(*OPENING)
+    attachment.take(T1, heartbeat_at(log))
+    server.archive.extend(log)
+    attachment.take(T1, heartbeat_at([NO_OP] * 4))
+    server.archive.extend([NO_OP])
+    with pytest.raises(FatalError, match="different logs by position 4"):
+        attachment.take(T1, heartbeat_at([NO_OP] * 9))
+
+
+@alone
 async def test_a_server_attaches_to_no_coordinator_of_another_generation(server: Lone) -> None:
     attachment = attachment_of(Lone(server.process, generation=Generation((0,))))
     channel = mock.Mock(peer=T1, receive_any=asyncio.Event().wait)
@@ -335,6 +357,33 @@ async def test_a_server_halts_if_its_records_know_of_a_later_generation(server: 
 
 
 @alone
+async def test_a_server_asks_for_a_recovery_only_while_the_ledger_is_spoilt(server: Lone) -> None:
+    await started(server.archive.keep_writing())
+    for failing, error in itertools.product(
+        ["append", "follow"], [LedgerSpoiltError("a stray write"), LedgerUnavailableError("down")]
+    ):
+        server.ledger.is_down = True
+        with mock.patch.object(server.ledger, failing, mock.Mock(side_effect=error)):
+            reading = await started(server.reader.run(), 5)
+            assert (AWAITED_RECOVERY in server.waits.describe()) == (
+                type(error) is LedgerSpoiltError
+            )
+        server.ledger.is_down = False
+        await asyncio.sleep(5)
+        assert not server.waits.describe()
+        await stop(reading)
+
+
+@alone
+async def test_a_server_computes_nothing_from_a_log_of_other_terms_on_its_disk(
+    server: Lone,
+) -> None:
+    server.reads(replace(TERMS, job="another"))
+    with pytest.raises(FatalError, match="a different job"):
+        dataclasses.replace(server.reader)
+
+
+@alone
 async def test_a_proposal_is_unknown_until_it_is_read_back(server: Lone) -> None:
     with mock.patch.object(points, "observers", [reached := mock.Mock()]):
         assert not await server.reader.propose(Mark(0), reached="trunk.proposed")
@@ -412,6 +461,73 @@ async def test_a_closed_log_is_not_whole_while_a_server_of_another_generation_ma
     server.others[T1].generation = 0
     await closing
     assert server.state.position == len(server.ledger.entries)
+
+
+@alone
+async def test_a_closed_log_is_served_once_it_reaches_its_end_and_is_then_completed(
+    server: Lone,
+) -> None:
+    """This server computes nothing, so it has no terms of its own."""
+    log = server.ledger.entries
+    server.archive.extend(log[:1])
+    reader = dataclasses.replace(server.reader, _terms=None)
+    server.others[T1].is_down = server.others[T4].is_down = True
+    server.peers.give_up([T4])
+    closing = await started(reader.run_closed(end=2), 5)
+    assert not reader.ready
+    server.others[T2].log = log[:2]
+    await asyncio.sleep(5)
+    assert reader.ready and not closing.done()
+    server.others[T1].asked.clear()
+    await asyncio.sleep(3 * ANSWER_S)
+    assert len(server.others[T1].asked) <= 3
+    server.others[T1].is_down, server.others[T1].log = False, log
+    await closing
+    assert server.state.position == 3 and not await reader.propose(None) and len(log) == 3
+
+
+@alone
+async def test_a_closed_log_that_is_finished_or_that_nobody_has_waits_for_no_server(
+    server: Lone,
+) -> None:
+    await server.reader.run_closed(0)
+    assert server.reader.ready
+    server = Lone(server.process, generation=Generation(is_ending=True))
+    server.reads(*OPENING, Retire(A), Retire(B), Part(0, TRUNK, 0, DIGEST))
+    server.others[T1].is_down, server.others[T1].delay_s = True, 5
+    closing = await started(server.reader.run_closed(0))
+    assert server.reader.ready
+    await closing
+
+
+@alone
+async def test_a_log_is_copied_from_the_first_of_many_silent_servers_to_answer(
+    server: Lone,
+) -> None:
+    server.hears_of()
+    server.ledger.trimmed, server.others[T4].log = 3, server.ledger.entries
+    server.others[T1].is_down = True
+    server.others[T2].delay_s = server.others[T3].delay_s = 100
+    await started(server.reader.run(), 1)
+    assert server.state.position >= 3 and len(server.others[T1].asked) <= 1 / RETRY_S
+
+
+@alone
+async def test_a_server_of_another_generation_that_has_no_more_proves_nothing(server: Lone) -> None:
+    server.others[T1].generation = 1
+    assert not (await started(server.reader.run_closed(0), 10)).done()
+
+
+@alone
+async def test_two_machines_will_do_for_trimming_once_the_third_is_far_behind(server: Lone) -> None:
+    server.ledger.entries.extend([NO_OP] * (far := 2 * TRIM_ENTRIES + KEPT_FOR_A_THIRD))
+    server.archive.extend(server.ledger.entries)
+    server.hears_of(T0, T1, durable=far)
+    await started(server.reader.keep_trimming(), 2 * TRIM_EVERY_S)
+    server.ledger.trim.assert_not_awaited()  # as it is not ready
+    await server.follows_the_ledger()
+    await asyncio.sleep(2 * TRIM_EVERY_S)
+    server.ledger.trim.assert_awaited_once_with(TRIM_ENTRIES)
 
 
 @alone
@@ -501,6 +617,30 @@ async def test_a_hospital_that_has_heard_another_log_is_told_nothing(server: Lon
 
 
 @alone
+async def test_evaluations_are_told_without_names_and_only_to_one_that_shares(server: Lone) -> None:
+    def evaluation(hospital: str, snapshot: int, value: int) -> Evaluation:
+        return Evaluation(hospital, snapshot, (SharedFinding(value, 0, 1000, (10, 10)),))
+
+    later = [f"hospital-{number}" for number in range(2, 5)]
+    server.ledger.entries += encoded(
+        *(each for name in later for each in (Admit(name, 64), Join(name, 1, DIGEST, ()))),
+        *(Mark(0), Mark(1), evaluation(A, 1, 90), evaluation(B, 1, 80)),
+        *(evaluation(later[0], 1, 70), evaluation(later[1], 0, 60)),
+        *(Retire(later[2]), evaluation(later[2], 1, 50)),
+    )
+    await server.follows_the_ledger()
+    feeds = feeds_of(server, [True])
+    told = [
+        (each.hospital, each.findings[0].value) for each in (await feeds.snapshots(A)).evaluations
+    ]
+    assert told == [(A, 90), ("", 70), ("", 80)]
+    assert [(await feeds.snapshots(name)).evaluations for name in (later[2], "stranger")] == [
+        [],
+        [],
+    ]
+
+
+@alone
 async def test_a_hospital_that_is_level_costs_no_entry(server: Lone) -> None:
     server.reader.read_to_the_end = mock.AsyncMock()
     assert not await server.reader.contradicts(0, chain_hash_of([]))
@@ -569,3 +709,24 @@ async def test_a_server_that_is_refused_the_log_stops(server: Lone) -> None:
     server.others[T1].send = mock.AsyncMock(side_effect=DeclinedError("forbidden"))
     with pytest.raises(FatalError, match="retired"):
         (await server.follows_the_ledger()).result()
+
+
+@alone
+async def test_a_server_that_is_declined_for_another_reason_asks_the_next(server: Lone) -> None:
+    server.ledger.trimmed, server.others[T2].log = 3, server.ledger.entries
+    server.others[T1].send = mock.AsyncMock(side_effect=DeclinedError("not-ready"))
+    assert not (await server.follows_the_ledger()).done() and server.state.position >= 3
+
+
+@alone
+async def test_an_archive_writes_nothing_while_nothing_is_new(server: Lone) -> None:
+    assert server.archive.disk_stall_s == 0
+    server.records.write = mock.AsyncMock(side_effect=server.records.write)
+    server.reads(*OPENING)
+    await started(server.archive.keep_writing(), 10 * FLUSH_S)
+    assert server.records.write.await_count == 1
+    server.archive.extend([NO_OP])
+    await server.archive.until_durable(4)
+    server.archive.extend([NO_OP])
+    await asyncio.sleep(FLUSH_S / 2)
+    assert server.archive.durable == 4

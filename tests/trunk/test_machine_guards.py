@@ -117,3 +117,37 @@ async def test_a_slow_machine_is_waited_for_once_and_not_once_for_each_server(se
         server.others[name].delay_s = 50 * SLOW_S
     assert await kept_in_s(SUM) <= 1.2
     assert await kept_in_s(Blob("state", "5", digest(DATA))) <= 0.3
+
+
+@alone
+async def test_a_slow_servers_neighbour_is_tried_only_if_a_replica_needs_it(server: Lone) -> None:
+    for hosts, holders in [
+        ("aaabb", [T0, T1, T2, T4]),  # for the second machine
+        ("abccc", [T0, T1, T3]),  # for the third disk
+        ("aabcc", [T0, T1, T2]),
+    ]:
+        begin_on(server := Lone(server.process), hosts)
+        slow = JOB.servers[hosts.index(hosts[-1])]
+        server.others[slow].delay_s = 50 * SLOW_S
+        assert (await started(server.replicas.keep_for_good(SUM, DATA), 2 * SLOW_S)).done()
+        assert server.holders(SUM) == holders
+
+
+@alone
+async def test_a_third_machine_that_returns_meanwhile_gets_its_replica(server: Lone) -> None:
+    begin_on(server, "aabbc")
+    server.hears_of(T0, T1, T2, T3)
+    server.others[T1].delay_s = SLOW_S / 2
+    keeping = await started(server.replicas.keep_for_good(SUM, DATA), SLOW_S / 4)
+    server.hears_of(*JOB.servers)
+    await keeping
+    assert T4 in server.holders(SUM)
+
+
+@alone
+async def test_a_machine_that_has_stored_the_blob_is_not_taken_for_slow(server: Lone) -> None:
+    begin_on(server, "abbbb")
+    server.peers.suspect(T4, "it was slow")
+    server.others[T2].delay_s = SLOW_S / 2
+    await server.replicas.keep_for_good(SUM, DATA)
+    assert server.holders(SUM) == [T0, T1, T2]

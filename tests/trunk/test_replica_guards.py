@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from splitledger.concurrency import Waits, now_s
 from splitledger.config.job import Job
-from splitledger.config.timing import ABSENT_S, RETRY_S, SCRUB_S, SLOW_S, SUSPECT_S
+from splitledger.config.timing import ABSENT_S, REPAIR_S, RETRY_S, SCRUB_S, SLOW_S, SUSPECT_S
 from splitledger.protocol.entries import (
     TRUNK,
     Drain,
@@ -20,11 +20,13 @@ from splitledger.protocol.entries import (
     Retire,
     Round,
     Save,
+    Waive,
 )
-from splitledger.protocol.messages import Done, Fetch, Health, Heartbeat, Inventory, Store
+from splitledger.protocol.messages import Content, Done, Fetch, Health, Heartbeat, Inventory, Store
 from splitledger.protocol.ports import DamagedError, DeclinedError
 from splitledger.protocol.rounds import CHECKPOINT_ROUNDS
 from splitledger.protocol.steps import UNSIGNED, Blob, digest
+from splitledger.trunk.aggregation.pruning import Pruning
 from splitledger.trunk.replicas.repair import Repair
 from tests.protocol.scripts import DIGEST, A, B, prepare, sealed, step
 from tests.signing import honest
@@ -192,6 +194,7 @@ async def test_a_replica_is_fetched_past_a_disk_that_hangs(server: Lone) -> None
         server.others[name].blobs |= {SUM: DATA, large: content}
     server.others[T1].delay_s, server.others[T2].delay_s = 1000, 0
     assert await fetched_in_s(SUM) == await fetched_in_s(large) == 0.25
+    assert len(asyncio.all_tasks()) == 1  # no read is left behind
     assert await fetched_in_s(large) == 1  # or every large blob would be sent three times
     server.others[T2].blobs.clear()
     assert await fetched_in_s(SUM) == 1000
@@ -230,6 +233,23 @@ async def test_an_inventory_lists_no_gradient_and_nothing_in_doubt(server: Lone)
         await server.replicas.answer(channel, message)
     whole, none, inventory = (call.args[1] for call in channel.send.await_args_list)
     assert (whole, none, msgspec.msgpack.decode(inventory, type=list[Blob])) == (DATA, b"", [SUM])
+
+
+@alone
+async def test_another_server_is_told_of_gradients_too_and_believes_only_sound_names(
+    server: Lone,
+) -> None:
+    async def send(question: Inventory) -> None:
+        await server.replicas.answer(answers := mock.AsyncMock(), question)
+        channel.receive_payload.return_value = answers.send.await_args.args[1]
+
+    server.blobs.held, server.blobs.holds = lambda: [gradient(0), blob("sum", "one")], bool
+    channel = server.others[T1] = mock.AsyncMock(send=send)
+    assert await server.replicas.held_by(T1) == [gradient(0)]
+    channel.receive.assert_awaited_once_with(Content)
+    server.others[T2].is_down = True
+    await started(server.replicas.held_by(T2), 10 * RETRY_S)
+    assert len(server.others[T2].asked) <= 10
 
 
 @alone
@@ -335,6 +355,28 @@ async def test_a_closed_job_keeps_what_the_entries_that_only_the_ledger_has_may_
 
 
 @alone
+async def test_a_closed_job_also_keeps_the_share_of_a_server_that_is_absent(server: Lone) -> None:
+    server.reads(*OPENING)
+    server.peers.give_up([T1, T2])
+    server.others[T3].blobs[of_the_absent := blob("sum", 6)] = DATA
+    repair, server.disk.failing = await repairing(server), 1
+    refilling = await started(repair.refill_unlogged(), 10 * REPAIR_S)
+    assert len(server.others[T3].asked) <= 20
+    server.disk.failing = 0
+    await refilling
+    assert server.blobs.held() == [of_the_absent] and T0 not in server.others
+
+
+@alone
+async def test_a_server_that_lacks_its_replica_of_a_gradient_is_not_settled(server: Lone) -> None:
+    server.reads(*OPENING, sealed(prepared(0)))
+    repair = await repairing(server)
+    assert not repair.settled
+    await server.blobs.write(gradient(0), DATA)
+    assert repair.settled
+
+
+@alone
 async def test_a_gradient_that_lingers_is_brought_to_three_servers_that_stay(server: Lone) -> None:
     server.reads(*OPENING, sealed(prepared(0, (T1, T2, T3))), prepared(1, (T3, T4)))
     server.reads(prepared(2, (T2, T3, T4)))
@@ -421,3 +463,24 @@ async def test_pruning_keeps_a_checkpoint_the_sums_after_it_and_the_snapshots(se
     await asyncio.sleep(3)
     assert held(server, "sum") == [kept + 1, kept + 2]
     assert repair.settled and held(server, "state") == [2, kept, kept + 2]
+
+
+@alone
+async def test_half_the_room_for_history_is_kept_and_whoever_fills_it_is_named(
+    server: Lone,
+) -> None:
+    async def pruned_after(*entries: Waive) -> tuple[list[int], bool]:
+        server.reads(*entries)
+        await asyncio.sleep(5)
+        return [call.args[0].version for call in propose.await_args_list], A in waits.describe()
+
+    propose, waits = mock.AsyncMock(side_effect=server.reads), Waits()
+    sizes = mock.Mock(weights_bytes=1 << 14, state_bytes=0)  # so that 1 MiB holds 64 rounds
+    server.reads(*OPENING)
+    close_rounds(server, 111)
+    await started(Pruning(1, server.state, mock.Mock(propose=propose), sizes, waits).run())
+    assert await pruned_after() == ([], True)
+    close_rounds(server, 112)
+    assert await pruned_after(Waive(A, 49)) == ([48], False)
+    close_rounds(server, 127)
+    assert await pruned_after(Waive(A, 127)) == ([48, 80], False)

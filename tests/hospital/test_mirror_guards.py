@@ -1,0 +1,158 @@
+"""What a hospital copies to its mirror and back, and what it then waives, in virtual time."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from splitledger.concurrency import Signal, Waits
+from splitledger.config.job import Disks, Job
+from splitledger.config.timing import MIRROR_EVERY_S
+from splitledger.errors import StartAgainError
+from splitledger.hospital.mirror import Mirror
+from splitledger.hospital.store import Store
+from tests.protocol.scripts import A
+from tests.simulation.disk import Harm
+from tests.trunk.lone import Lone, alone, started
+
+PRUNING = Disks(history_mib=1)
+
+
+class Share:
+    def __init__(self) -> None:
+        self.files: dict[str, bytes] = {}
+        self.written: list[str] = []
+        self.is_down = False
+        self.visits = 0
+
+    async def names(self) -> list[str]:
+        self.visits += 1
+        await asyncio.sleep(0.01)
+        if self.is_down:
+            raise OSError("the share is gone")
+        return list(self.files)
+
+    async def read(self, name: str) -> bytes:
+        return self.files[name]
+
+    async def write(self, name: str, data: bytes) -> None:
+        self.files[name] = data
+        self.written.append(name)
+
+    async def remove(self, name: str) -> None:
+        del self.files[name]
+
+
+class Site:
+    """One process of a hospital, which borrows the disk of a `Lone` server."""
+
+    def __init__(self, machine: Lone, share: Share | None, disks: Disks = PRUNING) -> None:
+        job, model = Job(studies=(640,), disks=disks), mock.Mock(initial_state=lambda: b"seed")
+        self.store = Store(A, "run", job, model, b"secret", machine.records)
+        self.home, self.waits = mock.AsyncMock(), Waits()
+        ports = share, machine.records, machine.parts
+        self.mirror = Mirror(A, "run", job, *ports, self.store, self.home, Signal(), self.waits)
+
+    async def saves_a_step(self) -> None:
+        state = self.store.state
+        state.heard += 1
+        state.batches.add(state.applied)
+        if self.store.is_checkpoint_due:
+            await self.store.checkpoint()
+
+    @property
+    def waived(self) -> list[int]:
+        return [call.args[0].steps for call in self.home.waive.await_args_list]
+
+
+async def mirrored(machine: Lone) -> tuple[Site, Share]:
+    """Of four snapshots the last two have lost their checkpoints, and the last its part too."""
+    site = Site(machine, share := Share())
+    state = site.store.state
+    state.heard, state.scored = 1, True
+    state.parts = dict.fromkeys(range(4), site.store.digest(b"part"))
+    for snapshot in 0, 1:
+        await site.store.checkpoint(snapshot)
+    await machine.parts.write(2, b"part")
+    await machine.parts.write(3, b"spoilt")
+    await site.mirror.finish()
+    return site, share
+
+
+@alone
+async def test_each_copy_is_written_once_and_again_if_it_goes(machine: Lone) -> None:
+    site, share = await mirrored(machine)
+    all_four = ["snapshot-0", "snapshot-1", "part-2", "checkpoint-1"]
+    for _ in range(4):
+        await site.mirror.finish()
+    assert share.written == list(share.files) == all_four
+    del share.files["snapshot-1"]
+    await site.mirror.finish()
+    assert share.written == [*all_four, "snapshot-1"]
+
+
+@alone
+async def test_an_empty_disk_gets_back_its_checkpoint_and_its_snapshots(machine: Lone) -> None:
+    _, share = await mirrored(machine)
+    share.files["snapshot-1"] = b"rotten"
+    with pytest.raises(StartAgainError):
+        await Site(new := Lone(machine.process), share).mirror.consult()
+    store = Site(new, share).store
+    assert (store.state.heard, store.state.scored) == (1, False)
+    assert [bool(store.checkpoint_at(snapshot)) for snapshot in range(3)] == [True, False, False]
+    assert await new.parts.read(2) == b"part"
+
+
+@alone
+async def test_a_lost_snapshot_comes_back_before_anything_is_mirrored(machine: Lone) -> None:
+    _, share = await mirrored(machine)
+    machine.disk.records.visible["snapshots", 0] = Harm.GARBLED
+    machine.parts.write = mock.AsyncMock()
+    del share.files["checkpoint-1"], share.written[:]
+    with pytest.raises(StartAgainError):
+        await Site(machine, share).mirror.consult()
+    assert Site(machine, share).store.checkpoint_at(0)
+    assert not (share.written or machine.parts.write.called)
+
+
+@alone
+async def test_a_hospital_that_needs_its_mirror_waits_for_it(machine: Lone) -> None:
+    await Site(machine, None).mirror.consult()
+    (share := Share()).is_down = True
+    consulting = await started(Site(machine, share).mirror.consult(), 2.5 * MIRROR_EVERY_S)
+    assert not consulting.done() and share.visits == 3
+    share.is_down = False
+    await consulting
+
+
+@alone
+async def test_steps_are_waived_soon_but_only_once_the_mirror_has_them(machine: Lone) -> None:
+    site = Site(machine, share := Share(), Disks(history_mib=1, prune_unmirrored=True))
+    share.is_down = True
+    await started(site.mirror.run())
+    await started(site.mirror.keep_waiving())
+    await site.saves_a_step()
+    await site.store.checkpoint()
+    await asyncio.sleep(3 * MIRROR_EVERY_S)
+    assert not site.waived and "mirror" in site.waits.describe()
+    share.is_down = False
+    for waived in [1], [1, 2]:
+        await asyncio.sleep(3 * MIRROR_EVERY_S)
+        assert site.waived == waived and not site.waits.describe()
+        await site.saves_a_step()
+    assert share.visits <= 10
+
+
+@alone
+async def test_without_a_mirror_steps_are_waived_only_if_the_job_says_so(machine: Lone) -> None:
+    for share, disks, waived in [
+        (None, PRUNING, []),
+        (None, Disks(history_mib=1, prune_unmirrored=True), [1]),
+        (Share(), Disks(), []),
+    ]:
+        site = Site(Lone(machine.process), share, disks)
+        await started(site.mirror.run())
+        await started(site.mirror.keep_waiving(), 2 * MIRROR_EVERY_S)
+        await site.saves_a_step()
+        await asyncio.sleep(4 * MIRROR_EVERY_S)
+        assert site.waived == waived
