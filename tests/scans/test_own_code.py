@@ -1,6 +1,7 @@
 """A network that reads files beside its code, and one that `torch.export` cannot follow."""
 
 import json
+import os
 import re
 import subprocess
 import sys
@@ -171,3 +172,30 @@ def test_a_program_that_would_give_other_scores_counts_as_none(spoilt: str | Non
     options = {"spoilt": spoilt}
     choice = NetworkChoice(build="tests.learning.networks:build", options=options)
     assert bool(export_warning(Job(studies=(64,), network=choice))) == bool(spoilt)
+
+
+def test_a_hospital_imports_the_libraries_beside_a_network_that_pip_has_installed(
+    tmp_path: Path,
+) -> None:
+    """`splitledger.train(build=...)` names that whole folder as the network's."""
+    (installed := tmp_path / "site-packages").mkdir()
+    (installed / "library.py").touch()
+    (installed / "network.py").write_text("import library\nbuild = None")
+    network = '[network]\nbuild = "network:build"\npath = "site-packages"'
+    job = write_job(tmp_path, f"studies = [32]\n{network}")
+    hospital = f"""
+import pathlib
+from splitledger.config.job import load_job
+from splitledger.config.policy import Policy
+from splitledger.learning.network import approval, user_code
+job = load_job(pathlib.Path({str(job)!r}))
+approval.require_approved(job, Policy(model_code=(user_code.code_digest(job.network),)))
+user_code.load_function(job.network)
+"""
+
+    def errors(**environment: str) -> str:
+        command, environment = [sys.executable, "-c", hospital], os.environ | environment
+        return subprocess.run(command, env=environment, capture_output=True, text=True).stderr
+
+    assert not errors(PYTHONPATH=str(installed))
+    assert "library.py is not imported" in errors()  # a kit's folder may have that name too

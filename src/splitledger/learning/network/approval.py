@@ -16,7 +16,7 @@ from types import CodeType, ModuleType
 from splitledger.config.job import Job
 from splitledger.config.network import STAND_IN
 from splitledger.config.policy import Policy
-from splitledger.learning.network.user_code import code_digest, sources
+from splitledger.learning.network.user_code import PIP_FOLDERS, code_digest, sources
 
 log = logging.getLogger(__name__)
 
@@ -24,10 +24,14 @@ log = logging.getLogger(__name__)
 def require_approved(job: Job, policy: Policy | None) -> str:
     """Call this before any of the job's code is imported. It returns the code's digest."""
     (policy or Policy()).require(job, code := code_digest(job.network))
-    if job.network.path is not None:
-        folder = _absolute(job.network.path)
+    if job.network.path is not None and not _is_installed(folder := _absolute(job.network.path)):
         _import_only(_approved_in(folder, job), folder)
     return code
+
+
+def _is_installed(folder: Path) -> bool:
+    """Whether it holds the site's own libraries. Its name is no proof, as a kit may choose that."""
+    return folder.name in PIP_FOLDERS and folder in map(_absolute, sys.path)
 
 
 def _approved_in(folder: Path, job: Job) -> set[Path]:

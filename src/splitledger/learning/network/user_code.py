@@ -23,6 +23,8 @@ from splitledger.config.folder import RunFolder
 from splitledger.config.network import STAND_IN, NetworkChoice
 from splitledger.errors import BadInputError
 
+PIP_FOLDERS = "site-packages", "dist-packages"
+
 
 def code_digest(choice: NetworkChoice) -> str:
     """Names the function, its options and cuts, its package's Python and its `files`. Runs none."""
@@ -127,7 +129,7 @@ def is_copied(choice: NetworkChoice) -> bool:
     """Whether a run keeps the code. What pip has installed stays as it is until it is upgraded."""
     if package_of(choice) == "splitledger" or len(_roots(choice)) > 1:
         return False
-    return folder_of(choice).name not in ("site-packages", "dist-packages")
+    return folder_of(choice).name not in PIP_FOLDERS
 
 
 def _roots(choice: NetworkChoice) -> list[Path]:
