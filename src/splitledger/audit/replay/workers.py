@@ -55,17 +55,21 @@ async def run_tasks(
         on_done(task, digests)
         idle.append(worker)
 
-    idle, running = list(workers), set[asyncio.Task[None]]()
+    idle, running = list(workers), dict[asyncio.Task[None], Task]()
     with contextlib.closing(_Schedule(tasks, _AHEAD_TASKS * len(workers))) as schedule:
         try:
             while True:
                 while idle and (number := schedule.take()) is not None:
-                    running.add(asyncio.create_task(do(number, idle.pop())))
+                    running[asyncio.create_task(do(number, idle.pop()))] = tasks[number]
                 if not running:
                     return
                 for done in (await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED))[0]:
-                    running.remove(done)
+                    del running[done]
                     done.result()
+        except Exception:  # or the caller's next tasks would be given these workers' late replies
+            computing = (each for each, task in running.items() if not isinstance(task, Fetching))
+            await asyncio.gather(*computing, return_exceptions=True)
+            raise
         finally:
             await stop(*running)
 
