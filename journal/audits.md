@@ -633,3 +633,25 @@ had not written that change found it stricter: it also fails if the allowance is
 
 By their reading, `take_an_earlier_part` and `write_over_what_was_found` could also fail by chance, if a run's events fall unusually. Neither has.
 The audit's own changes to its checks (c6d9c23, a1718b6, ff03a0a, 456a06a and 8740b1c) had a second reader, who found them no looser.
+
+## A second reading of the tests' changes after bd379ef
+
+Someone who had written none of them read every change to a fault test, to the simulator and to the audit's checks. Most only follow a new name or a reworded message.
+
+| change | verdict | why |
+|---|---|---|
+| The slots' tests were deleted (f56c861). | as strict | A gradient is now a file like any other blob. The blobs' tests cover a failed write, damage, a failed read and closing. A drain still waits for a gradient that it cannot read. |
+| The audit's `durable_at_the_trunk` and `kept`, and their forgeries | stricter | The tap now takes the digest of every blob at its sync, where it did so only for gradients. A write after the sync counts against the server. |
+| The audit's `recorded` | stricter | Every line must be synced before its message leaves, and a loss of power excuses no line. |
+| The oracle accepts a trim on two machines (0a4b1f2). | looser, and now tightened | The new rule is within the fault model. But the oracle read the limit of 2,000 entries from the servers' own constant, so it would have accepted any limit. It now has its own number. |
+| No seed was long enough to reach that rule, or the limit of 10,000 entries for a lagging server. | a gap, now closed | Seeds from 30,000,000 shrink both limits. Two new planted bugs trim too early, and both are caught. |
+| The simulated operator retires a lost server that a wait names. | looser, and now tightened | It would also have rescued a run that asked for help needlessly. It now acts only if fewer than two machines or two servers are left. |
+| A removal wins unless the job that needs the removed one has begun (`test_queue.py`). | another rule, tested as strictly | The old rule revived a job whose files might be gone. A waiting job that starts from the removed one now fails instead, and `remove` must hear all trunk machines but one. |
+| The simulated link counts silence from the caller's first message. | as strict | The real link does so too, and one contract test runs against both. |
+
+The same reader then attacked the changes to the system, and found no way to lose a step or to get a wrong weight. Two faults were mended, each with a test that failed before.
+
+- **A hospital could import no library if `network.path` was pip's own folder,** which `splitledger.train(build=...)` sets for an installed network. The rule that only approved files
+  are imported took that whole folder for the job's code.
+- **A hospital's `replay` could report a difference where there was none.** When it met pruned history and began again from a later checkpoint, a worker's late reply was taken for
+  the answer to a new task.

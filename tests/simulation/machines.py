@@ -46,6 +46,8 @@ class Alliance:
         self.shape = shape
         world.now_s = -_LEDGER_AHEAD_S if has_its_ledger else 0.0
         self.oracle = Oracle(world, shape.job)
+        if kept := shape.constants.get("trunk.log.reader.KEPT_FOR_A_THIRD"):
+            self.oracle.kept_for_a_third = int(kept)
         self.wires = Wires(world, shape.latency_s, self.oracle.sent)
         self.log = Log(self.wires, self.oracle)
         self.overflows = Overflows(world, shape.overflows)

@@ -33,7 +33,6 @@ from splitledger.protocol.messages import Ask, Message, News, Recompute, Status
 from splitledger.protocol.models import Scores
 from splitledger.protocol.ports import Row
 from splitledger.protocol.steps import Blob, StepId, first_chain_hash, next_chain_hash
-from splitledger.trunk.log import reader
 from splitledger.trunk.log.archive import Logged
 from tests.simulation.disk import Disk
 from tests.simulation.model import ACTIVATIONS, FEATURE_GRADIENT, HELD_OUT, PRIVATE
@@ -71,6 +70,7 @@ class Oracle:
         self.spoilt_mirrors: set[str] = set()
         self.histories = collections.defaultdict(History, {n: History() for n in job.hospitals})
         self.proposed_retired: set[str] = set()
+        self.kept_for_a_third = 2000  # entries, as the docs promise, unless a test shrinks that
         self._world, self._require = world, world.require
         self._chain_hashes = [first_chain_hash(RUN)]
         self._entries: list[bytes] = []  # the one log
@@ -321,11 +321,12 @@ class Oracle:
         self._world.note("ledger", "is trimmed through", through)
         servers = self.replay.servers_at("serving", "draining", "drained", "retired")
         holders = [name for name in servers if self.disks[name][0].records.kept(("log", through))]
-        is_long_past = len(self._entries) - through >= reader.KEPT_FOR_A_THIRD
+        is_long_past = len(self._entries) - through >= self.kept_for_a_third
         self._require(
             self.are_enough(holders, 2 if is_long_past else 3),
             f"durable: the ledger is trimmed through {through}, which only {holders} have",
         )
+        self._world.seen["log trimmed on two machines"] += not self.are_enough(holders, 3)
         self.trimmed_through = max(self.trimmed_through, through)
         self._check_trimmed_stay()
 

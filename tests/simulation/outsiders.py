@@ -122,8 +122,15 @@ class Operator:
             self._begin(self._give(orders.resume))  # a pause that was cut short has landed
 
     def _asked_to_retire(self) -> list[str]:
-        """The servers that another names in its wait, and that are indeed lost for good."""
-        servers = self._alliance.servers
+        """The servers that another names in its wait, and that are indeed lost for good.
+
+        It does not take the servers' word that it is needed: with two machines left, it is not.
+        """
+        servers, replay = self._alliance.servers, self._replay
+        serving = replay.servers_at("serving")
+        left = [each.name for each in servers if each.name in serving and not each.is_gone]
+        if len(left) >= 2 and replay.hosts_of(left) >= min(2, replay.hosts_of(serving)):
+            return []
         said = " ".join(each.says() for each in servers if each.process)
         lost = (each.name for each in servers if each.is_gone and each.name not in self._retiring)
         return [name for name in lost if f"`splitledger retire DIR {name}`" in said]

@@ -23,6 +23,7 @@ DRAINING_SEEDS = range(16, 1 << 62, 100)  # likewise, on shared hosts
 LARGE_SEEDS = range(125, 1 << 62, 250)  # which have 40 hospitals and 16 servers
 MIRRORED_SEEDS = range(10_000_000, 20_000_000)  # whose coordinator prunes by itself
 BEST_EPOCH_SEEDS = range(20_000_000, 30_000_000)  # which may stop early. A third have mirrors.
+BOUNDED_SEEDS = range(30_000_000, 40_000_000)  # whose ledger is soon trimmed on two machines
 STALL_COST_S = {"hospital": 2.0, "trunk": 5.0}
 RESUME_S = 15.0  # from the end of the last fault to the next saved step
 FINISH_S = 90.0  # and to the end of the job
@@ -54,6 +55,8 @@ def simulate(seed: int, tracing: bool = False) -> Result:
         shape = shape.mirrored(world.chance)
     if is_against_trimming := seed in LATE_TRIM_SEEDS or seed in DRAINING_SEEDS:
         shape = shape.trimming_closely(world.chance)
+    if seed in BOUNDED_SEEDS:
+        shape = shape.bounding_the_ledger(world.chance)
     world.note("shape", shape)
     alliance = Alliance(world, shape, has_its_ledger=seed % 30 != AGAINST_THE_LEDGER)
     Watchdog(alliance)

@@ -133,6 +133,16 @@ class Shape:
         job = msgspec.structs.replace(self.job, trunk_servers=chance.randint(4, 6))
         return dataclasses.replace(shape, job=job, hosts=("host-0", "host-1") * 4)
 
+    def bounding_the_ledger(self, chance: random.Random) -> "Shape":
+        """A server that is away for a moment is then too far behind to be waited for."""
+        bounds = {
+            "trunk.log.reader.TRIM_ENTRIES": 1,
+            "trunk.log.reader.TRIM_EVERY_S": 0.2,
+            "trunk.log.reader.KEPT_FOR_A_THIRD": chance.choice([2, 10]),
+            "trunk.membership.stranding.MOST_UNARCHIVED": chance.choice([30, 100]),
+        }
+        return dataclasses.replace(self, constants=self.constants | bounds)
+
     def host_of(self, server: str) -> str:
         number = int(server.partition("-")[2])
         return self.hosts[number] if number < len(self.hosts) else server

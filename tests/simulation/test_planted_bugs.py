@@ -44,6 +44,7 @@ from splitledger.trunk.replicas.repair import Repair
 from tests.simulation.disk import Shelf
 from tests.simulation.run import (
     AGAINST_THE_LEDGER,
+    BOUNDED_SEEDS,
     DRAINING_SEEDS,
     LATE_TRIM_SEEDS,
     MIRRORED_SEEDS,
@@ -178,6 +179,19 @@ def trimming_ignores_machines(patch: Patch) -> None:
     @around(patch, Peers, "_copied_through")
     def _(true, self, servers, copies):
         return min(sorted(map(self.durable_on, servers))[-copies:], default=0)
+
+
+@breaks("durable")
+def trimming_never_waits_for_a_third_machine(patch: Patch) -> None:
+    patch.setattr("splitledger.trunk.log.reader.KEPT_FOR_A_THIRD", 0)
+
+
+@breaks("durable", seeds=BOUNDED_SEEDS[:1000])
+def trimming_gives_up_on_the_second_machine_too(patch: Patch) -> None:
+    archived_on = Peers.archived_on
+    patch.setattr(
+        Peers, "archived_on", lambda self, replicas: archived_on(self, 3 if replicas == 3 else 1)
+    )
 
 
 @breaks("durable", seeds=DRAINING_SEEDS[:40])

@@ -94,6 +94,7 @@ def test_the_ledger_stays_small_while_one_of_three_machines_is_away(
         monkeypatch.setattr(reader, name, value)
     with training_at_length(servers=3) as alliance:
         first, _, away = alliance.servers
+        alliance.oracle.kept_for_a_third = 50
         run_for(alliance, 1)
         away.go_down(power=True)
         alliance.world.run(lambda: alliance.oracle.replay.position > 600)

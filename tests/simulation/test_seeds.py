@@ -11,7 +11,13 @@ import pytest
 
 from tests.repository import ROOT
 from tests.simulation.nemesis import POINTS
-from tests.simulation.run import BEST_EPOCH_SEEDS, LARGE_SEEDS, MIRRORED_SEEDS, simulate
+from tests.simulation.run import (
+    BEST_EPOCH_SEEDS,
+    BOUNDED_SEEDS,
+    LARGE_SEEDS,
+    MIRRORED_SEEDS,
+    simulate,
+)
 
 SEEDS = range(630)  # raise it with each new kind of fault, or the others strike less often
 
@@ -101,6 +107,12 @@ def test_seeds_that_keep_their_best_epoch_and_stop_early_keep_the_promises() -> 
     results = list(map(simulate, [*BEST_EPOCH_SEEDS[:70], 20_000_463]))  # which once failed
     assert {result.seed: result.failure for result in results if result.failure} == {}
     assert sum("stopped early" in result.seen for result in results) >= 5
+
+
+def test_seeds_whose_ledger_does_not_wait_for_a_third_machine_keep_the_promises() -> None:
+    results = list(map(simulate, BOUNDED_SEEDS[:40]))
+    assert {result.seed: result.failure for result in results if result.failure} == {}
+    assert any("log trimmed on two machines" in result.seen for result in results)
 
 
 def test_some_seeds_are_as_large_as_the_main_job() -> None:
