@@ -70,7 +70,7 @@ def test_no_order_leaves_the_servers_on_one_machine(tmp_path: Path) -> None:
         start_the_servers(kits)
         for order in "drain", "retire":
             refusal = splitledger(order, kits.root, "trunk-2", status=2).stderr
-            assert "would be on one machine" in refusal and "`add-server`" in refusal
+            assert "would be on one machine" in refusal and "`splitledger add-server`" in refusal
         wipe(kits, "trunk-2")
         kits.hosts["trunk-3"] = kits.hosts["ledger-0"]
         kits.provision()

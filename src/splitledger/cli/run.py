@@ -48,7 +48,7 @@ def run(
         asyncio.run(_train(job_file, root, console))
     except (KeyboardInterrupt, asyncio.CancelledError):
         raise FatalError(
-            "Stopped. No saved step is lost. Run the same command to resume."
+            "Stopped, with no saved step lost. Run the same command to resume."
         ) from None
     folder = RunFolder(root)
     print(*summary(write_report(folder)), sep="\n")
