@@ -60,7 +60,10 @@ def main() -> None:
     parser.add_argument("--npz")
     given = parser.parse_args()
 
-    job = Job(studies=(given.studies,) * given.hospitals, data=Data(npz=given.npz))
+    # Enough to score a finding that one study in twenty has. A MedMNIST file brings its own.
+    held_out = max(64, given.studies // 4)
+    data = Data(npz=given.npz, held_out=held_out)
+    job = Job(studies=(given.studies,) * given.hospitals, data=data)
     for name in job.hospitals:
         findings = write_site(given.folder / name, job, name)
     (new := given.folder / "new").mkdir(exist_ok=True)
