@@ -120,6 +120,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [One verify, one replay](one-check.md) | one judge over three sources | one way to compute for all three |
 | [One engine for replay](one-engine.md) | the same tasks for a folder, an operator and a hospital | a hospital's own loop |
 | [Documentation](documentation.md) | a test types the pages into shells | generated pages |
+| [Three readers' questions](readers.md) | thirty questions, written before the pages were read | trusting the writers |
 | [The docs' site](docs-site.md) | Sphinx with MyST, given the whole repository | Zensical; MkDocs |
 | [Reading the trunk](reading-the-trunk.md) | the argument for safety in `protocol/__init__.py` | leaving it to the docs; moving files |
 | [Fewer concepts in the servers](fewer-concepts.md) | a file for each gradient; one order of servers; the field's words | slots; removing `drain`, feeds or the memory budget |
