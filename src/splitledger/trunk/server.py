@@ -14,7 +14,7 @@ from splitledger.config.timing import (
 )
 from splitledger.protocol import messages
 from splitledger.protocol.budget import Budget, bytes_for_passes
-from splitledger.protocol.entries import Begin, Retire, Score
+from splitledger.protocol.entries import Begin, Order, Proposal, Retire, Score, encode
 from splitledger.protocol.messages import Done, Message, Propose
 from splitledger.protocol.models import TrunkModel
 from splitledger.protocol.ports import (
@@ -23,6 +23,7 @@ from splitledger.protocol.ports import (
 )
 from splitledger.protocol.rights import may_propose
 from splitledger.protocol.scheduler import Means, offer
+from splitledger.protocol.screening import could_count
 from splitledger.trunk.aggregation.pruning import Pruning
 from splitledger.trunk.aggregation.rounds import Rounds
 from splitledger.trunk.aggregation.sums import Sums
@@ -38,7 +39,7 @@ from splitledger.trunk.membership.stranding import Stranding
 from splitledger.trunk.passes.admission import Admission
 from splitledger.trunk.passes.proposals import Proposals
 from splitledger.trunk.passes.serving import Passes
-from splitledger.trunk.passes.shares import Shares
+from splitledger.trunk.passes.shares import ENTRY_BYTES, Shares
 from splitledger.trunk.probes import Probes
 
 log = logging.getLogger(__name__)
@@ -227,15 +228,27 @@ class TrunkServer(Keeper):
         entry = request.entry
         if not may_propose(channel.peer, entry):
             raise DeclinedError("forbidden")
-        if self._reader.ready and role_of(channel.peer) == "hospital":
-            await self._shares.entries.take(channel.peer)
-        if not self._reader.ready or not await self._reader.propose(entry):
+        is_wanted = role_of(channel.peer) != "hospital" or await self._screen(channel.peer, entry)
+        if not self._reader.ready or (is_wanted and not await self._reader.propose(entry)):
             raise DeclinedError("not-ready")
         # A hospital's last `Score` may choose the best epoch, and the run may end right after it.
         is_score = isinstance(entry, Score)
         if is_score and not await self.archive.until_durable(self._state.position, ANSWER_S):
             raise DeclinedError("not-ready")
         await channel.send(Done())
+
+    async def _screen(self, hospital: str, entry: Proposal | Order) -> bool:
+        """Whether the entry could count. Either way, only the feed tells the hospital what has."""
+        if not self._reader.ready:
+            raise DeclinedError("not-ready")
+        await self._shares.entries.take(hospital, max(1, len(encode(entry)) / ENTRY_BYTES))
+        if hospital in self._state.retired:  # which no later entry can change
+            return False
+        if could_count(self._state, hospital, entry):
+            return True
+        if not await self._reader.read_to_the_end():  # as the hospital may have heard more
+            raise DeclinedError("not-ready")
+        return could_count(self._state, hospital, entry)
 
     def _credits_to_offer(self) -> int:
         state, peers = self._state, self._peers

@@ -72,6 +72,8 @@ class Feeds:
         if not self._is_in_touch():
             raise DeclinedError("not-ready")
         if state.position < follow.position:  # it takes an entry to see where the log ends
+            if hospital in state.retired:  # and a retired hospital may cause none
+                raise DeclinedError("not-ready")
             await self._charge_for_an_entry(hospital)
         if await self._reader.contradicts(follow.position, follow.chain_hash):
             raise DeclinedError("forked")

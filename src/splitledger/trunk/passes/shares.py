@@ -12,6 +12,8 @@ import math
 from splitledger.concurrency import now_s
 from splitledger.config.timing import RETRY_AT_ONCE_S
 
+ENTRY_BYTES = 128  # a `Refuse` fits in this. A longer entry is charged by its length.
+
 
 class Allowance:
     """A rate limit for each hospital: `burst` at once, and then `per_s` each second."""
@@ -21,16 +23,17 @@ class Allowance:
         self._burst_s = burst / per_s
         self._next_s: dict[str, float] = collections.defaultdict(lambda: -math.inf)
 
-    async def take(self, hospital: str) -> None:
+    async def take(self, hospital: str, amount: float = 1) -> None:
         await self.until_some_is_left(hospital)
-        self.spend(hospital)
+        self.spend(hospital, amount)
 
     async def until_some_is_left(self, hospital: str) -> None:
         while (wait_s := self._next_s[hospital] - now_s()) > 0:
             await asyncio.sleep(max(wait_s, RETRY_AT_ONCE_S))
 
-    def spend(self, hospital: str) -> None:
-        self._next_s[hospital] = max(self._next_s[hospital], now_s() - self._burst_s) + self._each_s
+    def spend(self, hospital: str, amount: float = 1) -> None:
+        from_s = max(self._next_s[hospital], now_s() - self._burst_s)
+        self._next_s[hospital] = from_s + amount * self._each_s
 
 
 class Shares:
