@@ -20,6 +20,7 @@ class Save(NamedTuple):
     activation_bytes: int
     gradient_bytes: int
     gradient_norm: float
+    activation_rms: float
     signature: str
 
 

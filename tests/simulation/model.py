@@ -105,6 +105,7 @@ class HospitalHashes:
 
 class TrunkHashPass:
     gradient_norm = 1.0
+    activation_rms = 0.0
 
     def __init__(self, served: bytes, activations: Buffer, overflows: Overflows) -> None:
         self._studies = len(activations) // CUT.activation_bytes

@@ -51,12 +51,13 @@ def train_step(
 
 def measured_step(
     model: HospitalModel, state: bytes, batch: int, trunk: TrunkModel, served: bytes
-) -> tuple[bytes, bytes, float]:
-    """As `train_step`, and then the norm of the trunk's gradient."""
+) -> tuple[bytes, bytes, tuple[float, float]]:
+    """As `train_step`, and then the norm of the trunk's gradient and the activations' size."""
     outer = model.begin(state, batch)
     inner = trunk.forward(served, outer.activations)
     activation_gradient, trunk_gradient = inner.backward(outer.turn(inner.features))
-    return outer.finish(activation_gradient), trunk_gradient, inner.gradient_norm
+    norms = inner.gradient_norm, inner.activation_rms
+    return outer.finish(activation_gradient), trunk_gradient, norms
 
 
 def held_out_results(

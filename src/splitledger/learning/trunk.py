@@ -16,6 +16,7 @@ That depends on nothing but the round's inputs, so every server and every replay
 import contextlib
 import functools
 import logging
+import math
 from collections.abc import Iterator
 
 import torch
@@ -141,7 +142,10 @@ class _Pass:
         require_finite("the activations or the trunk's features are", [forward.output])
         self._held = [(received, forward, network.wire.bitmaps_in(activations))]
         self._network, self._centring = network, centring
-        self.gradient_norm = 0.0
+        self.gradient_norm = self.activation_rms = 0.0
+        if network.trunk.momenta:  # a norm layer hides large activations from the gradient's norm
+            norm = require_finite("the activations are", [received])
+            self.activation_rms = norm / math.sqrt(received.numel())
         self.features = bytes(to_wire(forward.output))
 
     @_users_code()

@@ -56,6 +56,7 @@ class Account(msgspec.Struct):
     sequence: int = 0  # of its oldest undecided step
     prepared: dict[int, Save] = {}  # of its undecided steps, by sequence
     usual_norm: float | None = None  # a running mean of the norms of its trunk gradients
+    usual_rms: float | None = None  # and of the root mean squares of its activations
     score: Score | None = None
     evaluation: Evaluation | None = None
     key: bytes = b""  # with which it signs, from its first `Join` on

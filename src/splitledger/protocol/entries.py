@@ -148,6 +148,8 @@ class Save(Tagged, frozen=True):
     activation_bytes: int
     gradient_bytes: int
     gradient_norm: Annotated[float, msgspec.Meta(ge=0, le=1e30)] = 0.0  # of the trunk's gradient
+    # The root mean square of the activations, or 0 if the trunk has no running statistics.
+    activation_rms: Annotated[float, msgspec.Meta(ge=0, le=1e30)] = 0.0
     signature: Signature = UNSIGNED  # that of the hospital's `Vote`
 
     @property

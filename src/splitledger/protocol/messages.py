@@ -121,6 +121,7 @@ class ActivationGradient(Tagged, frozen=True):
     version: Number
     trunk_digest: Digest
     gradient_norm: float = 0.0  # only after `Recompute`
+    activation_rms: float = 0.0  # likewise
 
 
 class Vote(Tagged, frozen=True):

@@ -152,6 +152,10 @@ class TrunkPass(Protocol):
     def gradient_norm(self) -> float:
         """The norm of the trunk gradient. Known once `backward` has run."""
 
+    @property
+    def activation_rms(self) -> float:
+        """Their root mean square, or 0 if the trunk has no running statistics. Known as late."""
+
     def backward(self, feature_gradient: Buffer) -> tuple[memoryview, bytes]:
         """Returns the activation gradient and the trunk gradient, and lets go of all else."""
 

@@ -1,5 +1,6 @@
 """Groups saved steps into rounds. The log alone determines the rounds, so replay finds the same."""
 
+import bisect
 import math
 
 from splitledger.protocol.entries import Saved
@@ -68,6 +69,17 @@ def norm_weight(norm: float, bound: float) -> float:
 
 def usual_norm(before: float | None, norm: float) -> float:
     return norm if before is None else before + (norm - before) / 8
+
+
+def weigh_by_norm(
+    norm: float, usual: float | None, usual_norms: list[float], silent: int
+) -> tuple[float, float]:
+    """A step's weight and its site's next usual norm, which replaces `usual` in `usual_norms`."""
+    bound = norm_bound(usual_norms, silent)
+    if usual is not None:
+        del usual_norms[bisect.bisect_left(usual_norms, usual)]
+    bisect.insort(usual_norms, usual := usual_norm(usual, min(norm, bound)))
+    return norm_weight(norm, bound), usual
 
 
 def round_facts(version: int, steps: list[Saved], bound: int) -> RoundFacts:

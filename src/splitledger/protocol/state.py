@@ -20,7 +20,6 @@ Those are `_prepare`, `_seal`, `_refuse` and `_join`. The rest of the file treat
 in the same way: it names what it expects to find, so one that lands twice or late does nothing.
 """
 
-import bisect
 import math
 from typing import assert_never
 
@@ -72,13 +71,7 @@ from splitledger.protocol.entries import (
 )
 from splitledger.protocol.epochs import judge
 from splitledger.protocol.roster import Place, Roster
-from splitledger.protocol.rounds import (
-    norm_bound,
-    norm_weight,
-    round_facts,
-    step_weight,
-    usual_norm,
-)
+from splitledger.protocol.rounds import round_facts, step_weight, weigh_by_norm
 from splitledger.protocol.signatures import Signed, is_signed_by, vouches_for
 from splitledger.protocol.snapshots import Snapshot
 from splitledger.protocol.steps import Step, StepId, first_chain_hash, next_chain_hash
@@ -104,6 +97,7 @@ class State(msgspec.Struct):
     newest: Round | None = None  # the last to close, which made the current version
     unapplied: list[Saved] = []  # saved steps that are in no round yet
     usual_norms: list[float] = []  # those of the accounts, in order, so that a step sorts nothing
+    usual_rmses: list[float] = []  # likewise
     snapshots: list[Snapshot] = []
     retired: list[str] = []  # hospitals and servers, the drained among them
     pauses: int = 0  # that are over
@@ -264,15 +258,18 @@ class State(msgspec.Struct):
         )
 
     def _weigh(self, save: Save, account: Account) -> float:
-        """The step's weight in the trunk, by `rounds.py`. It also moves its site's usual norm."""
-        silent = (name for name, of in self.accounts.items() if of.usual_norm is None)
-        bound = norm_bound(self.usual_norms, sum(name not in self.retired for name in silent))
-        if account.usual_norm is not None:
-            del self.usual_norms[bisect.bisect_left(self.usual_norms, account.usual_norm)]
-        account.usual_norm = usual_norm(account.usual_norm, min(save.gradient_norm, bound))
-        bisect.insort(self.usual_norms, account.usual_norm)
-        staleness = self.saved - save.version_steps
-        return step_weight(staleness, self.staleness_steps) * norm_weight(save.gradient_norm, bound)
+        """The step's weight in the trunk, by `rounds.py`. It also moves its site's usual norms."""
+        unheard = (name for name, of in self.accounts.items() if of.usual_norm is None)
+        silent = sum(name not in self.retired for name in unheard)
+        by_gradient, account.usual_norm = weigh_by_norm(
+            save.gradient_norm, account.usual_norm, self.usual_norms, silent
+        )
+        by_activations, account.usual_rms = weigh_by_norm(
+            save.activation_rms, account.usual_rms, self.usual_rmses, silent
+        )
+        by_staleness = step_weight(self.saved - save.version_steps, self.staleness_steps)
+        # Twice, because a running variance grows as the square of the activations.
+        return by_staleness * by_gradient * by_activations * by_activations
 
     def is_next(self, step: StepId) -> bool:
         """It is its hospital's oldest undecided step, the only one that can be decided now."""

@@ -68,6 +68,7 @@ class Answer(msgspec.Struct, tag=True):
 
     size_bytes: int = 0  # of the activations' gradient in the shared memory
     gradient_norm: float = 0.0
+    activation_rms: float = 0.0
     error: str = ""
     is_passing: bool = False
 
@@ -176,7 +177,7 @@ class _Computer:
         if order.verb == "backward" and held:
             packed, gradient = held.backward(blobs[0])
             self._shared[: len(packed)] = packed
-            return Answer(len(packed), held.gradient_norm), gradient
+            return Answer(len(packed), held.gradient_norm, held.activation_rms), gradient
         del held  # a pass that was refused on its way
         if order.facts:
             return Answer(), self._trunk.advance(blobs[0], blobs[1], order.facts)

@@ -237,12 +237,12 @@ class _Shared(np.ndarray[tuple[int], np.dtype[np.uint8]]):
 
 class _ForkedPass:
     def __init__(self, shared: _Shared, served: bytes) -> None:
-        self._shared, self.gradient_norm = shared, 0.0
+        self._shared, self.gradient_norm, self.activation_rms = shared, 0.0, 0.0
         self.features = shared.fork.read("forward", served, len(shared))
 
     def backward(self, feature_gradient: Buffer) -> tuple[memoryview, bytes]:
         answer, gradient = self._shared.fork.ask(Order("backward"), feature_gradient)
-        self.gradient_norm = answer.gradient_norm
+        self.gradient_norm, self.activation_rms = answer.gradient_norm, answer.activation_rms
         return self._shared.data[: answer.size_bytes], gradient
 
 

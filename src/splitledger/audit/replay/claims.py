@@ -40,7 +40,8 @@ def in_log(log: Log) -> Iterator[Claim]:
                 private, shared, norm = gradients_of(index)
                 yield Claim(private, save.private_digest, f"{step}: the hospital's gradient")
                 yield Claim(shared, save.trunk_digest, f"{step}: the trunk's gradient")
-                yield Claim(norm, digest(encode(save.gradient_norm)), f"{step}: its gradient norm")
+                norms = digest(encode((save.gradient_norm, save.activation_rms)))
+                yield Claim(norm, norms, f"{step}: its gradient norm or its activations' size")
                 steps, what = digest(encode(save.version_steps)), f"{step}: its staleness"
                 yield Claim(_steps_in(save.version), steps, what)
             case Closed(round=closing):

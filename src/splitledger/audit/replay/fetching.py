@@ -34,6 +34,7 @@ class Fetcher:
             return [b""] * 3, [b""] * 3
         gradient, said, _ = await self._recomputer.saved_step(save, state)
         own = private_digest(feed.secret, gradient)
-        digests = [own, said.trunk_digest, digest(encode(said.gradient_norm))]
+        norms = said.gradient_norm, said.activation_rms
+        digests = [own, said.trunk_digest, digest(encode(norms))]
         self._has_differed |= own != save.private_digest
         return digests, [gradient, b"", b""]

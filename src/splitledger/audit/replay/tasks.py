@@ -46,7 +46,7 @@ def sum_through(index: int) -> str:
 
 
 def gradients_of(index: int) -> tuple[str, str, str]:
-    """Names the hospital's gradient, the trunk's, and the norm of the trunk's."""
+    """Names the hospital's gradient, the trunk's, and the norms that weigh the step."""
     return f"private gradient/{index}", f"trunk gradient/{index}", f"norm/{index}"
 
 
@@ -207,8 +207,8 @@ class Performer:
                 return [state := trunk.initial_state(), trunk.served(state)]
             case Pass():
                 model, (state, served) = self._hospitals[task.party], needed
-                *gradients, norm = measured_step(model, state, task.batch, trunk, served)
-                return [*gradients, encode(norm)]
+                *gradients, norms = measured_step(model, state, task.batch, trunk, served)
+                return [*gradients, encode(norms)]
             case Add():
                 total = needed[0] if len(needed) > len(task.weights) else None
                 gradients = needed[-len(task.weights) :]

@@ -60,7 +60,8 @@ class _Kept(NamedTuple):
     version: int
     version_steps: int
     gradient: Blob
-    norm: float
+    gradient_norm: float
+    activation_rms: float
     shard: tuple[str, ...]
 
 
@@ -164,7 +165,8 @@ class Passes:
             granted.channel.send(said, activation_gradient),
             self._keep_while_in_touch(blob, gradient),
         )
-        return _Kept(served.version, served.steps, blob, trunk_pass.gradient_norm, shard)
+        norms = trunk_pass.gradient_norm, trunk_pass.activation_rms
+        return _Kept(served.version, served.steps, blob, *norms, shard)
 
     def _save_of(self, channel: Channel, studies: int, kept: _Kept, vote: Vote) -> Save:
         features_bytes = studies * self._model.cut.feature_bytes
@@ -179,7 +181,8 @@ class Passes:
             private_digest=vote.private_digest,
             activation_bytes=channel.payload_bytes_received - features_bytes,
             gradient_bytes=channel.payload_bytes_sent - features_bytes,
-            gradient_norm=kept.norm,
+            gradient_norm=kept.gradient_norm,
+            activation_rms=kept.activation_rms,
             signature=vote.signature,
         )
 
@@ -212,7 +215,8 @@ class Passes:
         trunk_pass = await self._forward(granted, served, activations)
         del activations
         activation_gradient, gradient = await self._backward(granted, studies, trunk_pass)
-        said = ActivationGradient(served.version, digest(gradient), trunk_pass.gradient_norm)
+        norms = trunk_pass.gradient_norm, trunk_pass.activation_rms
+        said = ActivationGradient(served.version, digest(gradient), *norms)
         await granted.channel.send(said, activation_gradient)
 
     async def _infer(self, granted: Granted, served: Served, studies: int) -> None:
