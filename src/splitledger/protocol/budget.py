@@ -131,6 +131,17 @@ class Budget:
                     outlasting += [claim] * (room_bytes < 0)
         return outlasting
 
+    def occupant(self, pass_bytes: int, now_s: float) -> str:
+        """The site that has long left no room for a pass of `pass_bytes`: see `occupancy.py`."""
+        for claim in self.held:
+            is_long = now_s - claim.granted_s >= timing().reclaim_s
+            if is_long and self._held_by(claim.hospital) + pass_bytes > self.limit_bytes:
+                return claim.hospital
+        return ""
+
+    def _held_by(self, hospital: str) -> int:
+        return sum(claim.size_bytes for claim in self.held if claim.hospital == hospital)
+
     def _next(self) -> Claim | None:
         entitled = filter(self._is_within_share, self.waiting)
         return min(entitled, key=lambda claim: self._granted_s[claim.hospital], default=None)
@@ -139,7 +150,7 @@ class Budget:
         return self.held_bytes + claim.size_bytes <= self.limit_bytes
 
     def _is_within_share(self, claim: Claim) -> bool:
-        own_bytes = sum(each.size_bytes for each in self.held if each.hospital == claim.hospital)
+        own_bytes = self._held_by(claim.hospital)
         return not own_bytes or own_bytes + claim.size_bytes <= self.site_share * self.limit_bytes
 
     def _is_hung(self, claim: Claim, now_s: float) -> bool:

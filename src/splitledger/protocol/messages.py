@@ -197,6 +197,7 @@ class Attach(Tagged, frozen=True):
 class Health(msgspec.Struct, frozen=True, array_like=True):
     durable: Number  # how much of the log is on its disk
     ready: bool
+    occupant: str = ""  # a site that leaves no memory for the others: see `occupancy.py`
 
 
 class Request(msgspec.Struct, frozen=True, array_like=True):

@@ -4,7 +4,7 @@ import asyncio
 import logging
 from collections.abc import Collection
 
-from splitledger.concurrency import race
+from splitledger.concurrency import now_s, race
 from splitledger.config.job import Job
 from splitledger.config.node import role_of
 from splitledger.config.timing import (
@@ -17,6 +17,7 @@ from splitledger.protocol.budget import Budget, bytes_for_passes
 from splitledger.protocol.entries import Begin, Order, Proposal, Retire, Score, encode
 from splitledger.protocol.messages import Done, Message, Propose
 from splitledger.protocol.models import TrunkModel
+from splitledger.protocol.occupancy import Occupancy
 from splitledger.protocol.ports import (
     Channel,
     DeclinedError,
@@ -66,7 +67,7 @@ class TrunkServer(Keeper):
         # The coordinator. Each part is given only parts that are made before it.
         self._attendance = Attendance(state)
         self._attachment = attachment = Attachment(
-            archive, reader, peers, self._attendance, self._credits_to_offer
+            archive, reader, peers, self._attendance, self._credits_to_offer, self._occupant
         )
         self._election = Election(state, reader, peers, attachment, network)
         self._stranding = Stranding(state, peers, lambda: reader.ready, waits)
@@ -83,14 +84,14 @@ class TrunkServer(Keeper):
         self._pruning = Pruning(job.disks.history_mib, state, reader, versions, waits)
 
         # Steps.
-        pass_bytes = model.held_bytes(job.batch_size)
+        self._pass_bytes = pass_bytes = model.held_bytes(job.batch_size)
         limit_bytes = bytes_for_passes(
             job.trunk_memory_mib << 20, pass_bytes, weights_bytes, ports.rounds_bytes
         )
         self._budget = Budget(limit_bytes, 0.5 if len(job.hospitals) > 1 else 1.0, job.in_flight)
         self._credits = credits
         self._most_passes = limit_bytes // pass_bytes
-        self._admission = admission = Admission(self._budget, job.usual_lease_s)
+        self._admission = admission = Admission(self._budget, job.usual_lease_s, self._occupancy)
         self._shares = shares = Shares(job.in_flight)
         proposals = Proposals(archive, reader, attachment.hand_in, self._tasks)
         self._passes = Passes(
@@ -264,6 +265,13 @@ class TrunkServer(Keeper):
             coordinates=len(peers.ready) if peers.coordinator == self._name else 0,
         )
         return offer(own, self._job.lease_s or LONGEST_LEASE_S, state.staleness_steps)
+
+    def _occupant(self) -> str:
+        is_shared = self._budget.site_share < 1
+        return self._budget.occupant(self._pass_bytes, now_s()) if is_shared else ""
+
+    def _occupancy(self) -> Occupancy:
+        return Occupancy(self._name, self._occupant(), self._peers.occupants())
 
     def _load(self) -> float:
         return len(self._attachment.steps) / min(self._credits, self._most_passes + 1)

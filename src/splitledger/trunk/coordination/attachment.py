@@ -44,6 +44,7 @@ class Attachment:
     _peers: Peers
     _attendance: Attendance
     _credits: Callable[[], int]  # how many this server offers just now
+    _occupant: Callable[[], str] = str  # of its memory, if there is one
 
     def __post_init__(self) -> None:
         self._election = 0
@@ -187,7 +188,7 @@ class Attachment:
             elif answer.result() == self._peers.name:
                 running.append(request)
         return Report(
-            Health(archive.durable, ready),
+            Health(archive.durable, ready, self._occupant()),
             credits=self._offered,
             waiting=waiting,
             running=running,

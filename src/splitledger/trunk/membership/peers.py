@@ -75,6 +75,10 @@ class Peers:
 
         return sorted(dict.fromkeys(servers), key=rank)
 
+    def occupants(self) -> dict[str, str]:
+        """Of the other servers that take steps: see `protocol/occupancy.py`."""
+        return {name: self._healths[name].occupant for name in self.ready if name != self.name}
+
     def is_draining(self, server: str) -> bool:
         return self._roster.stage_of(server) == "draining"
 

@@ -9,13 +9,14 @@ import contextlib
 import logging
 import math
 import traceback
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
 
 from splitledger.concurrency import Signal, now_s
 from splitledger.config.timing import MEMORY_WAIT_S, timing
 from splitledger.protocol.budget import Budget, Claim
 from splitledger.protocol.messages import Grant
+from splitledger.protocol.occupancy import Occupancy
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import Channel, DeclinedError, M
 from splitledger.protocol.steps import Reason
@@ -48,6 +49,7 @@ class Granted:
 class Admission:
     budget: Budget
     _usual_lease_s: float
+    _occupancy: Callable[[], Occupancy] = Occupancy
 
     def __post_init__(self) -> None:
         self._changed = Signal()
@@ -59,13 +61,15 @@ class Admission:
             await asyncio.sleep(timing().reclaim_s / 8)
             overstayed = self.budget.overstayed(now_s(), self._usual_lease_s)
             overstayed += self.budget.outlasting(now_s(), self._usual_lease_s)
-            for claim in self.budget.to_reclaim(now_s()) + overstayed:
+            dropped = self.budget.to_reclaim(now_s()) + overstayed
+            for claim in dropped or self._occupancy().to_turn_away(self.budget):
                 if (deadline := self._deadlines.pop(claim, None)) and not deadline.expired():
-                    log.warning(
-                        "drops a pass of %s, which is slow to answer while other passes wait for "
-                        "memory",
-                        claim.hospital,
-                    )
+                    if dropped or claim in self.budget.held:
+                        log.warning(
+                            "drops a pass of %s, which is slow to answer while other passes wait "
+                            "for memory",
+                            claim.hospital,
+                        )
                     deadline.reschedule(now_s())
 
     @contextlib.asynccontextmanager
@@ -74,7 +78,8 @@ class Admission:
     ) -> AsyncIterator[Granted]:
         """Only a step has `lease_s`."""
         budget, claim = self.budget, Claim(channel.peer, size_bytes, channel.silent_s, lease_s)
-        if not budget.may_ask(channel.peer, now_s()):
+        has_its_share = self._occupancy().has_its_share(channel.peer)
+        if has_its_share or not budget.may_ask(channel.peer, now_s()):
             raise DeclinedError("no-room")
         budget.waiting.append(claim)
         # Beyond a lease, or it could give up just before its turn, and the holder go again.
