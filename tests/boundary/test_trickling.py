@@ -1,31 +1,32 @@
-"""What a slow site costs the others at servers with memory for one pass, in the simulator's time."""
+"""What a slow site costs the others at servers with memory for one pass, in simulated time."""
 
 import asyncio
 import contextlib
 import itertools
-import math
 from collections.abc import Iterator
 
 import pytest
+from msgspec.structs import replace
 
 from splitledger.config.job import Job
 from splitledger.protocol.messages import Activations, Grant, Recompute
 from splitledger.protocol.ports import LinkError
 from tests.signing import signing_by_hashes
 from tests.simulation.machines import Alliance
-from tests.simulation.model import CUT, TrunkHashes
+from tests.simulation.model import HospitalHashes, Overflows, TrunkHashes
 from tests.simulation.network import End, FakeNetwork
 from tests.simulation.shape import Shape
 from tests.simulation.world import World
 
-*QUICK, SLOW = Job(studies=(1,) * 4).hospitals
+JOB = Job(studies=(320_000,) * 4, lease_s=10)
+*QUICK, SLOW = JOB.hospitals
 FROM_S, UNTIL_S = 3.0, 30.0
 
 
 @contextlib.contextmanager
 def slowed(monkeypatch, servers: int, upload_s: dict[str, float]) -> Iterator[Alliance]:
     """Each of those sites takes so long over an upload, and never falls silent."""
-    job = Job(studies=(320_000,) * 4, lease_s=10, trunk_servers=servers)
+    job = replace(JOB, trunk_servers=servers)
     receive_payload = End.receive_payload
 
     async def slowly(end: End, size: int | None = None, into=None) -> memoryview:
@@ -60,17 +61,18 @@ def longest_gap_s(saved_s: dict[str, list[float]]) -> float:
 @pytest.mark.parametrize("servers", [2, 3])
 def test_a_site_that_trickles_to_every_server_stalls_nobody(monkeypatch, servers: int) -> None:
     async def trickle(network: FakeNetwork, server: str) -> None:
+        own = HospitalHashes(JOB, SLOW, Overflows()).begin(b"", 0)
         await asyncio.sleep(FROM_S)
         while True:
             with contextlib.suppress(LinkError):
                 async with network.dial(server) as channel:
                     await channel.send(Recompute(0, 32, True))
                     await channel.receive(Grant)
-                    await channel.send(Activations(), bytes(32 * CUT.activation_bytes))
+                    await channel.send(Activations(), own.activations)
                     await channel.receive(Grant)
             await asyncio.sleep(0.05)
 
-    with slowed(monkeypatch, servers, {SLOW: math.inf}) as alliance:
+    with slowed(monkeypatch, servers, {SLOW: UNTIL_S}) as alliance:
         alliance.world.require = lambda *_: None  # the oracle is for honest hospitals
         names, hostile = [each.name for each in alliance.servers], alliance.spawn(SLOW)
         for server in names * 2:
@@ -83,3 +85,8 @@ def test_a_thin_link_neither_stalls_the_others_nor_starves(monkeypatch) -> None:
         saved_s = train(alliance, alliance.hospitals)
     assert longest_gap_s(saved_s) < 2
     assert len(saved_s[SLOW]) >= 5  # of the 7 that its link could carry
+
+
+def test_beside_as_many_slow_sites_as_servers_the_others_still_get_their_turns(monkeypatch) -> None:
+    with slowed(monkeypatch, 2, {QUICK[-1]: 4.0, SLOW: 4.0}) as alliance:
+        assert longest_gap_s(train(alliance, alliance.hospitals)) < JOB.lease_s

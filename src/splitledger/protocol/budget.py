@@ -2,6 +2,7 @@
 
 A pass is granted all the bytes that it will ever hold before any of them is sent. When they are
 short, sites take turns, and none holds more than its share unless one pass is more than that.
+In that case `occupancy.py` shares the servers instead.
 
 A hospital that keeps a pass waiting loses its bytes if another site needs them, be it silent or
 only hung. It then sits out for as long as it was waited for, so that it cannot stall the others
@@ -75,6 +76,9 @@ class Budget:
     def held_bytes(self) -> int:
         return sum(claim.size_bytes for claim in self.held)
 
+    def held_by(self, hospital: str) -> int:
+        return sum(claim.size_bytes for claim in self.held if claim.hospital == hospital)
+
     def may_ask(self, hospital: str, now_s: float) -> bool:
         claims = sum(claim.hospital == hospital for claim in self.held + self.waiting)
         return claims < 2 * self.in_flight + 2 and now_s >= self._out_until_s[hospital]
@@ -131,17 +135,6 @@ class Budget:
                     outlasting += [claim] * (room_bytes < 0)
         return outlasting
 
-    def occupant(self, pass_bytes: int, now_s: float) -> str:
-        """The site that has long left no room for a pass of `pass_bytes`: see `occupancy.py`."""
-        for claim in self.held:
-            is_long = now_s - claim.granted_s >= timing().reclaim_s
-            if is_long and self._held_by(claim.hospital) + pass_bytes > self.limit_bytes:
-                return claim.hospital
-        return ""
-
-    def _held_by(self, hospital: str) -> int:
-        return sum(claim.size_bytes for claim in self.held if claim.hospital == hospital)
-
     def _next(self) -> Claim | None:
         entitled = filter(self._is_within_share, self.waiting)
         return min(entitled, key=lambda claim: self._granted_s[claim.hospital], default=None)
@@ -150,7 +143,7 @@ class Budget:
         return self.held_bytes + claim.size_bytes <= self.limit_bytes
 
     def _is_within_share(self, claim: Claim) -> bool:
-        own_bytes = self._held_by(claim.hospital)
+        own_bytes = self.held_by(claim.hospital)
         return not own_bytes or own_bytes + claim.size_bytes <= self.site_share * self.limit_bytes
 
     def _is_hung(self, claim: Claim, now_s: float) -> bool:

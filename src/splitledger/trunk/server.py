@@ -84,14 +84,15 @@ class TrunkServer(Keeper):
         self._pruning = Pruning(job.disks.history_mib, state, reader, versions, waits)
 
         # Steps.
-        self._pass_bytes = pass_bytes = model.held_bytes(job.batch_size)
+        pass_bytes = model.held_bytes(job.batch_size)
         limit_bytes = bytes_for_passes(
             job.trunk_memory_mib << 20, pass_bytes, weights_bytes, ports.rounds_bytes
         )
         self._budget = Budget(limit_bytes, 0.5 if len(job.hospitals) > 1 else 1.0, job.in_flight)
         self._credits = credits
         self._most_passes = limit_bytes // pass_bytes
-        self._admission = admission = Admission(self._budget, job.usual_lease_s, self._occupancy)
+        self._occupancy = occupancy = Occupancy(self._budget, pass_bytes, name, peers.occupants)
+        self._admission = admission = Admission(self._budget, job.usual_lease_s, occupancy)
         self._shares = shares = Shares(job.in_flight)
         proposals = Proposals(archive, reader, attachment.hand_in, self._tasks)
         self._passes = Passes(
@@ -267,11 +268,7 @@ class TrunkServer(Keeper):
         return offer(own, self._job.lease_s or LONGEST_LEASE_S, state.staleness_steps)
 
     def _occupant(self) -> str:
-        is_shared = self._budget.site_share < 1
-        return self._budget.occupant(self._pass_bytes, now_s()) if is_shared else ""
-
-    def _occupancy(self) -> Occupancy:
-        return Occupancy(self._name, self._occupant(), self._peers.occupants())
+        return self._occupancy.occupant(now_s())
 
     def _load(self) -> float:
         return len(self._attachment.steps) / min(self._credits, self._most_passes + 1)

@@ -9,7 +9,7 @@ import contextlib
 import logging
 import math
 import traceback
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator
 from dataclasses import dataclass
 
 from splitledger.concurrency import Signal, now_s
@@ -49,7 +49,7 @@ class Granted:
 class Admission:
     budget: Budget
     _usual_lease_s: float
-    _occupancy: Callable[[], Occupancy] = Occupancy
+    _occupancy: Occupancy | None = None
 
     def __post_init__(self) -> None:
         self._changed = Signal()
@@ -62,9 +62,11 @@ class Admission:
             overstayed = self.budget.overstayed(now_s(), self._usual_lease_s)
             overstayed += self.budget.outlasting(now_s(), self._usual_lease_s)
             dropped = self.budget.to_reclaim(now_s()) + overstayed
-            for claim in dropped or self._occupancy().to_turn_away(self.budget):
+            if self._occupancy and not dropped:
+                dropped = self._occupancy.to_turn_away(now_s())
+            for claim in dropped:
                 if (deadline := self._deadlines.pop(claim, None)) and not deadline.expired():
-                    if dropped or claim in self.budget.held:
+                    if claim in self.budget.held:
                         log.warning(
                             "drops a pass of %s, which is slow to answer while other passes wait "
                             "for memory",
@@ -78,8 +80,8 @@ class Admission:
     ) -> AsyncIterator[Granted]:
         """Only a step has `lease_s`."""
         budget, claim = self.budget, Claim(channel.peer, size_bytes, channel.silent_s, lease_s)
-        has_its_share = self._occupancy().has_its_share(channel.peer)
-        if has_its_share or not budget.may_ask(channel.peer, now_s()):
+        is_welcome = not self._occupancy or self._occupancy.is_welcome(channel.peer, now_s())
+        if not is_welcome or not budget.may_ask(channel.peer, now_s()):
             raise DeclinedError("no-room")
         budget.waiting.append(claim)
         # Beyond a lease, or it could give up just before its turn, and the holder go again.
