@@ -24,27 +24,30 @@ from splitledger.protocol.messages import (
     Propose,
 )
 from splitledger.protocol.ports import LinkError
+from splitledger.protocol.signatures import Signer
 from splitledger.protocol.steps import Step, StepId
-from tests.signing import signer_of, signing_by_hashes, voucher_of
+from tests.signing import secret_of, signing_by_hashes, voucher_of
 from tests.simulation.machines import Alliance
 from tests.simulation.model import HospitalHashes, Overflows
 from tests.simulation.network import FakeNetwork
+from tests.simulation.oracle import RUN
 from tests.simulation.shape import Shape
 from tests.simulation.world import World
 
 JOB = Job(studies=(320_000,) * 4, lease_s=10, trunk_servers=3, trunk_memory_mib=256)
 HOSTILE = JOB.hospitals[-1]
+SIGNER = Signer(secret_of(HOSTILE), RUN)
 FROM_S, UNTIL_S = 10.0, 25.0
 
 
 class Hoarder:
     def __init__(self, network: FakeNetwork) -> None:
-        self._network, self._signer, self._incarnation = network, signer_of(HOSTILE), 0
+        self._network, self._signer, self._incarnation = network, SIGNER, 0
 
     async def take(self) -> list[asyncio.Task[None]]:
         """Joins anew, and asks for all its steps at every server. To cancel one is to hang up."""
         self._incarnation += 1
-        join = Join(HOSTILE, self._incarnation, bytes(16), (), voucher_of(HOSTILE))
+        join = Join(HOSTILE, self._incarnation, bytes(16), (), voucher_of(HOSTILE, RUN))
         for server in JOB.servers:
             async with self._network.dial(server) as channel:
                 await channel.send(Propose(self._signer.signed(join)))
@@ -124,8 +127,9 @@ def saved_beside(attack: Callable[[Hoarder], Awaitable[None]], credits: int) -> 
     with signing_by_hashes():
         world.run(lambda: world.now_s > UNTIL_S)
     has_lasted = world.now_s > UNTIL_S and attacking.done() == (attack is stay_away)
+    has_joined = alliance.oracle.replay.sites[HOSTILE].cursor[0] > 0
     alliance.end()
-    assert has_lasted
+    assert has_lasted and has_joined == (attack is not stay_away)
     histories = (alliance.oracle.histories[name] for name in JOB.hospitals[:-1])
     return sum(at_s > FROM_S for history in histories for at_s in history.saved_s)
 
