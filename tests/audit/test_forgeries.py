@@ -194,7 +194,12 @@ def test_replay_names_the_first_step_that_diverges(forger) -> None:
 
 
 @pytest.mark.parametrize(
-    ("field", "words"), [("gradient_norm", "its gradient norm"), ("version_steps", "its staleness")]
+    ("field", "words"),
+    [
+        ("gradient_norm", "its gradient norm"),
+        ("activation_rms", "its activations' size"),
+        ("version_steps", "its staleness"),
+    ],
 )
 def test_replay_trusts_no_number_by_which_a_step_is_weighed(forger, field, words) -> None:
     save = forger.saved(SITE)[-1].save

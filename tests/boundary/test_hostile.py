@@ -80,9 +80,9 @@ def test_honest_sites_train_and_learn_beside_hostile_ones(tmp_path: Path) -> Non
     assert min(scores[name] for name in HONEST) > 0.99
     assert max(step["weight"] for step in saved if step["hospital"] == POISONER) < 1e-12
     assert "non-finite" in {step.get("reason") for step in steps if step["hospital"] == POISONER}
-    entries = (decode_entry(row.entry) for row in read_facts(run.folder).rows)
-    junk = sum(isinstance(e, Refuse) and e.step.id.hospital == FLOODER for e in entries)
-    assert 64 < junk < 2 * (80 + 4 * took_s)
+    entries = [decode_entry(row.entry) for row in read_facts(run.folder).rows]
+    assert not any(isinstance(e, Refuse) and e.step.id.hospital == FLOODER for e in entries)
+    assert 64 < entries.count(None) < 2 * (80 + 4 * took_s)  # empty ones, in place of its junk
     most = limits.MOST_STRANGERS + limits.SITE_CONNECTIONS
     assert max(sockets) < 1.5 * most  # with its files, and the honest nodes' sockets
     assert 0 < max(hostile_sockets) <= most + CLOSING  # twice as many are tried

@@ -59,6 +59,7 @@ class Retraining:
         self._last_reader = {step.save.version: n for n, step in enumerate(reading.saved)}
         self._pending: list[tuple[int, float, str, bytes]] = []  # as `_round` names them
         self._usual_norms: dict[str, float] = {}
+        self._usual_rmses: dict[str, float] = {}
         self._train()
 
     def _train(self) -> None:
@@ -106,24 +107,29 @@ class Retraining:
         contained = self._reading.rounds[save.version - 1].steps if save.version else 0
         late, bound = index - contained, self._job.staleness_steps
         ratio = 1.0 if late <= bound else max(bound, 1) / late
-        weight = ratio * ratio * self._by_norm(step, trunk_gradient)
+        by_gradient, by_activations = self._by_norm(step, trunk_gradient)
+        weight = ratio * ratio * by_gradient * by_activations * by_activations
         self._pending.append((late, weight, save.shard[0], trunk_gradient))
 
-    def _by_norm(self, step: Decided, gradient: bytes) -> float:
+    def _by_norm(self, step: Decided, gradient: bytes) -> tuple[float, float]:
         gradient_norm, usual = step.save.gradient_norm, self._usual_norms
         norm = math.hypot(*map(np.linalg.norm, safetensors.numpy.load(gradient).values()))
         if not math.isclose(gradient_norm, norm, rel_tol=1e-3):
             self.differences.append(
                 f"{step.step_id} has norm {norm}, but the log has {gradient_norm}"
             )
+        by_activations = self._within_bound(step, step.save.activation_rms, self._usual_rmses)
+        return self._within_bound(step, gradient_norm, usual), by_activations
+
+    def _within_bound(self, step: Decided, norm: float, usual: dict[str, float]) -> float:
         bound = max(1, 8 * statistics.median_low(usual.values())) if usual else 100
         if bound > 100:  # which more than half of all sites must call for
             silent = [0.0] * len(step.sites - usual.keys())
             bound = max(100, 8 * statistics.median_low([*usual.values(), *silent]))
-        self.beyond_the_bound += gradient_norm > bound
-        before = usual.get(step.hospital, min(gradient_norm, bound))
-        usual[step.hospital] = before + (min(gradient_norm, bound) - before) / 8
-        return 1.0 if gradient_norm <= bound else (bound / gradient_norm) * (bound / gradient_norm)
+        self.beyond_the_bound += norm > bound
+        before = usual.get(step.hospital, min(norm, bound))
+        usual[step.hospital] = before + (min(norm, bound) - before) / 8
+        return 1.0 if norm <= bound else (bound / norm) * (bound / norm)
 
     def _round(self, closing: Round, progress: float) -> None:
         bound, pending, self._pending = self._job.staleness_steps, self._pending, []

@@ -10,6 +10,7 @@ from splitledger.config.job import Data, Job
 from splitledger.config.network import NetworkChoice
 from splitledger.config.training import Training
 from splitledger.data.opening import open_hospital
+from splitledger.learning.network.building import network_of
 from splitledger.learning.tensors import decode, encode
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.models import RoundFacts
@@ -86,6 +87,15 @@ def test_a_round_that_is_skipped_is_reported_and_training_goes_on(
     run.close_round(run.honest_gradient())
     assert run.served != before
     assert "skips round 3" not in caplog.text
+
+
+@pytest.mark.parametrize("job", [BATCH_NORM, PLAIN], ids=["batch-norm", "stand-in"])
+def test_a_pass_measures_its_activations_only_if_there_are_statistics_to_guard(job: Job) -> None:
+    run = Rounds(job)
+    wire, own = network_of(job).wire, run.hospital.begin(run.hospital.initial_state(), 0)
+    huge = wire.pack(torch.full_like(wire.unpack(own.activations), 1e4))
+    rms = run.trunk.forward(run.served, huge).activation_rms
+    assert rms == pytest.approx(1e4 if job is BATCH_NORM else 0, rel=1e-3)
 
 
 def test_the_hugest_statistics_that_a_pass_lets_through_stop_no_training_and_fade() -> None:
