@@ -86,6 +86,7 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Leakage](leakage.md) | attack what servers really received; noise on scans | noise on activations |
 | [Hostile peers](hostile-peers.md) | weigh a gradient by its size; a share for each site | clipping at a fixed size |
 | [A review of the boundary](boundary-review.md) | import only approved files; findings in the policy; one shared score an epoch | refusing stray files; scoring noisy labels; clamping BatchNorm's statistics |
+| [Three ways in which one hospital could harm the others](one-hospital.md) | screen entries; keep a slow site to half of the servers; bound activations by the median site | sharing a server by time; one norm for gradient and statistics |
 | [A finite trunk](finite.md) | skip a round whose result is not finite | refusing it; mending one division |
 | [Signatures](signatures.md) | a hospital signs, and the log's rule checks | a check at the hospital alone; trusting the first `Join` |
 | [Revocation](revocation.md) | a signed list | an entry in the log |

@@ -3,7 +3,8 @@
 **The problem.** Jobs, tasks, sparse cuts and the trunk's own numerics were all added after the [last review of hostile
 peers](hostile-peers.md). So someone who had written none of the code read bd379ef with two aims. The first aim was to get more out of a
 hospital than its policy allows. The second was to harm the other hospitals, as one of them. Every result below was measured on real
-processes, on one machine of 32 cores whose load was between 35 and 100, and each figure is from one run.
+processes, on one machine of 32 cores whose load was between 35 and 100, and each figure is from one run. The three faults that this
+review left were [taken up afterwards](one-hospital.md).
 
 ## What got out of a hospital
 

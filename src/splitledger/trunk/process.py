@@ -41,8 +41,8 @@ Work = Coroutine[Any, Any, None]
 def check_budget(job: Job, path: Path, pass_bytes: int) -> None:
     """`pass_bytes` is for a full batch, however small the sites are: a larger one may be admitted.
 
-    No site may hold more than half of the budget, but it may always hold one pass. So only a budget
-    of two passes keeps a slow site from holding up the others.
+    No site may hold more than half of the budget, but it may always hold one pass. With less than
+    two passes, only a second server keeps a slow site from holding up the others.
     """
     advised_mib = math.ceil(budget_for(2 * (pass_bytes + FORK_BYTES)) / 2**20)
     setting = f"{path}: `trunk_memory_mib` is {job.trunk_memory_mib}"
@@ -51,8 +51,8 @@ def check_budget(job: Job, path: Path, pass_bytes: int) -> None:
         raise BadInputError(f"{setting}, too small for one step. {fix}")
     if job.trunk_memory_mib < advised_mib and len(job.hospitals) > 1:
         log.warning(
-            "%s, so a trunk server may hold only one step at a time. A hospital that sends slowly "
-            "can then keep all the others waiting for a whole lease. %s",
+            "%s, so a trunk server may hold only one step at a time. Hospitals that send slowly "
+            "can then keep the others waiting for a whole lease. %s",
             setting,
             fix,
         )
