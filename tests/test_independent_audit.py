@@ -247,7 +247,7 @@ FORGERIES = [
     ("boundary", lambda e: lines(e, "hospital", "sent", "Vote")[0]["message"].append(0.693)),
     ("boundary", lambda e: lines(e, "hospital", "sent", "Activations")[0].update(size=1 << 21)),
     ("payloads", lambda e: change(lines(e, "hospital", "sent"), "digest", lambda d: d[::-1])),
-    ("votes", lambda e: rewrite_saves(e, lambda save: save.__setitem__(12, b"\0" * 64))),
+    ("votes", lambda e: rewrite_saves(e, lambda save: save.__setitem__(13, b"\0" * 64))),
     ("kept", replace_what_was_found),
     ("boundary", lambda e: e.lives_of("hospital")[0].lines.append({"what": "socket.listen"})),
     ("boundary", bind_every_address),

@@ -2,6 +2,7 @@
 
 from splitledger.config.timing import timing
 from splitledger.protocol.budget import Budget, Claim
+from splitledger.protocol.occupancy import Occupancy
 
 IN_FLIGHT = 4
 
@@ -98,3 +99,16 @@ def test_a_site_that_has_kept_another_waiting_sits_out_for_as_long() -> None:
     assert not budget.may_ask("a", now_s=10 + 0.9 * timing().reclaim_s)
     assert budget.may_ask("a", now_s=10 + timing().reclaim_s)
     assert budget.may_ask("b", now_s=10)
+
+
+def test_a_site_occupies_a_server_only_if_there_is_no_other_room_and_it_is_still_served() -> None:
+    def occupant(passes: int, held_s: float, is_answered: bool = False) -> str:
+        budget = for_passes(passes, site_share=0.5)
+        ask(budget).is_answered = is_answered
+        budget.grant(now_s=0)
+        return Occupancy(budget, 40, "trunk-0", dict).occupant(held_s)
+
+    assert occupant(1, timing().reclaim_s) == "a"
+    assert not occupant(1, 0.9 * timing().reclaim_s)
+    assert not occupant(2, 100)
+    assert not occupant(1, 100, is_answered=True)  # it waits for a replica at a stalled server

@@ -48,6 +48,7 @@ class Claim:
     lease_s: float | None = None  # a step's
     granted_s: float = 0.0
     awaited_since_s: float | None = None  # while it is the hospital's turn to speak
+    is_answered: bool = False  # the hospital has been sent all, so only servers keep it waiting
 
     @property
     def is_step(self) -> bool:

@@ -66,7 +66,7 @@ class Occupancy:
     def _occupying(self, now_s: float) -> str:
         budget = self._budget
         for claim in budget.held if budget.site_share < 1 else ():
-            is_long = now_s - claim.granted_s >= timing().reclaim_s
+            is_long = not claim.is_answered and now_s - claim.granted_s >= timing().reclaim_s
             if is_long and budget.held_by(claim.hospital) + self._pass_bytes > budget.limit_bytes:
                 return claim.hospital
         return ""

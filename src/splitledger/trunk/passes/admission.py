@@ -15,7 +15,7 @@ from dataclasses import dataclass
 from splitledger.concurrency import Signal, now_s
 from splitledger.config.timing import MEMORY_WAIT_S, timing
 from splitledger.protocol.budget import Budget, Claim
-from splitledger.protocol.messages import Grant
+from splitledger.protocol.messages import ActivationGradient, Grant
 from splitledger.protocol.occupancy import Occupancy
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import Channel, DeclinedError, M
@@ -36,6 +36,10 @@ class Granted:
     async def send_grant(self) -> None:
         await self.channel.send(Grant())
         reach("trunk.granted")
+
+    async def send_last(self, said: ActivationGradient, gradient: memoryview) -> None:
+        await self.channel.send(said, gradient)
+        self._claim.is_answered = True
 
     async def receive(self, expected: type[M]) -> M:
         """The hospital's next message. If it is long in coming, the memory may be reclaimed."""

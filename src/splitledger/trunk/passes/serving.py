@@ -162,7 +162,7 @@ class Passes:
         blob = Blob.gradient(step.id, digest(gradient))
         said = ActivationGradient(served.version, blob.digest)
         _, shard = await both(
-            granted.channel.send(said, activation_gradient),
+            granted.send_last(said, activation_gradient),
             self._keep_while_in_touch(blob, gradient),
         )
         norms = trunk_pass.gradient_norm, trunk_pass.activation_rms
