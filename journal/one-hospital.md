@@ -46,19 +46,25 @@ With two servers or more, the servers themselves can be shared.
 |---|---|
 | Share a server by the time for which each site has held it | It could give back throughput, but each slow pass would still stop the others for a lease. We did not build it. |
 | Let the scheduler cap a site's passes | The attack uses `Recompute`, which needs no credit, so the scheduler never sees it. |
-| Name a server's occupant while its slow pass lasts (commit FIRST) | It stopped the attack. But beside two slow sites, the others were sent to and fro, and saved nothing for 106 s. |
+| Name a server's occupant while its slow pass lasts (commit a6fcd07) | It stopped the attack. But beside two slow sites, the others were sent to and fro, and saved nothing for 106 s. |
 | **Go on naming the occupant for 3.2 s after its pass** | A site is sent away only if another server has had no other occupant for that long, or the same site has too many. Otherwise it keeps its place in the queue. |
 
 `protocol/occupancy.py` has the rules. A site can occupy a server only if its passes leave no room for another, and no site may hold more
 than half of a budget that fits two. So the rules never act in a job with enough memory, such as the main job, and the scheduler is
 unchanged.
 
+One mistake showed only in the simulator's random faults. A pass that waited for a replica at a stalled server made its honest site an
+occupant, and the others were then sent to that very server. In seeds 178 and 396 this lengthened a gap from 2.2 s to 3.1 s. A pass now
+stops counting once its hospital has been sent its gradient. Of the three real runs below, only the last had this change.
+
 On real processes, three hospitals trained beside a fourth that uploaded 10 bytes a second to every server, with `lease_s = 10`:
 
 | Servers | Code | Steps a second, without and with the attack | Longest gap between a hospital's saved steps |
 |---|---|---|---|
 | 2 | before | 20.7 and 0.4 | 10.3 s |
-REAL
+| 2 | after, three runs | 13.6 and 5.0; 17.7 and 8.4; 17.9 and 11.2 | 1.7 s; **2.2 s**; 1.6 s |
+| 1 | before | 6.0 and 0.3 | 10.7 s |
+| 1 | after, where the rules never act | 10.7 and 0.3 | 21.9 s, which is two leases |
 
 In the simulator, four honest hospitals trained for 120 s, and some had uploads that took a fixed time. The setting is that of
 `tests/boundary/test_trickling.py`. With no slow site and two servers, each hospital saved about 600 steps, both before and after.
