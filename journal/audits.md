@@ -649,9 +649,11 @@ Someone who had written none of them read every change to a fault test, to the s
 | A removal wins unless the job that needs the removed one has begun (`test_queue.py`). | another rule, tested as strictly | The old rule revived a job whose files might be gone. A waiting job that starts from the removed one now fails instead, and `remove` must hear all trunk machines but one. |
 | The simulated link counts silence from the caller's first message. | as strict | The real link does so too, and one contract test runs against both. |
 
-The same reader then attacked the changes to the system, and found no way to lose a step or to get a wrong weight. Two faults were mended, each with a test that failed before.
+The same reader then attacked the changes to the system, and found no way to lose a step or to get a wrong weight. Three faults were mended, each with a test that failed before.
 
 - **A hospital could import no library if `network.path` was pip's own folder,** which `splitledger.train(build=...)` sets for an installed network. The rule that only approved files
   are imported took that whole folder for the job's code.
 - **A hospital's `replay` could report a difference where there was none.** When it met pruned history and began again from a later checkpoint, a worker's late reply was taken for
   the answer to a new task.
+- **`splitledger egress` could report tampering while the hospital ran.** Lines are now written in batches, and a reader that met half of a batch took the rest for damage.
+  That happened in 15 of 63,388 reads beside a writer that never paused.

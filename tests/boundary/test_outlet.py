@@ -13,6 +13,7 @@ import pytest
 from splitledger.concurrency import Waits
 from splitledger.config.policy import Policy
 from splitledger.errors import BadInputError, FatalError
+from splitledger.hospital import egress
 from splitledger.hospital.boundary import Boundary, Outlet, Parcel
 from splitledger.hospital.egress import EgressFile, anchor_path, read_record
 from splitledger.protocol.entries import (
@@ -200,6 +201,23 @@ def test_a_reader_takes_lines_beyond_the_anchor_and_forgives_only_one_that_is_ha
     path.write_bytes(path.read_bytes() + bytes(1))
     with pytest.raises(DamagedError, match="changed"):
         sizes_in(path)
+
+
+def test_a_reader_that_meets_a_write_of_many_lines_reports_no_tampering(tmp_path: Path) -> None:
+    record(path := tmp_path / "egress.log", range(1))
+    anchor = anchor_path(path).read_bytes()
+    record(path, range(1, 20))
+    anchor_path(path).write_bytes(anchor)
+    whole, true_seal = path.read_bytes(), egress._seal
+    path.write_bytes(whole[: whole.index(b"\n") + 30])
+
+    def seal(secret: bytes, before: bytes, text: bytes) -> bytes:
+        if before not in (b"", b"anchor"):  # it has just read the half of the second line
+            path.write_bytes(whole)
+        return true_seal(secret, before, text)
+
+    with mock.patch.object(egress, "_seal", seal):
+        assert sizes_in(path) == [0]
 
 
 def test_a_record_that_was_cut_short_goes_on_after_a_scar(tmp_path: Path) -> None:

@@ -141,13 +141,14 @@ def read_record(path: Path, secret: bytes) -> Iterator[Line]:
         raise DamagedError(f"{path} is missing: it was removed, or the hospital has never started")
     anchor, end = read_anchor(path, secret), End()
     is_anchored = anchor == end
+    size_bytes = path.stat().st_size if path.exists() else 0  # now, as many lines may land at once
     try:
         for line in _lines(path, secret, end):
             yield line
             end = line.end
             is_anchored |= anchor == end
     except DamagedError:
-        if not is_anchored or path.stat().st_size - end.size_bytes > _LINE_BYTES:
+        if not is_anchored or size_bytes - end.size_bytes > _LINE_BYTES:
             raise  # as it is more than a line that is just being written
     if not is_anchored:
         raise DamagedError(
