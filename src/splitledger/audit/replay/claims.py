@@ -41,7 +41,7 @@ def in_log(log: Log) -> Iterator[Claim]:
                 yield Claim(private, save.private_digest, f"{step}: the hospital's gradient")
                 yield Claim(shared, save.trunk_digest, f"{step}: the trunk's gradient")
                 norms = digest(encode((save.gradient_norm, save.activation_rms)))
-                yield Claim(norm, norms, f"{step}: its gradient norm or its activations' size")
+                yield Claim(norm, norms, f"{step}: its activations' size or its gradient norm")
                 steps, what = digest(encode(save.version_steps)), f"{step}: its staleness"
                 yield Claim(_steps_in(save.version), steps, what)
             case Closed(round=closing):
