@@ -648,8 +648,10 @@ Someone who had written none of them read every change to a fault test, to the s
 | The simulated operator retires a lost server that a wait names. | looser, and now tightened | It would also have rescued a run that asked for help needlessly. It now acts only if fewer than two machines or two servers are left. |
 | A removal wins unless the job that needs the removed one has begun (`test_queue.py`). | another rule, tested as strictly | The old rule revived a job whose files might be gone. A waiting job that starts from the removed one now fails instead, and `remove` must hear all trunk machines but one. |
 | The simulated link counts silence from the caller's first message. | as strict | The real link does so too, and one contract test runs against both. |
+| `test_hostile.py` and `test_hoarding.py` | stricter | No junk entry may reach the log now, and the hoarding site must really have joined. |
+| The audit weighs a step by its activations' size too. | a gap | The audit takes that size from the log, and does not measure it. Only `replay` checks it. |
 
-The same reader then attacked the changes to the system, and found no way to lose a step or to get a wrong weight. Three faults were mended, each with a test that failed before.
+The same reader then attacked the changes to the system, and found no way to lose a step or to get a wrong weight. Four faults were mended, each with a test that failed before.
 
 - **A hospital could import no library if `network.path` was pip's own folder,** which `splitledger.train(build=...)` sets for an installed network. The rule that only approved files
   are imported took that whole folder for the job's code.
@@ -657,3 +659,5 @@ The same reader then attacked the changes to the system, and found no way to los
   the answer to a new task.
 - **`splitledger egress` could report tampering while the hospital ran.** Lines are now written in batches, and a reader that met half of a batch took the rest for damage.
   That happened in 15 of 63,388 reads beside a writer that never paused.
+- **A hospital could not stop until a server answered,** if it was told to stop just as it turned to all servers for news. Python 3.11's `asyncio.wait_for` dropped
+  the cancellation. The fuzzer hung on that in 4 of 11 runs on a busy machine.

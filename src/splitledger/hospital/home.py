@@ -71,7 +71,9 @@ class HomeServer:
                 await asyncio.sleep(ANSWER_S)
 
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(is_going_round.wait(), NO_NEWS_S + timing().silence_s)
+            # Not `wait_for`, which in Python 3.11 drops a cancellation that comes with the result.
+            async with asyncio.timeout(NO_NEWS_S + timing().silence_s):
+                await is_going_round.wait()
         self._servers.home, news = await race(*map(ask, self._servers.known))
         return news
 
