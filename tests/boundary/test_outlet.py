@@ -289,3 +289,29 @@ def test_two_processes_cannot_share_a_record(tmp_path: Path) -> None:
     first = EgressFile(tmp_path / "egress.log", SECRET, Waits())
     with contextlib.closing(first), pytest.raises(BadInputError, match="in use"):
         EgressFile(tmp_path / "egress.log", SECRET, Waits())
+
+
+def test_an_empty_record_that_was_removed_is_missed(tmp_path: Path) -> None:
+    record(path := tmp_path / "egress.log", range(0))
+    path.unlink()
+    with pytest.raises(DamagedError, match="missing"):
+        sizes_in(path)
+
+
+def test_no_sync_overlaps_one_that_was_given_up_on(tmp_path: Path, monkeypatch) -> None:
+    """The kernel would tell only one of the two that the disk has failed."""
+    begun, ends = [], threading.Event()
+
+    async def write() -> int:
+        with contextlib.closing(EgressFile(tmp_path / "egress.log", SECRET, Waits())) as file:
+            for _ in range(2):
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(
+                        file.note(Departure("trunk-0", "Vote", "-", 0, b"0")), 0.05
+                    )
+            at_once = len(begun)
+            ends.set()
+        return at_once
+
+    monkeypatch.setattr(os, "fdatasync", lambda at: (begun.append(at), ends.wait()))
+    assert asyncio.run(write()) <= 1

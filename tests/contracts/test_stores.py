@@ -257,3 +257,16 @@ def test_the_next_write_takes_the_place_of_a_draft_that_a_crash_left(tmp_path: P
         write_durably(tmp_path / "file", b"old")
     write_durably(path := tmp_path / "file", b"new")
     assert list(tmp_path.iterdir()) == [path]
+
+
+def test_blobs_are_closed_only_once_a_write_under_way_has_ended(tmp_path, monkeypatch) -> None:
+    async def write_and_close() -> None:
+        files = BlobFiles(tmp_path)
+        monkeypatch.setattr(os, "fsync", lambda _: time.sleep(0.05))
+        writing = asyncio.create_task(files.write(BLOB, DATA))
+        await asyncio.sleep(0)
+        files.close()
+        assert blob_path(tmp_path, BLOB).read_bytes() == DATA
+        await writing
+
+    asyncio.run(write_and_close())

@@ -92,6 +92,7 @@ class Alliance:
         return generation
 
     async def revoke(self, news: Generation) -> None:
+        assert news
         for server in filter(None, self.servers.values()):
             self._hearing.append(asyncio.create_task(server.hear(news)))
 
@@ -148,6 +149,12 @@ def test_a_server_that_restarts_as_logs_are_compared_cuts_no_log_short(tmp_path,
     alliance = Alliance(tmp_path, Server("abc"), longest := Server("abcde", silent_for=1))
     longest.then = lambda: setattr(longest, "log", log_then)
     assert alliance.recover().generation == Generation((2, 5))
+
+
+def test_a_server_that_is_put_back_to_the_old_ledger_does_not_count_as_recovered(tmp_path) -> None:
+    server = Server("abcde", silent_for=1, stages={"trunk-1": "retired"})
+    server.then = lambda: vars(server).update(generation=PRESENT, ready=True)
+    assert Alliance(tmp_path, server).recover().generation == Generation((2, 5))
 
 
 def test_a_server_that_still_uses_the_old_ledger_is_waited_for(tmp_path: Path) -> None:

@@ -139,3 +139,8 @@ def test_a_snapshot_that_ends_no_epoch_takes_no_score() -> None:
     assert usual_snapshot(state.snapshots) == 0
     land(state, Mark(0), Score(A, 0, 900))
     assert not state.snapshots[0].scores
+
+
+def test_the_scores_are_named_by_the_runs_terms() -> None:
+    land(state := State.initial(JOB, "run"), Begin("job", "", metric="Dice"))
+    assert state.metric == "Dice"

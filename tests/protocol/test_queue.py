@@ -196,6 +196,31 @@ def test_what_was_reported_of_an_earlier_attempt_is_forgotten() -> None:
     assert queue_of(*said).by_run[B.run].reached.position == 0
 
 
+def test_a_job_is_not_ready_once_it_has_failed_and_has_no_ledger_until_it_begins_again() -> None:
+    said = [FIRST_ENDS, *OFFERS, *answers(A, "approved", "approved")]
+    cancelled = queue_of(*said, ("operator", Cancelled(A.run, 1)))
+    assert not cancelled.ready and states(cancelled)[1] == "a failed"
+    failed = [("trunk-0", Began(A.run, 1, 1)), ("trunk-0", Ended(A.run, 1, "broken", SITES))]
+    assert not queue_of(*said, *failed, ("operator", Offer(A.run, 3, A))).open
+
+
+def test_a_job_has_the_sites_of_its_own_plan_that_have_approved() -> None:
+    own = replace(A, job_file="studies = { mercy = 64, third = 64 }")
+    job = queue_of(("operator", Offer(own.run, 1, own)), *answers(own, "approved")).by_run[own.run]
+    assert (job.hospitals, job.unanswered, job.has_final_snapshot) == (["mercy"], ["third"], False)
+
+
+def test_a_job_fails_for_want_of_its_start_only_if_that_very_job_is_removed() -> None:
+    heir = replace(B, start=Inheritance(FIRST, 0, Blob("state", "1", bytes(16)), {}))
+    said = [*OFFERS, ("operator", Offer(heir.run, 3, heir)), ("operator", Removed(A.run, 1))]
+    assert not queue_of(*said).by_run[heir.run].failure
+
+
+def test_what_two_servers_say_of_a_jobs_beginning_is_about_one_thing() -> None:
+    said = [("trunk-0", Began(A.run, 1, 2)), ("trunk-1", Began(A.run, 1, 1))]
+    assert queue_of(*OFFERS, *said).by_run[A.run].place == 2
+
+
 def test_each_site_that_is_left_out_has_its_own_notice() -> None:
     left_out = [("operator", LeftOut(A.run, site)) for site in SITES]
     assert queue_of(*OFFERS, *left_out).by_run[A.run].failure == NO_SITE
@@ -254,3 +279,14 @@ def test_a_notice_is_the_same_bytes_each_time_and_needs_an_elliptic_curve_key() 
     other = draft.sign(signing.key_of("edge"), hashes.SHA256())
     odd = replace(notice, certificate=other.public_bytes(serialization.Encoding.DER))
     assert not author_of(odd, AUTHORITIES)
+
+
+def test_a_certificate_counts_for_nothing_if_it_only_names_the_authority() -> None:
+    like, key = (
+        x509.load_der_x509_certificate(signing.certificate_of("mercy")),
+        signing.key_of("mercy"),
+    )
+    day = like.not_valid_after_utc
+    draft = x509.CertificateBuilder(like.issuer, like.subject, key.public_key(), 1, day, day)
+    forged = draft.sign(key, hashes.SHA256()).public_bytes(serialization.Encoding.DER)
+    assert not author_of(signed(DONE, forged, key), AUTHORITIES)

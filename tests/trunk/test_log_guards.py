@@ -332,7 +332,7 @@ async def test_a_server_halts_if_its_entry_lands_where_it_has_already_read(serve
     reading = await server.follows_the_ledger()
     assert server.reader.ready
     del server.ledger.entries[3:]
-    assert not await server.reader.propose(None)
+    assert not await server.reader.propose(None) and not server.reader.ready
     await assert_has_halted(server, reading, "ends at position 4, and this server has read 4")
 
 
@@ -685,7 +685,7 @@ async def test_a_log_that_was_only_copied_makes_no_server_ready(server: Lone) ->
 async def test_a_quiet_log_is_written_to_only_now_and_then(server: Lone) -> None:
     await server.follows_the_ledger()
     await asyncio.sleep(10 * QUIET_LOG_S)
-    assert 5 < server.state.position < 15
+    assert 10 < server.state.position < 15
 
 
 @alone

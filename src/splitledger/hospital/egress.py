@@ -137,7 +137,7 @@ class EgressFile:
 
 def read_record(path: Path, secret: bytes) -> Iterator[Line]:
     """Every line, checked, also while the hospital runs. Raises `DamagedError` where it fails."""
-    if not (path.exists() or anchor_path(path).exists()):
+    if not path.exists():
         raise DamagedError(f"{path} is missing: it was removed, or the hospital has never started")
     anchor, end = read_anchor(path, secret), End()
     is_anchored = anchor == end
