@@ -42,9 +42,11 @@ SCOPES = {
     "protocol/notices.py": Scope(
         QUEUE, only=("signed", "author_of", "holder_of", "key_of", "rank_of")
     ),
+    "protocol/occupancy.py": Scope(RULES),
     "protocol/queue.py": Scope(QUEUE),
     "protocol/rights.py": Scope(RULES),
     "protocol/roster.py": Scope(RULES),
+    "protocol/screening.py": Scope(RULES),
     "protocol/signatures.py": Scope(RULES),
     "protocol/snapshots.py": Scope(RULES),
     "protocol/state.py": Scope(RULES),
