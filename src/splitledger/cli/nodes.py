@@ -76,20 +76,23 @@ def hospital(kit: Kit, form: Format = "text", metrics_file: MetricsFile = None) 
 def trunk(
     kit: Kit,
     form: Format = "text",
-    # These three are for `serve`, which keeps the port and knows which jobs have ended.
+    # These four are for `serve`, which keeps the port and knows which jobs have ended.
     listen: Annotated[str | None, typer.Option(hidden=True)] = None,
     closed_at: Annotated[int | None, typer.Option(hidden=True)] = None,
     without: Annotated[list[str] | None, typer.Option(hidden=True)] = None,
+    whole: Annotated[bool, typer.Option("--whole", hidden=True)] = False,
 ) -> None:
     """Run a trunk server."""
     with _started("trunk", kit, form) as config:
         numerics.pin()
         keep_heap_small()
+        from splitledger.trunk.keeper import Closing
         from splitledger.trunk.process import run_server
 
         with asyncio.Runner(loop_factory=WakefulLoop) as runner:  # for the leases
             config = replace(config, listen=listen or config.listen)
-            runner.run(run_server(config, closed_at, without or []))
+            closing = None if closed_at is None else Closing(closed_at, without or [], whole)
+            runner.run(run_server(config, closing))
 
 
 @app.command(rich_help_panel=_PANEL)

@@ -90,9 +90,14 @@ def require_as_offered(plan: Plan, folder: Path) -> None:
 
 def discard_if_damaged(plan: Plan | None, folder: Path) -> None:
     """Makes way for the code to be fetched again. Only trunk servers do that without being told."""
-    if plan and plan.files and folder.is_dir() and listed(folder) != plan.files:
-        aside = move_aside([folder], folder.parent, "damaged")
-        log.warning("%s differs from the code that was offered, and is moved to %s", folder, aside)
+    if not (plan and plan.files and folder.is_dir()) or (found := listed(folder)) == plan.files:
+        return
+    if plan.files.items() <= found.items():  # the code itself may have left a file beside it
+        for name in found.keys() - plan.files.keys():
+            (folder / name).unlink()
+        return
+    aside = move_aside([folder], folder.parent, "damaged")
+    log.warning("%s differs from the code that was offered, and is moved to %s", folder, aside)
 
 
 def _source_name(network: NetworkChoice, name: str) -> str | None:

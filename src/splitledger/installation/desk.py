@@ -2,12 +2,16 @@
 
 import asyncio
 import collections
+import errno
 import logging
+import os
 import secrets
+import tempfile
+from pathlib import Path
 
-from splitledger.concurrency import Waits
+from splitledger.concurrency import Waits, now_s
 from splitledger.config.node import role_of
-from splitledger.config.timing import QUEUE_HOLD_S, QUEUE_LOOK_S
+from splitledger.config.timing import DISK_TRIED_S, QUEUE_HOLD_S, QUEUE_LOOK_S
 from splitledger.errors import BadInputError
 from splitledger.installation import code
 from splitledger.installation.contacts import may_hand_on
@@ -25,6 +29,7 @@ from splitledger.protocol.messages import (
 )
 from splitledger.protocol.notices import Notice, SiteNotice
 from splitledger.protocol.ports import Channel, DeclinedError
+from splitledger.storage.files import make_folder
 
 log = logging.getLogger(__name__)
 
@@ -34,13 +39,31 @@ class Desk:
         self.saved: dict[str, int] = {}  # steps, by run, as this server's own processes have said
         self.waits = Waits()  # of `serve`, which `splitledger jobs` shows
         self._copy = copy
+        self._written_s = now_s()
         self._process = secrets.token_bytes(8)
         self._turns = collections.defaultdict[str, asyncio.Lock](asyncio.Lock)
+
+    async def try_the_disk(self) -> None:
+        """A server whose disk is dead must stop answering, so that the others make up for it."""
+
+        def write() -> None:
+            with tempfile.TemporaryFile(dir=make_folder(Path(self._copy.config.state))) as file:
+                os.fsync(file.fileno())
+
+        try:
+            await asyncio.to_thread(write)
+        except OSError as error:
+            if error.errno != errno.ENOSPC:  # a full disk has lost nothing
+                raise
+        self._written_s = now_s()
+        await asyncio.sleep(DISK_TRIED_S)
 
     async def answer(self, channel: Channel, opening: Message) -> None:
         if role_of(channel.peer) == "hospital":  # so that no site can keep every node busy
             async with self._turns[channel.peer]:
                 await asyncio.sleep(QUEUE_LOOK_S / 2)
+        if now_s() > self._written_s + 3 * DISK_TRIED_S:
+            raise DeclinedError("not-durable")
         try:
             match opening:
                 case AskQueue():

@@ -50,7 +50,7 @@ class Duty(NamedTuple):
     run: str
     attempt: int
     is_closed: bool = False
-    end: int = 0  # which a closed job's log is known to have reached
+    reached: tuple[int, int] = (0, 0)  # the generation and position of a closed job's log
     without: tuple[str, ...] = ()  # the absent servers, for whose replicas it must make up
 
 
@@ -213,12 +213,17 @@ class Party(Node):
         self._begun = "", -math.inf  # the last job to run here, and since when
 
     async def run(self, *beside: Work) -> None:
-        def repairs() -> str:
-            names = ", ".join(job.name for job in self._kept() if job.run in self._lacking)
-            return names and f"its share of these jobs to be checked and repaired: {names}"
-
-        with self._waits.on(repairs):
+        with self._waits.on(self._describe_repairs):
             await super().run(*beside)
+
+    def _describe_repairs(self) -> str:
+        unsure = (job for job in self._kept() if not self._is_whole(self._keeping(job)))
+        names = ", ".join(job.name for job in unsure)
+        return names and f"its share of these jobs to be checked and repaired: {names}"
+
+    def _is_whole(self, duty: Duty) -> bool:
+        """Whether this node has checked the job since it started, and lacks nothing of it."""
+        return duty.run not in self._lacking and self._scrubbed_s.get(duty, -math.inf) > -math.inf
 
     def _kept(self) -> list[Queued]:
         """The jobs that are not running, and of which this node should hold its part."""
@@ -281,18 +286,18 @@ class Party(Node):
         await asyncio.sleep(LOOK_S)  # for a job that has just begun to be started
         duties = map(self._keeping, self._kept())
         self._scrubbed_s = {duty: self._scrubbed_s.get(duty, -math.inf) for duty in duties}
-        for duty, last_s in self._scrubbed_s.items():
+        for duty, last_s in [*self._scrubbed_s.items()]:
             is_busy = any(each.run == duty.run for each in self._children)
             if not is_busy and now_s() > max(
                 last_s + ENDED_SCRUB_S, self._begun[1] + REFILL_AFTER_S
             ):
                 await self._check(duty)
-                self._scrubbed_s[duty] = now_s()
 
     async def _check(self, duty: Duty) -> None:
         state = self._state_of(self._job(duty))
         if not await asyncio.to_thread(keeping.is_whole, state, duty):
             self._lacking.setdefault(duty.run, REFILL_TURN_S)
+        self._scrubbed_s[duty] = now_s()
 
     def _to_refill(self) -> list[Queued]:
         """One at a time. Each has ever longer turns, so one that is beyond help holds up none."""
@@ -312,3 +317,4 @@ class Party(Node):
         """With the duty, since an old disk has a true note of a time when less was asked."""
         await asyncio.to_thread(keeping.note_whole, self._state_of(self._job(duty)), duty)
         self._lacking.pop(duty.run, None)
+        self._scrubbed_s[duty] = now_s()

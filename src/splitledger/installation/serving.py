@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Literal
 
 from splitledger.config.node import role_of
-from splitledger.config.timing import LOOK_S
+from splitledger.config.timing import LOOK_S, REFILL_TURN_S
 from splitledger.errors import BadInputError
 from splitledger.installation import code, consent
 from splitledger.installation.children import run_command
@@ -24,11 +24,12 @@ from splitledger.installation.copy import Copy
 from splitledger.installation.desk import Desk
 from splitledger.installation.duties import Duty, LostStartError, Node, Party
 from splitledger.installation.folders import folder_of, policy_of
-from splitledger.installation.steward import keep_jobs_going, look_at_log
+from splitledger.installation.steward import keep_jobs_going, tell_how_far
 from splitledger.installation.wishes import Wishes
 from splitledger.protocol.notices import MOST_WORDS, ServerReport, SiteReport
 from splitledger.protocol.queue import Queued
 from splitledger.storage.files import exclusive
+from splitledger.storage.log_end import LogEnd
 from splitledger.transport.door import Door
 
 log = logging.getLogger(__name__)
@@ -139,6 +140,7 @@ class _Server(Party):
         super().__init__(copy, contacts, log_format)
         self._desk, self._inboxes = desk, f"@splitledger-{secrets.token_hex(8)}-"
         self._wishes, self._waits = Wishes(), desk.waits
+        self._ends: dict[str, LogEnd] = {}  # of this server's log of each closed job
 
     def inbox_of(self, label: str) -> str:
         return f"{self._inboxes}{label}"
@@ -146,22 +148,17 @@ class _Server(Party):
     def open(self, caller: str, label: str) -> bool:
         """Somebody has asked for a job that has no process here. Returns whether one is coming."""
         run = label or self._copy.config.run
-        if all(job.run != run for job in self._kept()) or self._is_failing(run):
+        is_kept = any(job.run == run for job in self._kept())
+        if not is_kept or self._is_failing(run) or caller == self._name:
             return False
-        if caller != self._name:
-            self._wishes.note(caller, run)
+        self._wishes.note(caller, run)
         return True
 
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
-        return [*super()._chores(), self._keep_jobs_going, self._look_at_logs]
+        return [*super()._chores(), self._keep_jobs_going, self._desk.try_the_disk]
 
     async def _keep_jobs_going(self) -> None:
         await keep_jobs_going(self._copy, self._contacts, self._desk)
-
-    async def _look_at_logs(self) -> None:
-        await asyncio.sleep(2 * LOOK_S)
-        for job in [*map(self._job, self._children)]:
-            await look_at_log(self._copy, self._contacts, job)
 
     def _is_in(self, job: Queued) -> bool:
         """A server that was added to the first job is in no job file."""
@@ -175,8 +172,9 @@ class _Server(Party):
         return [job for job in closed if self._is_in(job) and not job.is_removed]
 
     def _keeping(self, job: Queued) -> Duty:
-        end = (job.ended and job.ended.final_position) or job.reached.position
-        return Duty(job.run, job.attempt, True, end, self._contacts.absent)
+        """The job is checked again whenever a server tells of more log, or comes, or goes."""
+        reached = job.reached.generation, job.reached.position
+        return Duty(job.run, job.attempt, True, reached, self._contacts.absent)
 
     def _wants_code_of(self, job: Queued) -> bool:
         return not job.is_removed
@@ -188,27 +186,53 @@ class _Server(Party):
         closed = (job for run, job in sound.items() if run in wanted)
         return [*open_duties, *map(self._keeping, closed)]
 
+    async def _scrub(self) -> None:
+        """It first finds out which servers are absent, or every job would be checked twice."""
+        if {*self._contacts.silent} <= {*self._contacts.absent}:
+            await super()._scrub()
+
     async def _check(self, duty: Duty) -> None:
         await self._check_code(self._job(duty))
         await super()._check(duty)
+        if duty.run not in self._lacking:
+            await self._tell_of_log(duty)
+
+    async def _tell_of_log(self, duty: Duty) -> None:
+        """The members need this, as they must never begin afresh the ledger of a job with a log."""
+        job = self._job(duty)
+        if end := LogEnd.read(self._state_of(job)):
+            self._ends[job.run] = end
+            await tell_how_far(self._copy, self._contacts, job, end)
+
+    def _describe_repairs(self) -> str:
+        short = (
+            f"the last saved steps of job {job.name}, which no server that answers has. Run "
+            "`splitledger retry` for that job before you replace a ledger member"
+            for job in self._kept()
+            if job.run in self._ends and self._ends[job.run].saved < job.reached.saved
+        )
+        return "; ".join(filter(None, [super()._describe_repairs(), *short]))
 
     async def _check_code(self, job: Queued) -> None:
         await asyncio.to_thread(code.discard_if_damaged, job.plan, folder_of(self._copy, job).code)
 
     async def _prepare(self, duty: Duty) -> str:
         """A closed job's log and replicas are kept even without its code or its first weights."""
-        await self._check_code(self._job(duty))
         if not duty.is_closed:
+            await self._check_code(self._job(duty))
             return await super()._prepare(duty)
+        await self._check(duty)  # as a process that is told `--whole` asks no other server
         with contextlib.suppress(LostStartError):
             await super()._prepare(duty)
         return ""
 
     def _arguments(self, duty: Duty) -> list[object]:
         job = self._job(duty)
-        closing = ["--closed-at", duty.end] if duty.is_closed else []
+        final_position = job.ended.final_position if job.ended else 0
+        closing = ["--closed-at", final_position] if duty.is_closed else []
         without = [f"--without={server}" for server in duty.without]
-        return ["--listen", self.inbox_of(job.label), *closing, *without]
+        whole = ["--whole"] if duty.is_closed and self._is_whole(duty) else []
+        return ["--listen", self.inbox_of(job.label), *closing, *without, *whole]
 
     async def _report(self, duty: Duty, error: str) -> None:
         job, error = self._job(duty), error[:MOST_WORDS]
@@ -219,6 +243,11 @@ class _Server(Party):
     async def _finish(self, duty: Duty, is_retired: bool) -> None:
         if is_retired or not duty.is_closed:  # or it is drained
             self._given_up.add(Duty(duty.run, duty.attempt))
-        else:
-            await self._note_whole(duty)
-            self._wishes.forget(duty.run)
+            return
+        self._wishes.forget(duty.run)
+        end = LogEnd.read(self._state_of(self._job(duty))) or LogEnd()
+        if self._is_whole(duty) and end != self._ends.get(duty.run):  # it has met damage meanwhile
+            self._lacking[duty.run] = REFILL_TURN_S
+            return
+        await self._note_whole(duty._replace(reached=max(duty.reached, end[:2])))
+        await self._tell_of_log(duty)

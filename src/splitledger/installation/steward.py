@@ -30,6 +30,7 @@ from splitledger.protocol.entries import Retire, Stop
 from splitledger.protocol.messages import Done, Propose, Status
 from splitledger.protocol.notices import MOST_WORDS, Began, Ended, Reached
 from splitledger.protocol.queue import CANCELLED, NO_SITE, Queued
+from splitledger.storage.log_end import LogEnd
 
 
 async def keep_jobs_going(copy: Copy, contacts: Contacts, desk: Desk) -> None:
@@ -44,24 +45,13 @@ async def keep_jobs_going(copy: Copy, contacts: Contacts, desk: Desk) -> None:
             await asyncio.sleep(QUEUE_LOOK_S)
 
 
-async def look_at_log(copy: Copy, contacts: Contacts, job: Queued) -> None:
-    """Tells the queue how far this server's process for the job has read, if that is news."""
-    with _asking(lay_out(copy, job)) as operator:
-        status = await operator.inspect(copy.config.name)
-    if status:
-        await _tell_how_far(copy, contacts, job, status, is_growing=job is copy.queue.running)
-
-
-async def _tell_how_far(
-    copy: Copy, contacts: Contacts, job: Queued, status: Status, is_growing: bool
-) -> None:
-    """Every node writes each notice to its disk, so a growing log is told of as it doubles."""
-    known, number = copy.queue.by_run[job.run].reached, status.generation.number
-    bar = 2 * known.position if is_growing else known.position
-    if (number, status.durable) > (known.generation, bar):
+async def tell_how_far(copy: Copy, contacts: Contacts, job: Queued, end: LogEnd) -> None:
+    """Tells the queue how far the job's log has come, if that is news."""
+    known = copy.queue.by_run[job.run].reached
+    if (end.generation, end.position) > (known.generation, known.position):
         path = Credentials(Path(lay_out(copy, job).credentials)).generation
         signed = path.read_bytes() if path.exists() else b""
-        await contacts.say(Reached(job.run, number, status.durable, status.saved, signed))
+        await contacts.say(Reached(job.run, *end, signed))
 
 
 def _asking(config: NodeConfig) -> contextlib.closing[Operator]:
@@ -78,32 +68,42 @@ async def _see_out(copy: Copy, contacts: Contacts, job: Queued, desk: Desk) -> N
     async def until_past() -> None:
         await copy.changed.until(is_past)
 
+    async def keep_telling() -> None:
+        """Every node writes each notice to its disk, so the log is told of only as it doubles."""
+        while True:
+            await asyncio.sleep(LOOK_S)
+            known, end = copy.queue.by_run[job.run].reached, _end_in(watch.last)
+            desk.saved[job.run] = end.saved
+            if end.position > 2 * known.position or end.generation > known.generation:
+                await tell_how_far(copy, contacts, job, end)
+
     with _asking(lay_out(copy, job)) as operator:
-        watch = _Watch(copy.config.name, operator, lambda: copy.queue.by_run[job.run], desk.saved)
+        watch = _Watch(copy.config.name, operator, lambda: copy.queue.by_run[job.run])
         with desk.waits.on(lambda: watch.awaited):
-            ended = await race(until_past(), watch.until_ended())
-        if ended:
-            if watch.last:
-                await _tell_how_far(copy, contacts, job, watch.last, is_growing=False)
-            await contacts.say(ended)
+            ended = await race(until_past(), keep_telling(), watch.until_ended())
+    await tell_how_far(copy, contacts, job, _end_in(watch.last))
+    if ended:
+        await contacts.say(ended)
+
+
+def _end_in(status: Status | None) -> LogEnd:
+    return LogEnd(status.generation.number, status.durable, status.saved) if status else LogEnd()
 
 
 class _Watch:
     """Watches one attempt at one job, to find out when and how that attempt ends."""
 
-    def __init__(
-        self, name: str, operator: Operator, job: Callable[[], Queued], saved: dict[str, int]
-    ) -> None:
+    def __init__(self, name: str, operator: Operator, job: Callable[[], Queued]) -> None:
         self.last: Status | None = None  # the furthest that this server's process has reported
         self.awaited = ""  # before the job can be declared finished
-        self._name, self._operator, self._job, self._saved = name, operator, job, saved
+        self._name, self._operator, self._job = name, operator, job
         self._since_s: dict[object, float] = {}
 
     async def until_ended(self) -> Ended:
         while True:
             status, job = await self._operator.inspect(self._name), self._job()
-            if status and status.position >= (self.last.position if self.last else 0):
-                self.last, self._saved[job.run] = status, status.saved
+            if status and _end_in(status) >= _end_in(self.last):
+                self.last = status
             is_in_job = self.last or self._name in job.job.servers  # or it knows nothing of it
             if status and status.ready:
                 await self._give_orders(job, status)

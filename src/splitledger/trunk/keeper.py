@@ -57,6 +57,15 @@ class ServerPorts:
     rounds_bytes: int = 0  # that computing rounds takes, whatever the trunk's size
 
 
+@dataclass(frozen=True)
+class Closing:
+    """What `serve` knows of a job that has given the ledger up."""
+
+    end: int  # of its log, if it has a final snapshot
+    absent: Collection[str]  # servers, for whose replicas this one must make up
+    is_whole: bool  # this server has lately been found to hold all, and is only to answer others
+
+
 class Keeper:
     def __init__(
         self, name: str, run: str, job: Job, terms: Begin | None, ports: ServerPorts
@@ -75,16 +84,15 @@ class Keeper:
         self._snapshots = Snapshots(archive, reader, replicas, self._compute_state, ports.parts)
         self._budget = Budget(limit_bytes=0, site_share=1.0, in_flight=job.in_flight)
 
-    async def run_closed(self, end: int, absent: Collection[str]) -> None:
-        """Serves a job whose log has reached `end`, until it holds all and nobody needs it."""
-        needed_until_s = now_s() + CLOSED_FOR_PEERS_S
+    async def run_closed(self, closing: Closing) -> None:
+        """Serves a closed job until this server holds all of it, and nobody needs it."""
+        needed_until_s, absent = now_s() + CLOSED_FOR_PEERS_S, closing.absent
         self._peers.give_up(absent)
 
         async def answer(channel: Channel, opening: Message) -> None:
             nonlocal needed_until_s
             for_s = CLOSED_FOR_PEERS_S if role_of(channel.peer) == "trunk" else CLOSED_IDLE_S
-            if channel.peer != self._name:  # as its own `serve` keeps asking how far the log goes
-                needed_until_s = max(needed_until_s, now_s() + for_s)
+            needed_until_s = max(needed_until_s, now_s() + for_s)
             if isinstance(opening, _WRITES):
                 raise DeclinedError("closed")
             await self._answer(channel, opening)
@@ -95,12 +103,15 @@ class Keeper:
             return is_written and self._repair.settled and self._snapshots.held == len([*filed])
 
         async def until_done() -> None:
-            await self._reader.run_closed(end)
-            while not holds_all():
-                await asyncio.sleep(LOOK_S)
-            if not self._state.finished:
+            # To ask a server is to start it. If each then asked the others, none could ever end.
+            await self._reader.run_closed(closing.end, asks_peers=not closing.is_whole)
+            if not (closing.is_whole or self._state.finished):
+                await until(holds_all)
                 await self._repair.refill_unlogged()
-            while now_s() < needed_until_s or not holds_all():
+            await until(lambda: now_s() >= needed_until_s and holds_all())
+
+        async def until(has_come: Callable[[], bool]) -> None:
+            while not has_come():
                 await asyncio.sleep(LOOK_S)
 
         async def count_on_all() -> None:

@@ -5,7 +5,7 @@ import functools
 import logging
 import math
 import random
-from collections.abc import Callable, Collection, Coroutine
+from collections.abc import Callable, Coroutine
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -24,12 +24,13 @@ from splitledger.protocol.machines import FEWEST_MACHINES, Machines
 from splitledger.protocol.models import ModelError
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles
+from splitledger.storage.log_end import LogEnd
 from splitledger.storage.ownership import own_records
 from splitledger.storage.room import Gauge
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.upkeep import keep_up, watch
 from splitledger.trunk.forks import FORK_BYTES, ROUNDS_FORK_BYTES, ForkedTrunk
-from splitledger.trunk.keeper import Keeper, ServerPorts
+from splitledger.trunk.keeper import Closing, Keeper, ServerPorts
 from splitledger.trunk.server import TrunkServer
 
 log = logging.getLogger(__name__)
@@ -58,10 +59,8 @@ def check_budget(job: Job, path: Path, pass_bytes: int) -> None:
         )
 
 
-async def run_server(
-    config: NodeConfig, closed_at: int | None = None, absent: Collection[str] = ()
-) -> None:
-    """`closed_at` is where the log ends, if the job has given the ledger up to another."""
+async def run_server(config: NodeConfig, closing: Closing | None = None) -> None:
+    """`closing` is given if the job has given the ledger up to another."""
     job, credentials = load_job(Path(config.job)), Credentials(Path(config.credentials))
 
     async def compute(model: ForkedTrunk) -> None:
@@ -76,20 +75,20 @@ async def run_server(
         make = functools.partial(TrunkServer, config.name, config.run, job, terms, model, credits)
 
         def run(server: TrunkServer) -> Work:
-            work = server.run() if closed_at is None else server.run_closed(closed_at, absent)
+            work = server.run_closed(closing) if closing else server.run()
             return race(work, model.keep_ending_the_stopped())
 
-        await _live(config, job, make, run, is_open=closed_at is None)
+        await _live(config, job, make, run, is_open=not closing)
 
     try:
         with contextlib.closing(ForkedTrunk(job, credentials.starting_weights())) as model:
             await compute(model)
     except (BadInputError, FatalError, ModelError, MemoryError) as error:
-        if closed_at is None:
+        if closing is None:
             raise
         log.warning("only keeps this job's log and replicas, as it cannot compute: %s", error)
         make = functools.partial(Keeper, config.name, config.run, job, None)
-        await _live(config, job, make, lambda it: it.run_closed(closed_at, absent), is_open=False)
+        await _live(config, job, make, lambda it: it.run_closed(closing), is_open=False)
 
 
 async def _live(
@@ -141,6 +140,9 @@ async def _live(
                 gauge.run(),
                 later,
             )
+            if revocations.generation == generation:  # the job is closed, and all of it is here
+                archive = server.archive
+                LogEnd(generation.number, archive.durable, archive.state.saved).write(state)
 
     async def serve(waits: Waits) -> None:
         with contextlib.closing(TlsNetwork(credentials, config.servers, config.listen)) as network:
@@ -148,7 +150,7 @@ async def _live(
                 before = network.trust.revocations.generation
                 await serve_a_generation(network, waits)
                 if network.trust.revocations.generation == before:
-                    return  # the job is closed, and this server holds all of it
+                    return
                 log.warning("restarts, because the operator is recovering the ledger")
 
     try:

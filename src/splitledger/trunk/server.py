@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-from collections.abc import Collection
 
 from splitledger.concurrency import now_s, race
 from splitledger.config.job import Job
@@ -33,7 +32,7 @@ from splitledger.trunk.coordination.attachment import Attachment
 from splitledger.trunk.coordination.attendance import Attendance
 from splitledger.trunk.coordination.coordinator import Coordinator
 from splitledger.trunk.coordination.election import Election
-from splitledger.trunk.keeper import Keeper, ServerPorts
+from splitledger.trunk.keeper import Closing, Keeper, ServerPorts
 from splitledger.trunk.log.feeds import Feeds
 from splitledger.trunk.membership.lifecycle import Lifecycle
 from splitledger.trunk.membership.stranding import Stranding
@@ -135,9 +134,9 @@ class TrunkServer(Keeper):
                 self._coordinate_when_elected(),
             )
 
-    async def run_closed(self, end: int, absent: Collection[str]) -> None:
+    async def run_closed(self, closing: Closing) -> None:
         async with self._tasks:
-            await race(super().run_closed(end, absent), self._admission.run())
+            await race(super().run_closed(closing), self._admission.run())
 
     async def _coordinate_when_elected(self) -> None:
         state = self._state

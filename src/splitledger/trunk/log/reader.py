@@ -57,6 +57,7 @@ from splitledger.trunk.membership.peers import Peers
 MAX_UNWRITTEN = 5000  # entries held in memory for a slow disk
 TRIM_ENTRIES = 1000  # the ledger keeps this many that are archived, for servers just behind
 KEPT_FOR_A_THIRD = 2000  # and at most this many more, which only two machines have archived
+_AWAITED_TRIMMED = f"{AWAITED_LOG}. If all wait for that, use `splitledger recover`"
 _PAGE_ENTRIES = 500
 _PAGE_BYTES = 1 << 19
 _RETIRED = "This server has been retired from the run."
@@ -95,8 +96,8 @@ class LogReader:
         with self._waits.on(f"{AWAITED_RECOVERY}, because {self._halted.result()}"):
             await asyncio.Event().wait()
 
-    async def run_closed(self, end: int) -> None:
-        """The log has reached `end`. Returns once this server has all that any other has."""
+    async def run_closed(self, end: int, asks_peers: bool = True) -> None:
+        """Returns once this server has the log up to `end`, and all that any other server has."""
 
         async def has_no_more(peer: str) -> bool:
             with contextlib.suppress(LinkError):
@@ -106,10 +107,11 @@ class LogReader:
             return False
 
         self._halt("the job is closed")
-        await self._copy_from_peers(end)
+        await self._copy_from_peers(end, "a trunk server that has this finished job's log")
         # The log went on until the next job began. Unless it had finished, it may have more steps.
         self.has_closed_log = self._state.finished
-        unheard = [peer for peer in self._peers.others() if not self._peers.is_absent(peer)]
+        others = self._peers.others() if asks_peers else []
+        unheard = [peer for peer in others if not self._peers.is_absent(peer)]
         with self._waits.on(lambda: f"{', '.join(unheard)}, which may have more of this job's log"):
             while True:
                 are_heard = await every(map(has_no_more, unheard))
@@ -230,8 +232,8 @@ class LogReader:
             raise FatalError(_RETIRED)
         await archive.until_durable(state.position - MAX_UNWRITTEN + 1)
 
-    async def _copy_from_peers(self, through: int) -> None:
-        with self._waits.on(f"{AWAITED_LOG}. If all wait for that, use `splitledger recover`"):
+    async def _copy_from_peers(self, through: int, awaited: str = _AWAITED_TRIMMED) -> None:
+        with self._waits.on(awaited):
             while self._state.position < through:
                 asked: set[str] = set()
                 # Chosen afresh each time, as a heartbeat may meanwhile tell which are live.
@@ -270,7 +272,7 @@ class LogReader:
             await channel.send(FetchLog(self._state.position))
             page = await channel.receive(Log)
         chain_hash = functools.reduce(next_chain_hash, page.entries, self._state.chain_hash)
-        if not page.entries and page.generation == self._generation.number:
+        if not page.entries and page.generation <= self._generation.number:
             return False
         if (page.generation, page.chain_hash) != (self._generation.number, chain_hash):
             raise LinkError(f"{peer} has a log of another generation, or another log")
