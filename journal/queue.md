@@ -127,3 +127,21 @@ taken back after the servers had deleted the files. Now the removal wins, unless
 | A restored site runs nothing until it has heard from nearly all servers. | With two trunk machines down, no restarted hospital could train. So a site that is restored from a backup, on the wrong side of a partition, may train on in a job from which it had withdrawn. [The guide](../docs/how-to/jobs.md#what-happens-when-a-machine-fails) says how to avoid that. |
 
 None of these four was built.
+
+## What the fourth review found
+
+A fresh review of those mends forked a log again, and found a repair that never ended. Our wrong guess was that a server could simply *ask* its processes how far their
+logs had come. One slow answer blinded it to every job for two minutes.
+
+| what happened | now |
+|---|---|
+| A closed job's process came and went between two questions, so its position was never told. | Nobody asks. The process writes where its log ends as its last act, and `serve` tells the queue whenever it finds the job whole. |
+| `Reached` named a position that was on one disk only. That disk was lost, the other servers waited for it for ever, and advised `recover`, which dropped 9 saved steps. | Servers wait only for the end of a finished job, which is on two machines. `jobs` says when only the ledger has a job's last steps. |
+| A server that was opened to answer a peer checked itself too, and so opened that peer again. With 22,000 steps this never ended. | A server that holds all of a job only answers. |
+| `jobs` listed no repair in a new server's first seconds, so a script that followed the guide wiped three servers in 4 s. | A job is listed until it has been found whole. |
+| A server whose disk had died still answered for the queue, so nobody made up for its replicas. | `serve` tries its disk every 5 s, and does not answer while that fails. |
+
+**What a failed job still risks.** Members repair only the running job's ledger. Suppose that a job stops while its last entries are on one server's disk and in the ledger.
+If that disk is lost before the other servers copy it, and then two members are replaced before the job runs again, those entries are gone. That is one trunk machine and two members
+between repairs, which is beyond the fault model, but it is easy to overlook. Telling a hospital only when two machines have an entry would close the gap, at a cost to every step.
+So would having the servers store each member's copy. We built neither, and [the guide](../docs/how-to/jobs.md#what-happens-when-a-machine-fails) says to `retry` such a job first.

@@ -128,10 +128,11 @@ class Waits:
         finally:
             self._waits.remove(wait)
 
-    def describe(self) -> str:
+    def describe(self, at_once: bool = False) -> str:
         """Only the waits that have lasted long enough to be worth a person's notice."""
         if cause := self.cause():
             return cause
-        long = (what for what, since_s in self._waits if now_s() - since_s >= self.NOTICE_S)
+        least_s = 0.0 if at_once else self.NOTICE_S
+        long = (what for what, since_s in self._waits if now_s() - since_s >= least_s)
         said = (what() if callable(what) else what for what in long)
         return "; ".join(dict.fromkeys(filter(None, said)))

@@ -132,7 +132,7 @@ def leave_out(
 
     copy = commands.open_copy(root, "operator", "leave a site out")
     if left_out := asyncio.run(commands.leave_out(copy, name, sites or [])):
-        print(f"Job {name} runs without {', '.join(left_out)}.")
+        print(f"Job {name} is to run without {', '.join(left_out)}.")
     else:
         print(f"Job {name} is not waiting for any site's answer, so no site is left out.")
 

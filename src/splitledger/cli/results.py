@@ -190,9 +190,10 @@ def export(
             if path.suffix == _WEIGHTS:
                 loading = f"splitledger.load_model({str(path)!r}, {model.job.network.build!r})"
             shape = "×".join(map(str, model.network.input_shape))
-            print(f"Wrote {_described(model)}. `{loading}` takes")
+            print(f"Wrote {_described(model)}. Load it with `{loading}`.")
             gives = model.network.task.prediction
-            print(f"N×{shape} scans and gives {gives}: see docs/how-to/results.md.")
+            print(f"The model takes N×{shape} scans, and gives {gives}.")
+            print("See docs/how-to/results.md.")
 
     asyncio.run(write())
 

@@ -83,7 +83,7 @@ class Desk:
         heard = asked.heard if asked.process == self._process else 0
         await copy.changed.until(lambda: copy.count > heard, QUEUE_HOLD_S if asked.may_wait else 0)
         told = encode(copy.since(heard))
-        waiting = self.waits.describe()[:MAX_WAITING_CHARACTERS]
+        waiting = self.waits.describe(at_once=True)[:MAX_WAITING_CHARACTERS]
         news = QueueNews(self._process, copy.count, self.saved, len(told), waiting)
         await channel.send(news, told)
 

@@ -188,8 +188,11 @@ class _Server(Party):
 
     async def _scrub(self) -> None:
         """It first finds out which servers are absent, or every job would be checked twice."""
-        if {*self._contacts.silent} <= {*self._contacts.absent}:
+        if not self._unheard():
             await super()._scrub()
+
+    def _unheard(self) -> list[str]:
+        return [server for server in self._contacts.silent if server not in self._contacts.absent]
 
     async def _check(self, duty: Duty) -> None:
         await self._check_code(self._job(duty))
@@ -205,6 +208,8 @@ class _Server(Party):
             await tell_how_far(self._copy, self._contacts, job, end)
 
     def _describe_repairs(self) -> str:
+        if unheard := self._unheard():  # so its copy of the queue may lack whole jobs
+            return f"{', '.join(unheard)}, before it checks and repairs the earlier jobs"
         short = (
             f"the last saved steps of job {job.name}, which no server that answers has. Run "
             "`splitledger retry` for that job before you replace a ledger member"

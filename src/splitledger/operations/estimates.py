@@ -153,7 +153,8 @@ def on_one_machine(job: Job, root: Path, cores: int) -> Iterator[str]:
         f"Each trunk server needs up to about {spelt(estimate.server_disk_bytes)} of disk and "
         f"{spelt(estimate.server_memory_bytes)} of memory. Each hospital needs up to "
         f"{spelt(max(own_disks))} of disk and {spelt(estimate.hospital_memory_bytes)} of memory. "
-        f"With the default `[numerics]`, training will take {estimate.least_time(cores)} or more."
+        f"With the default `[numerics]`, the computing alone needs {estimate.least_time(cores)}, "
+        "and the run takes longer."
     )
     if slowness := slowness_of(job.numerics.trunk):
         yield slowness

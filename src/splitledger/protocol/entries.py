@@ -59,7 +59,7 @@ class Begin(Tagged, frozen=True):
         if own.release != self.release:
             raise FatalError(
                 f"The run was started with {self.release}, but this node runs {own.release}. "
-                "Install the run's release, or start a new run from a snapshot."
+                "Install the run's release, or start a new run."
             )
         if own.job != self.job:
             raise FatalError(

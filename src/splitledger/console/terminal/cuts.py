@@ -51,7 +51,7 @@ def show(described: dict[str, Any]) -> None:
             if "refused" in row:
                 print(f"Cannot cut after {row['layer']}: {row['refused']}.")
         print()
-    print("The model cannot be cut after a layer that runs more than once, so none is listed.")
+    print("Layers that run more than once are left out, because you cannot cut after them.")
     print("Each step sends the listed MiB to the trunk, and receives the same amount.")
     print("The hospital's work is its share of the multiplications.")
     if any(row.get("scan_likeness") for row in described["first"]):
@@ -67,11 +67,11 @@ def show(described: dict[str, Any]) -> None:
 
 def _table(rows: list[dict[str, Any]]) -> Table:
     table = Table(box=None)
-    for heading in ("after", "tensors a study"):
+    for heading in ("after", "shape per study"):
         table.add_column(heading)
     is_attacked = any(row["scan_likeness"] for row in rows)
     likeness = ["likeness, known", "likeness, secret"] if is_attacked else []
-    for heading in ("MiB a step", "hospital's work", *likeness):
+    for heading in ("MiB per step", "hospital's work", *likeness):
         table.add_column(heading, justify="right")
     for row in rows:
         table.add_row(

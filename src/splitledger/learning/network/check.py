@@ -184,7 +184,8 @@ def _check_missing_labels(network: BuiltNetwork, logits: Tensor) -> None:
     if not loss_takes(network, labels):
         log.warning(
             "The loss cannot take a missing label, which is NaN, so a hospital with one empty cell "
-            "in its labels will not start. Leave `loss` out, or give it only the known labels."
+            "in its labels will not start. Remove `loss`, or make it skip NaN labels: see "
+            "docs/how-to/tasks.md."
         )
 
 

@@ -12,8 +12,8 @@ Table = list[list[str]]
 
 THIN = "†"
 THIN_MEANS = (
-    f"{THIN} The table counts studies. One of this row's counts comes from fewer than "
-    f"{LEAST_STUDIES} patients: too few to rely on."
+    f"{THIN} This row's figures are unreliable, because one of its counts of studies comes from "
+    f"fewer than {LEAST_STUDIES} patients."
 )
 _MISSING = "–"
 
