@@ -136,12 +136,20 @@ logs had come. One slow answer blinded it to every job for two minutes.
 | what happened | now |
 |---|---|
 | A closed job's process came and went between two questions, so its position was never told. | Nobody asks. The process writes where its log ends as its last act, and `serve` tells the queue whenever it finds the job whole. |
-| `Reached` named a position that was on one disk only. That disk was lost, the other servers waited for it for ever, and advised `recover`, which dropped 9 saved steps. | Servers wait only for the end of a finished job, which is on two machines. `jobs` says when only the ledger has a job's last steps. |
+| `Reached` named a position that was on one disk only. That disk was lost, the other servers waited for it for ever, and advised `recover`, which dropped 9 saved steps. | Servers wait only for the end of a finished job, which is on two machines. |
 | A server that was opened to answer a peer checked itself too, and so opened that peer again. With 22,000 steps this never ended. | A server that holds all of a job only answers. |
 | `jobs` listed no repair in a new server's first seconds, so a script that followed the guide wiped three servers in 4 s. | A job is listed until it has been found whole. |
 | A server whose disk had died still answered for the queue, so nobody made up for its replicas. | `serve` tries its disk every 5 s, and does not answer while that fails. |
 
-**What a failed job still risks.** Members repair only the running job's ledger. Suppose that a job stops while its last entries are on one server's disk and in the ledger.
-If that disk is lost before the other servers copy it, and then two members are replaced before the job runs again, those entries are gone. That is one trunk machine and two members
-between repairs, which is beyond the fault model, but it is easy to overlook. Telling a hospital only when two machines have an entry would close the gap, at a cost to every step.
-So would having the servers store each member's copy. We built neither, and [the guide](../docs/how-to/jobs.md#what-happens-when-a-machine-fails) says to `retry` such a job first.
+**The ledger of a stopped job.** One loss was left. A job stopped while its last steps were on one server's disk and in the ledger. That server got a new disk, and later so did the
+members, one at a time. Nobody had repaired that ledger, so two steps that a hospital had been told of were gone. This was the fourth finding with that one cause, so we looked again.
+
+| option | why not |
+|---|---|
+| Say in the guide that such a job must be tried again first. | We did, for half an hour. A promise with an exception is a broken promise. |
+| Tell a hospital of a step only when two machines have its entry. | It puts a round trip between servers on every step of every run, and brings back [the witnesses](witnesses.md). |
+| Let a job give up the ledger only when two machines have read it to the end. | A job that is stopped for another cannot wait for that. Without such stops, a job whose servers are all gone would block the queue for good. |
+| **Each member keeps a backup of its stopped disk at the trunk servers.** | Chosen. |
+
+A backup is what the member would have read from its own disk at the next bootstrap. So the ledger's argument needs no change: a restored backup is at worst an old disk. Neither side is in
+charge, since the member and each server compare ranks and the one that is behind takes the other's file. A failed job now needs no `recover` however many members have been replaced.

@@ -7,7 +7,6 @@ from pathlib import Path
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import MEMBERS
 from splitledger.identity.credentials import Credentials
-from splitledger.process import waiting_for
 from tests.clusters import splitledger, wait_until
 from tests.installation.served import OWN_NETWORK, Served
 
@@ -133,19 +132,26 @@ def test_a_job_whose_code_has_broken_is_repaired_and_never_begins_afresh(tmp_pat
             shutil.rmtree(state)
             kits.serve(server)
             wait_until(lambda state=state: (state / "whole").exists())
+        backups = [kits.folder("long", server) / "ledger-backups" for server in kits.job.servers]
+        wait_until(lambda: all((folder / m).exists() for folder in backups for m in MEMBERS))
         kits.kill()
-        for member in MEMBERS:  # which do not repair a job that is not running
+        for member in MEMBERS:
             shutil.rmtree(kits.folder("long", member))
+        for folder in backups:
+            folder.rename(folder.with_name("away"))
         for server in kits.job.servers:
             (kits.folder("long", server) / "broken").unlink()
         kits.serve()
         wait_until(lambda: not splitledger("retry", kits.root, "long", status=None).returncode)
         for member in MEMBERS:
             wait_until(lambda member=member: "the log had reached" in kits.said_by(member))
-        for server in kits.job.servers:
-            state = RunFolder(kits.folder("long", server)).state(server)
-            wait_until(lambda state=state: "the ledger" in waiting_for(state))
-        splitledger("recover", kits.folder("long"))
+        kits.kill(*MEMBERS)
+        for folder in backups:
+            shutil.copytree(folder.with_name("away"), folder, dirs_exist_ok=True)
+        for member in MEMBERS:
+            shutil.rmtree(kits.folder("long", member))
+        kits.serve(*MEMBERS)
+        wait_until(lambda: history.read_text().count('"saved"') > told + 10)
         assert "has a final snapshot" in splitledger("cancel", kits.root, "long").stdout
         assert history.read_text().count('"saved"') >= told > 0
         kits.check("long", "mercy")

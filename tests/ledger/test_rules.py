@@ -7,6 +7,7 @@ import pytest
 
 from splitledger.config.node import NodeConfig
 from splitledger.ledger.layout import Bootstrap
+from splitledger.ledger.member.backup import Backup
 from splitledger.ledger.member.disk import Disk
 from splitledger.ledger.member.rules import BootstrapFrom, Copy, Found, Wait, decide
 from splitledger.protocol.generations import AWAITED_RECOVERY, FIRST_GENERATION, Generation
@@ -119,6 +120,18 @@ def test_what_an_earlier_generation_noted_does_not_count(tmp_path: Path) -> None
     member_disk(tmp_path, 0).note_reached(1234)
     assert member_disk(tmp_path, 0).read() == Found(None, 7, True, 1234)
     assert member_disk(tmp_path, 1).read() == EMPTY
+
+
+def test_a_backup_is_the_members_old_disk_until_a_later_one_or_damage(tmp_path: Path) -> None:
+    disk, old = member_disk(tmp_path, 0), Found(Copy(3, 2, 0, [b"entry"]), 3, True)
+    disk.keep(Backup(0, old))
+    disk.keep(Backup(0, Found(Copy(3, 2, 0, []), 3, True)))
+    assert disk.read() == old and member_disk(tmp_path, 1).read() == EMPTY
+    (path,) = tmp_path.iterdir()
+    disk.note_epoch(4)  # of a bootstrap that came to nothing
+    assert disk.read() == Found(old.copy, 4, True)
+    path.write_bytes(path.read_bytes().replace(b"entry", b"entrz"))
+    assert disk.read().copy is None
 
 
 def test_a_damaged_note_is_lost_and_never_another_position(tmp_path: Path) -> None:

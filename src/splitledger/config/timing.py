@@ -105,6 +105,7 @@ CHECK_OWN_LOG_EVERY_S = 30.0
 QUEUE_HOLD_S = 15.0  # a node is told that the queue has not changed after this long
 QUEUE_GOSSIP_S = 1.0  # a trunk server compares its copy with another's this often
 DISK_TRIED_S = 5.0  # a trunk server's `serve` tries its disk this often
+BACKUPS_COMPARED_S = 5.0  # a member compares one stopped job's backup with the servers this often
 QUEUE_LOOK_S = 0.25
 OPENING_S = 120.0  # for a server to start a closed job again
 PLACE_S = 30.0  # a closed job that is open makes way after this long, if another is waiting

@@ -9,8 +9,9 @@ and none of a job's code. `protocol/notices.py` and `protocol/queue.py` say what
     code.py      a job's code: what may be in it, and whether it is still what was offered
     folders.py   a job's folder in a kit, and the snapshot that the job starts from
     keeping.py   whether the node still holds all of a job that has ended
+    backups.py   how the ledger of a job that has stopped outlasts the members' disks
     children.py  the process of one job at this node
-    duties.py    keeping a process for each of the node's duties, which is all of a member's `serve`
+    duties.py    keeping a process for each of the node's duties, and all of a member's `serve`
     serving.py   what a hospital and a trunk server do besides, and which duties they have
     desk.py      what a trunk server answers about the queue
     wishes.py    which closed jobs it opens for its callers

@@ -29,6 +29,7 @@ from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import (
     AskQueue,
     AskRevoked,
+    CompareBackup,
     Done,
     FetchCode,
     QueueNews,
@@ -51,7 +52,7 @@ from splitledger.protocol.release import QUEUE
 from splitledger.transport.network import TlsNetwork
 
 _LONGEST_S = 60.0  # of a conversation that carries no code
-Opening = AskQueue | AskRevoked | FetchCode | StoreCode | Notice
+Opening = AskQueue | AskRevoked | FetchCode | StoreCode | CompareBackup | Notice
 
 
 @dataclass
@@ -147,24 +148,24 @@ class Contacts(contextlib.ExitStack):
             if not code.is_here(plan, folder):
                 with contextlib.suppress(LinkError, TimeoutError):
                     longest_s = _LONGEST_S + sum(f.size_bytes for f in plan.files.values()) / 1e5
-                    async with self._opened(server, FetchCode(plan.run), longest_s) as channel:
+                    async with self.opened(server, FetchCode(plan.run), longest_s) as channel:
                         await code.receive(channel, plan, folder)
         return code.is_here(plan, folder)
 
     async def store_code(self, server: str, plan: Plan, folder: Path) -> None:
-        async with self._opened(server, StoreCode(plan.run), None) as channel:
+        async with self.opened(server, StoreCode(plan.run), None) as channel:
             await code.send(channel, plan, folder)
             await channel.receive(Done)
 
     async def revoked(self, server: str) -> Revoked:
-        async with self._opened(server, AskRevoked()) as channel:
+        async with self.opened(server, AskRevoked()) as channel:
             return await channel.receive(Revoked)
 
     async def _compare(self, server: str, may_wait: bool = False) -> None:
         heard, copy = self._heard.setdefault(server, _Heard()), self._copy
         longest_s = QUEUE_HOLD_S + timing().silence_s if may_wait else _LONGEST_S
         asked = AskQueue(heard.process, heard.count, may_wait)
-        async with self._opened(server, asked, longest_s) as channel:
+        async with self.opened(server, asked, longest_s) as channel:
             news = await channel.receive(QueueNews)
             payload = await channel.receive_payload(news.size_bytes)
         try:
@@ -194,11 +195,11 @@ class Contacts(contextlib.ExitStack):
         return sorted(lacking, key=lambda notice: not isinstance(notice.statement, Offer))
 
     async def _hand(self, server: str, notice: Notice) -> None:
-        async with self._opened(server, notice) as channel:
+        async with self.opened(server, notice) as channel:
             await channel.receive(Done)
 
     @contextlib.asynccontextmanager
-    async def _opened(
+    async def opened(
         self, server: str, opening: Opening, longest_s: float | None = _LONGEST_S
     ) -> AsyncIterator[Channel]:
         async with asyncio.timeout(longest_s), self.network.dial(server) as channel:
@@ -218,5 +219,5 @@ def _outgoing(opening: Opening) -> AskQueue | AskRevoked | FetchCode | SiteNotic
     if isinstance(opening, Notice):
         assert isinstance(opening.statement, Answer | SiteReport)
         return SiteNotice(opening.statement, opening.certificate, opening.proof)
-    assert not isinstance(opening, StoreCode)
+    assert not isinstance(opening, StoreCode | CompareBackup)
     return opening

@@ -13,7 +13,7 @@ from splitledger.concurrency import Waits, now_s
 from splitledger.config.node import role_of
 from splitledger.config.timing import DISK_TRIED_S, QUEUE_HOLD_S, QUEUE_LOOK_S
 from splitledger.errors import BadInputError
-from splitledger.installation import code
+from splitledger.installation import backups, code
 from splitledger.installation.contacts import may_hand_on
 from splitledger.installation.copy import Copy
 from splitledger.installation.folders import folder_of
@@ -21,6 +21,7 @@ from splitledger.protocol.entries import encode
 from splitledger.protocol.messages import (
     MAX_WAITING_CHARACTERS,
     AskQueue,
+    CompareBackup,
     Done,
     FetchCode,
     Message,
@@ -72,6 +73,10 @@ class Desk:
                     await self._take(channel, opening)
                 case FetchCode() | StoreCode():
                     await self._move_code(channel, opening)
+                case CompareBackup() if role_of(channel.peer) == "ledger":
+                    if (job := self._copy.queue.by_run.get(opening.run)) is None or job.is_removed:
+                        raise DeclinedError("not-found")
+                    await backups.answer(channel, self._copy, job)
                 case _:
                     raise DeclinedError("forbidden")
         except (OSError, BadInputError) as error:

@@ -15,6 +15,7 @@ from typing import Any, NamedTuple
 from splitledger.concurrency import Waits, now_s, race, stop
 from splitledger.config.node import role_of
 from splitledger.config.timing import (
+    BACKUPS_COMPARED_S,
     ENDED_SCRUB_S,
     FAILED_APART_S,
     FAILING_APART_S,
@@ -26,11 +27,12 @@ from splitledger.config.timing import (
 )
 from splitledger.errors import BadInputError, is_passing
 from splitledger.identity.credentials import Credentials
-from splitledger.installation import code, keeping
+from splitledger.installation import backups, code, keeping
 from splitledger.installation.children import Exit, run_command
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
-from splitledger.installation.folders import folder_of, inherit, lay_out, remind_member
+from splitledger.installation.folders import folder_of, inherit, lay_out
+from splitledger.ledger.member.disk import Disk
 from splitledger.protocol.queue import Queued
 from splitledger.transport.upkeep import keep_up
 
@@ -55,7 +57,7 @@ class Duty(NamedTuple):
 
 
 class Node:
-    """A ledger member, whose one duty is the job that has the ledger."""
+    """What `serve` does in every role."""
 
     def __init__(self, copy: Copy, contacts: Contacts, log_format: str) -> None:
         self._copy, self._contacts, self._log_format = copy, contacts, log_format
@@ -92,9 +94,7 @@ class Node:
 
     async def _prepare(self, duty: Duty) -> str:
         """Returns what has yet to come from another node, if anything."""
-        job = self._job(duty)
-        remind_member(lay_out(self._copy, job), job)
-        return ""
+        raise NotImplementedError
 
     def _arguments(self, duty: Duty) -> list[object]:
         return []
@@ -149,7 +149,8 @@ class Node:
             if not job.is_removed:
                 self._emptied.discard(job.run)
             elif self._role != "hospital" and job.run not in self._emptied:
-                await asyncio.to_thread(keeping.empty, self._state_of(job))
+                for folder in self._state_of(job), backups.folder_at_server(self._copy, job):
+                    await asyncio.to_thread(keeping.empty, folder)
                 self._emptied.add(job.run)
 
     def _job(self, duty: Duty) -> Queued:
@@ -200,6 +201,41 @@ class Node:
         node_file = folder_of(copy, job).node_file(self._name) if job.plan else copy.node_file
         options = "--log-format", self._log_format, *self._arguments(duty)
         return await run_command(self._role, node_file, *options)
+
+
+class Member(Node):
+    """A ledger member, whose one duty is the job that has the ledger."""
+
+    def __init__(self, copy: Copy, contacts: Contacts, log_format: str) -> None:
+        super().__init__(copy, contacts, log_format)
+        self._compared_s: dict[str, float] = {}  # when, of the jobs that have not run here since
+
+    def _chores(self) -> list[Callable[[], Awaitable[None]]]:
+        return [*super()._chores(), self._keep_backups]
+
+    async def _prepare(self, duty: Duty) -> str:
+        job = self._job(duty)
+        self._compared_s.pop(job.run, None)
+        # Or four new members would begin the ledger of a job that has a log afresh.
+        Disk(lay_out(self._copy, job), job.reached.generation).note_reached(job.reached.position)
+        if job.reached.position and backups.own_disk(self._copy, job).is_empty:
+            await backups.compare(self._copy, self._contacts, job)
+        return ""
+
+    async def _keep_backups(self) -> None:
+        """A job that has just stopped comes first, and the others take turns."""
+        await asyncio.sleep(LOOK_S)
+        busy = {duty.run for duty in self._children}
+        stopped = [job for job in backups.stopped_jobs(self._copy.queue) if job.run not in busy]
+        if not stopped:
+            return
+        job = min(stopped, key=lambda each: self._compared_s.get(each.run, -math.inf))
+        disk, is_new = backups.own_disk(self._copy, job), job.run not in self._compared_s
+        if is_new or now_s() > max(self._compared_s.values()) + BACKUPS_COMPARED_S:
+            if is_new or not await asyncio.to_thread(disk.backup):
+                await asyncio.to_thread(disk.back_up)
+            self._compared_s[job.run] = now_s()
+            await backups.compare(self._copy, self._contacts, job)
 
 
 class Party(Node):

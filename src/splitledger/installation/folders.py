@@ -21,7 +21,6 @@ from splitledger.config.scans import Scans
 from splitledger.identity.credentials import Credentials, write_private
 from splitledger.identity.revocations import SignedGeneration
 from splitledger.installation.copy import Copy
-from splitledger.ledger.member.disk import Disk
 from splitledger.protocol.messages import Content, Fetch
 from splitledger.protocol.notices import Inheritance, Plan
 from splitledger.protocol.ports import LinkError
@@ -68,14 +67,6 @@ def lay_out(copy: Copy, job: Queued) -> NodeConfig:
     _write(folder.job_file, as_toml(_placed_job(job.plan, may_run)))
     _write(folder.node_file(name), as_toml(_node_file(copy, job, job.plan, folder)))
     return load_node(folder.node_file(name))
-
-
-def remind_member(config: NodeConfig, job: Queued) -> None:
-    """Of how far the job's log had come. Members do not refill a job while it is closed.
-
-    So all of them may since have been replaced, and must not then begin its ledger afresh.
-    """
-    Disk(config, job.reached.generation).note_reached(job.reached.position)
 
 
 def policy_of(copy: Copy) -> Policy:

@@ -17,12 +17,12 @@ from typing import Literal
 from splitledger.config.node import role_of
 from splitledger.config.timing import LOOK_S, REFILL_TURN_S
 from splitledger.errors import BadInputError
-from splitledger.installation import code, consent
+from splitledger.installation import backups, code, consent
 from splitledger.installation.children import run_command
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.installation.desk import Desk
-from splitledger.installation.duties import Duty, LostStartError, Node, Party
+from splitledger.installation.duties import Duty, LostStartError, Member, Party
 from splitledger.installation.folders import folder_of, policy_of
 from splitledger.installation.steward import keep_jobs_going, tell_how_far
 from splitledger.installation.wishes import Wishes
@@ -48,7 +48,7 @@ async def serve(node_file: Path, log_format: str, metrics_file: Path | None) -> 
             elif role == "hospital":
                 await _Site(copy, contacts, log_format, metrics_file).run()
             else:
-                await Node(copy, contacts, log_format).run()
+                await Member(copy, contacts, log_format).run()
 
 
 class _Site(Party):
@@ -210,13 +210,10 @@ class _Server(Party):
     def _describe_repairs(self) -> str:
         if unheard := self._unheard():  # so its copy of the queue may lack whole jobs
             return f"{', '.join(unheard)}, before it checks and repairs the earlier jobs"
-        short = (
-            f"the last saved steps of job {job.name}, which no server that answers has. Run "
-            "`splitledger retry` for that job before you replace a ledger member"
-            for job in self._kept()
-            if job.run in self._ends and self._ends[job.run].saved < job.reached.saved
-        )
-        return "; ".join(filter(None, [super()._describe_repairs(), *short]))
+        stopped = backups.stopped_jobs(self._copy.queue)
+        names = ", ".join(job.name for job in stopped if backups.lacks_backups(self._copy, job))
+        unsaved = names and f"the ledger members' backups, to finish the repair of: {names}"
+        return "; ".join(filter(None, [super()._describe_repairs(), unsaved]))
 
     async def _check_code(self, job: Queued) -> None:
         await asyncio.to_thread(code.discard_if_damaged, job.plan, folder_of(self._copy, job).code)

@@ -366,6 +366,19 @@ class StoreCode(Tagged, frozen=True):
     run: RunId
 
 
+class CompareBackup(Tagged, frozen=True):
+    """From a ledger member, about its backup of a stopped job. Each side then sends its rank."""
+
+    run: RunId
+
+
+class BackupRank(Tagged, frozen=True):
+    """The side with the higher rank sends its backup as `Content`, and is answered with `Done`."""
+
+    rank: Annotated[tuple[int, ...], msgspec.Meta(max_length=5)]
+    size_bytes: Annotated[int, msgspec.Meta(ge=0, le=1 << 28)]
+
+
 # From an operator to a trunk server.
 
 RaftRole = Literal["leader", "follower", "learner", "leaderless"]  # of a ledger member
@@ -493,6 +506,8 @@ Message = (
     | QueueNews
     | FetchCode
     | StoreCode
+    | CompareBackup
+    | BackupRank
     | Inspect
     | Inventory
     | Status

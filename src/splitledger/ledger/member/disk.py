@@ -23,6 +23,7 @@ from msgspec.structs import replace
 from splitledger.config.node import NodeConfig
 from splitledger.ledger import layout
 from splitledger.ledger.layout import BOOTSTRAP_KEY, CARRIED_KEY, LOG_KEY, PROBE_KEY
+from splitledger.ledger.member.backup import Backup
 from splitledger.ledger.member.formats import Fields, RaftLog, files_in, read_raft_log
 from splitledger.ledger.member.rules import Copy, Found
 from splitledger.protocol.ports import DamagedError
@@ -55,6 +56,8 @@ class Disk:
         ledger = f"{config.run}-{generation}"  # epochs and positions mean nothing in any other
         self._prefix = f"etcd-{ledger}-"
         self._epoch_path = self._state_dir / f"epoch-{ledger}"
+        self._backup_path = self._state_dir / f"backup-{ledger}"
+        self._generation = generation
         self._reached_path = Path(config.credentials) / f"reached-{ledger}"
         self._ranks: dict[Path, tuple[int, ...]] = {}  # of the folders that were last read whole
         self._damaged: set[Path] = set()
@@ -80,7 +83,28 @@ class Disk:
         best = max(filter(None, copies.values()), key=lambda copy: copy.rank, default=None)
         epoch = max(_number_in(self._epoch_path), best.epoch if best else 0)
         remembers = not cut_short if best else epoch > 0 and not self._damaged
+        if old := (kept := self.backup()) and kept.found:
+            if old.copy and (best is None or old.copy.rank >= best.rank):
+                best, remembers = old.copy, old.remembers and (remembers or old.epoch >= epoch)
+            epoch = max(epoch, old.epoch)
         return Found(best, epoch, remembers, _number_in(self._reached_path))
+
+    @property
+    def is_empty(self) -> bool:
+        return not (self._folders() or self.backup())
+
+    def backup(self) -> Backup | None:
+        """Of the time when the job last stopped: see `installation/backups.py`."""
+        return Backup.read(self._backup_path)
+
+    def back_up(self) -> None:
+        """Only while no etcd runs."""
+        self.keep(Backup(self._generation, self.read()))
+
+    def keep(self, backup: Backup) -> None:
+        if (kept := self.backup()) is None or backup.rank > kept.rank:
+            make_folder(self._state_dir)
+            write_durably(self._backup_path, backup.encoded())
 
     def is_sound(self, folder: Path, committed: int) -> bool:
         """Whether a running etcd's log could be read back as far as that index of Raft's."""

@@ -1,0 +1,92 @@
+"""Keeps the ledger of a job that has stopped before its end, and may go on later.
+
+Such a job's last saved steps may be in its ledger alone. The members cannot repair that ledger, as
+their ports belong to the running job. So each member keeps a backup of its own disk at every trunk
+server. A member that has lost the disk takes its backup, and a server that lacks a backup is given
+it again. To the ledger a backup is only that member's old disk, which may come back at any time.
+"""
+
+import asyncio
+from pathlib import Path
+
+from splitledger.config.job import MEMBERS
+from splitledger.identity.credentials import Credentials
+from splitledger.identity.revocations import SignedGeneration
+from splitledger.installation.contacts import Contacts
+from splitledger.installation.copy import Copy
+from splitledger.installation.folders import folder_of, lay_out
+from splitledger.ledger.member.backup import Backup
+from splitledger.ledger.member.disk import Disk
+from splitledger.ledger.member.rules import QUORUM
+from splitledger.protocol.messages import BackupRank, CompareBackup, Content, Done
+from splitledger.protocol.ports import Channel
+from splitledger.protocol.queue import Queue, Queued
+from splitledger.storage.files import make_folder, write_durably
+
+
+def stopped_jobs(queue: Queue) -> list[Queued]:
+    """The jobs that have had the ledger, and may need it again."""
+    closed = (job for job in queue.jobs if job.has_begun and job is not queue.open)
+    return [job for job in closed if not (job.has_final_snapshot or job.is_removed)]
+
+
+# At a member.
+
+
+def own_disk(copy: Copy, job: Queued) -> Disk:
+    own = Credentials(Path((config := lay_out(copy, job)).credentials))
+    signed = SignedGeneration(own.core_authority, own.generation, job.label)
+    return Disk(config, signed.generation.number)
+
+
+async def compare(copy: Copy, contacts: Contacts, job: Queued) -> None:
+    """Afterwards the member has the most recent backup that it or any answering server had."""
+
+    config, keeping = lay_out(copy, job), asyncio.Lock()
+    own = await asyncio.to_thread(own_disk(copy, job).backup)
+
+    async def with_one(server: str) -> None:
+        async with contacts.opened(server, CompareBackup(job.run)) as channel:
+            later = await _swap(channel, own)
+        if later:
+            async with keeping:
+                await asyncio.to_thread(Disk(config, later.generation).keep, later)
+
+    await contacts.with_each(with_one)
+
+
+# At a trunk server.
+
+
+def folder_at_server(copy: Copy, job: Queued) -> Path:
+    return folder_of(copy, job).root / "ledger-backups"
+
+
+def lacks_backups(copy: Copy, job: Queued) -> bool:
+    folder = folder_at_server(copy, job)
+    return sum((folder / member).exists() for member in MEMBERS) < QUORUM
+
+
+async def answer(channel: Channel, copy: Copy, job: Queued) -> None:
+    path = make_folder(folder_at_server(copy, job)) / channel.peer
+    if later := await _swap(channel, await asyncio.to_thread(Backup.read, path)):
+        await asyncio.to_thread(write_durably, path, later.encoded())
+
+
+# At both.
+
+
+async def _swap(channel: Channel, own: Backup | None) -> Backup | None:
+    """The side with the more recent backup sends it. Returns the other side's, if that is so."""
+    content = own.encoded() if own else b""
+    await channel.send(BackupRank(rank := own.rank if own else (), len(content)))
+    theirs = await channel.receive(BackupRank)
+    if theirs.rank < rank:
+        await channel.send(Content(), content)
+        await channel.receive(Done)
+    elif theirs.rank > rank:
+        await channel.receive(Content)
+        later = Backup.decoded(bytes(await channel.receive_payload(theirs.size_bytes)))
+        await channel.send(Done())
+        return later
+    return None

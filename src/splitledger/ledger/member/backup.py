@@ -1,0 +1,43 @@
+"""What a stopped member's disk held, in one file that can be kept on other machines."""
+
+from pathlib import Path
+
+import msgspec
+
+from splitledger.ledger.member.rules import Found
+from splitledger.protocol.steps import digest
+
+_DIGEST_BYTES = len(digest(b""))
+
+
+class Backup(msgspec.Struct, frozen=True):
+    generation: int
+    found: Found
+
+    @property
+    def rank(self) -> tuple[int, ...]:
+        """Higher is more recent."""
+        copy = self.found.copy
+        return self.generation, *(copy.rank if copy else (-1, -1, -1)), self.found.epoch
+
+    def encoded(self) -> bytes:
+        content = msgspec.msgpack.encode(self)
+        return digest(content) + content
+
+    @classmethod
+    def decoded(cls, encoded: bytes) -> "Backup | None":
+        """None if it is damaged."""
+        content = encoded[_DIGEST_BYTES:]
+        try:
+            is_whole = digest(content) == encoded[:_DIGEST_BYTES]
+            return msgspec.msgpack.decode(content, type=cls) if is_whole else None
+        except msgspec.DecodeError:
+            return None
+
+    @classmethod
+    def read(cls, path: Path) -> "Backup | None":
+        """None if it is missing or damaged."""
+        try:
+            return cls.decoded(path.read_bytes())
+        except FileNotFoundError:
+            return None
