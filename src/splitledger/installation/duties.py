@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import logging
 import math
+import random
 from collections.abc import Awaitable, Callable, Coroutine
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -322,7 +323,8 @@ class Party(Node):
         await asyncio.sleep(LOOK_S)  # for a job that has just begun to be started
         duties = map(self._keeping, self._kept())
         self._scrubbed_s = {duty: self._scrubbed_s.get(duty, -math.inf) for duty in duties}
-        for duty, last_s in [*self._scrubbed_s.items()]:
+        # In a random order, so that a job whose files cannot be read holds up no other.
+        for duty, last_s in random.sample([*self._scrubbed_s.items()], len(self._scrubbed_s)):
             is_busy = any(each.run == duty.run for each in self._children)
             if not is_busy and now_s() > max(
                 last_s + ENDED_SCRUB_S, self._begun[1] + REFILL_AFTER_S

@@ -6,7 +6,7 @@ All of an alliance's jobs use the same certificates and ports. So a connection's
 *label*, which is the release and the job, and no message of one job can be heard in another.
 """
 
-VERSION = "0.2.0.dev0"
+VERSION = "0.2.0"
 PROTOCOL = 11  # raised with every change to a message, an entry, or the rules that decide one
 RELEASE = f"splitledger {VERSION} (protocol {PROTOCOL})"
 QUEUE = "queue"  # in place of a job, on the connections that tell which jobs there are

@@ -114,6 +114,11 @@ class Keeper:
             while not has_come():
                 await asyncio.sleep(LOOK_S)
 
+        async def serve() -> None:
+            """Only entries on its disk are sent, and a peer would take none for the log's end."""
+            await self.archive.until_durable(self._state.position)
+            await self._network.serve(answer)
+
         async def count_on_all() -> None:
             """No coordinator says who is there, and whoever is dialled is started."""
             while True:
@@ -125,7 +130,7 @@ class Keeper:
         await race(
             count_on_all(),
             until_done(),
-            self._network.serve(answer),
+            serve(),
             self.archive.keep_writing(),
             self._snapshots.keep_holding(),
             self._repair.run(),

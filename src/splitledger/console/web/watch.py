@@ -249,5 +249,6 @@ class Watch:
     async def _ask(self, server: str, question: messages.Message, answer: type[M]) -> M | None:
         patience_s = 10 * _ANSWER_S if isinstance(question, FetchLog) else _ANSWER_S
         with contextlib.suppress(TimeoutError):
-            return await asyncio.wait_for(self._operator.ask(server, question, answer), patience_s)
+            async with asyncio.timeout(patience_s):
+                return await self._operator.ask(server, question, answer)
         return None
