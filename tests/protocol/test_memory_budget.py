@@ -1,8 +1,10 @@
 """Who is given a trunk server's memory, and who loses it."""
 
+import pytest
+
 from splitledger.config.timing import timing
 from splitledger.protocol.budget import Budget, Claim
-from splitledger.protocol.occupancy import Occupancy
+from splitledger.protocol.occupancy import NAMED_TIMES, Occupancy
 
 IN_FLIGHT = 4
 
@@ -112,3 +114,59 @@ def test_a_site_occupies_a_server_only_if_there_is_no_other_room_and_it_is_still
     assert not occupant(1, 0.9 * timing().reclaim_s)
     assert not occupant(2, 100)
     assert not occupant(1, 100, is_answered=True)  # it waits for a replica at a stalled server
+
+
+def test_an_occupant_is_named_for_a_while_after_its_pass() -> None:
+    budget, long_s = for_passes(1, site_share=0.5), 2 * timing().reclaim_s
+    occupancy, claim = Occupancy(budget, 40, "trunk-0", dict), ask(budget)
+    budget.grant(now_s=100)
+    assert [occupancy.occupant(100), occupancy.occupant(100 + long_s)] == ["", "a"]
+    budget.release(claim)
+    named_until_s = 100 + long_s + NAMED_TIMES * timing().reclaim_s
+    assert [occupancy.occupant(named_until_s + more_s) for more_s in (-0.01, 0)] == ["a", ""]
+
+
+@pytest.mark.parametrize(("limit_bytes", "site_share"), [(80, 0.5), (60, 1.0)])
+def test_nobody_occupies_a_server_with_room_for_two_or_with_one_site(
+    limit_bytes, site_share
+) -> None:
+    ask(budget := Budget(limit_bytes, site_share, IN_FLIGHT))
+    budget.grant(now_s=0)
+    assert not Occupancy(budget, 40, "trunk-0", dict).occupant(100)
+
+
+@pytest.mark.parametrize(
+    ("named", "asks", "turned_away"),
+    [
+        ("a.c", "aab", [0, 1]),  # this is its second server of three
+        ("a.c", "aa", [1]),  # and no other site waits
+        ("c.a", "aab", [2]),  # the other server must give it up
+        ("c.-", "aab", [2]),  # a server is free
+        ("c.c", "aab", []),
+        ("c.b", "aab", [2]),  # which has its share elsewhere
+        ("a.cc", "aab", []),  # this is its second server of four
+        ("c.-", "aa", []),
+        ("c.a", "", []),
+        (".", "aab", []),
+    ],
+)
+def test_a_slow_site_keeps_half_of_the_servers(named: str, asks: str, turned_away: list) -> None:
+    """Each letter of `named` is a server's occupant, with - for none. This server is the dot."""
+    budget = for_passes(1, site_share=0.5)
+    claims = [ask(budget, site) for site in asks]
+    budget.grant(now_s=0)
+    elsewhere = {f"trunk-{n}": site.strip("-") for n, site in enumerate(named) if site != "."}
+    occupancy = Occupancy(budget, 40, f"trunk-{named.index('.')}", lambda: elsewhere)
+    assert occupancy.to_turn_away(100) == [claims[number] for number in turned_away]
+
+
+def test_a_site_that_has_its_share_elsewhere_is_granted_nothing_at_a_free_server() -> None:
+    occupancy = Occupancy(budget := for_passes(1, 0.5), 40, "trunk-0", lambda: {"trunk-1": "a"})
+    slow, _ = ask(budget), ask(budget, "b")
+    assert occupancy.to_turn_away(0) == [slow]
+
+
+def test_nobody_is_sent_to_a_free_server_from_one_that_has_no_occupant() -> None:
+    occupancy = Occupancy(budget := for_passes(1, 0.5), 40, "trunk-0", lambda: {"trunk-1": ""})
+    ask(budget)
+    assert not occupancy.to_turn_away(0)

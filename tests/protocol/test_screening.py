@@ -16,8 +16,9 @@ from splitledger.protocol.entries import (
 )
 from splitledger.protocol.screening import could_count
 from splitledger.protocol.state import State
+from tests.protocol import test_epochs
 from tests.protocol.scripts import DIGEST, JOB, A, land, save, step
-from tests.signing import honest
+from tests.signing import honest, signer_of
 
 
 def test_exactly_those_entries_are_passed_on_that_change_something() -> None:
@@ -49,3 +50,25 @@ def test_exactly_those_entries_are_passed_on_that_change_something() -> None:
             else:
                 assert not could_count(before, A, honest(entry))
     assert len(seen) == 12
+
+
+def test_a_score_is_passed_on_again_once_its_epoch_has_a_snapshot_that_lacks_it() -> None:
+    state, score = test_epochs.begun(), honest(Score(A, 1, 500))
+    land(state, score, Mark(0))
+    assert not could_count(state, A, score)
+    test_epochs.train(state, 4)
+    assert could_count(state, A, score)
+    land(state, score)
+    assert not could_count(state, A, score)
+    land(state, of_no_epoch := honest(Score(test_epochs.B, 0, 500)))
+    assert not could_count(state, test_epochs.B, of_no_epoch)
+
+
+def test_no_order_and_no_first_join_without_a_voucher_is_passed_on() -> None:
+    land(state := State.initial(JOB, "run"), Begin("job", "numerics"))
+    assert not could_count(state, A, Mark(0))
+    assert not could_count(state, A, signer_of(A).signed(Join(A, 1, DIGEST, ())))
+
+
+def test_a_later_join_needs_no_voucher(state: State) -> None:
+    assert could_count(state, A, signer_of(A).signed(Join(A, 2, DIGEST, ())))

@@ -141,7 +141,7 @@ def read_record(path: Path, secret: bytes) -> Iterator[Line]:
         raise DamagedError(f"{path} is missing: it was removed, or the hospital has never started")
     anchor, end = read_anchor(path, secret), End()
     is_anchored = anchor == end
-    size_bytes = path.stat().st_size if path.exists() else 0  # now, as many lines may land at once
+    size_bytes = path.stat().st_size  # now, as many lines may land at once
     try:
         for line in _lines(path, secret, end):
             yield line
