@@ -3,6 +3,7 @@
 from unittest import mock
 
 from splitledger.hospital.store import CHECKPOINT_FACTS, Store
+from splitledger.protocol.entries import Score
 from splitledger.protocol.steps import StepId
 from tests.contracts.benches import Bench, on_both
 
@@ -108,3 +109,10 @@ async def test_only_a_checkpoint_of_the_present_counts_for_the_mirror(bench: Ben
     assert store.is_checkpoint_due
     await store.checkpoint()
     assert (store.checkpointed_steps, store.is_checkpoint_wanted) == (1, False)
+
+
+@on_both
+async def test_the_first_score_of_a_turn_stands_also_after_a_restart(bench: Bench) -> None:
+    first, second = Score("hospital-0", 1, 500), Score("hospital-0", 1, 600)
+    for turn, score, stands in (1, first, first), (1, second, first), (2, second, second):
+        assert await store_on(bench).first_score(turn, score) == stands

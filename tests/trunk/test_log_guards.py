@@ -612,6 +612,8 @@ async def test_a_hospital_that_has_heard_another_log_is_told_nothing(server: Lon
     assert await answer(1000, DIGEST) == "not-ready"  # it cannot tell where the log ends
     await server.follows_the_ledger()
     assert (await answer(1000, DIGEST), charge.await_count) == ("forked", 2)
+    await server.reader.propose(Retire(A))
+    assert (await answer(1000, DIGEST), charge.await_count) == ("not-ready", 2)
     in_touch[0] = False
     assert await answer(3, true) == "not-ready"
 

@@ -180,11 +180,7 @@ def _seal(secret: bytes, before: bytes, text: bytes) -> bytes:
 
 
 def _lines(path: Path, secret: bytes, end: End) -> Iterator[Line]:
-    try:
-        file = path.open("rb")
-    except FileNotFoundError as error:
-        raise DamagedError(f"{path}: {error.strerror}") from None
-    with file:
+    with path.open("rb") as file:
         file.seek(end.size_bytes)
         while line := file.readline(_LINE_BYTES):
             text, _, written = line.rpartition(b" ")
