@@ -1,8 +1,8 @@
 # Mutation testing
 
 In release 0.1, deleting `self._ledger.fence()` passed the protocol's tests and all 400 seeds. We did not know how
-many other guards were as unwatched. Now `make mutants` breaks the code that bears on safety in some 2,500 ways, and fails
-unless each is noticed or explained. [The docs](../docs/explanation/testing.md#mutation-testing) name the files, and have the count for each.
+many other guards were as unwatched. Now `make mutants` breaks the code that bears on safety in some 4,200 ways, and fails
+unless each is noticed or explained. [The docs](../docs/explanation/testing.md#mutation-testing) say how to run it, and the last section here has the count for each file.
 
 ## What the first run found
 
@@ -99,3 +99,104 @@ been added were run, mostly against the quick tests alone.
 | `trunk/passes/proposals.py` | 39 | 39 | 0 |
 | `trunk/replicas/placement.py` | 185 | 177 | 8 |
 | `trunk/replicas/repair.py` | 175 | 153 | 22 |
+
+## The run at 523a21b, for release 0.2
+
+The ledger had been rewritten since the last run, and the queue of jobs, the mirror, pruning and the sparse cut were new. So the scope
+grew from 29 files to 44. Three changes were made to the tool:
+
+- A mutant's name leaves out messages, so rewording one does not make `explained.txt` stale.
+- A mutant that makes a test time out is counted apart from those that make a test fail.
+- The run stops if `scope.py` names a function that no longer exists. Before, such a function silently left the scope.
+
+| run | mutants | a test failed | a test timed out | explained | survived |
+|---|---|---|---|---|---|
+| the first, with 40 files and the tests as they were | 3,856 | 3,059 | 65 | 78 | 654 |
+| 523a21b, with the new tests | 4,229 | 3,920 | 73 | 174 | 62 |
+
+The 62 survivors were in code that had been added or changed between the two runs. After the run, 54 of them were given a test, 5 were explained, and 3 went
+with the code that they showed to be needless. Only the mutants of those functions were run again, against the quick tests. So no survivor is
+left unexplained, and `explained.txt` lists 179: 70 are equivalent, 73 bear on speed or size, 30 on wording, and 6 make other harmless changes.
+
+The second run took about eight minutes on 18 virtual machines with 8 cores each, which ran nothing else. Of the 73 timeouts, 68 had also timed out in an
+earlier run, and the other 5 delete what lets a loop pause or end. The seeds were needed for 37 mutants. The new tests add about 6 s of processor time to the suite.
+
+On two of the 18 machines the unmutated tests failed, in `tests/contracts/test_ledger.py`, and those machines' shares were run again. Neither failure left a traceback. The test failed
+once more in about 400 tries, and that time it had trimmed the ledger before one of its own background readers had read that far. The test killed no mutant, so it flatters no count.
+
+### What it found
+
+- **A bug in `recover`.** If the server with the longest log went down while the logs were compared, `recover` called that server's log
+  different. If the server came back with an empty disk, `recover` began the new ledger too early. [The list of bugs](bugs.md#recover-misjudged-a-server-that-went-down-while-the-logs-were-compared) has the details.
+- **A small bug in reading the egress record.** If a record with no lines had been removed, the reader raised `FileNotFoundError`, and did not report the record as missing.
+- **Guards that no quick test watched**, although they were right:
+  - which copy of the log a member keeps when it deletes the others, and that it syncs that copy first;
+  - that a member removes its old ID only once its new ID votes;
+  - that a notice's certificate is signed by the authority, and does not merely name it;
+  - that a mirror gives a lost snapshot back, and never deletes its only checkpoint;
+  - that a hospital holds a server to the last chain hash in its history;
+  - that the other hospitals' evaluations are told without their names;
+  - all of `recover`'s decisions and all of the privacy total, which only tests on real clusters had reached.
+
+### What is not mutated
+
+Each mutant needs a run of its tests, so code that only a test on a real cluster exercises is left out. Promises also rest on this code:
+
+| code | what tests it |
+|---|---|
+| `ledger/member/`: `process.py`, `startup.py`, `etcd.py`, `formats.py` and `recovery_endpoint.py`; `ledger/gateway.py`; `ledger/client.py` except `follow` | `tests/ledger/`, on real etcd processes |
+| `installation/` except `consent.py`, and `trunk/keeper.py`: how nodes exchange notices, act on them and serve a closed job | `tests/installation/`, on real clusters |
+| the declared sizes of a notice's fields, and a plan's digest | `tests/fuzzing/`, `tests/installation/` |
+| `learning/network/zeros.py`, which decides whether a cut may be sparse | `tests/learning/test_sparse.py`, which trains networks |
+
+Other code has quicker tests, but has never been in the scope: `hospital/node.py`, `attempt.py`, `boundary.py` and `history_file.py`, `storage/records.py`,
+the scheduler and the memory budget, `transport/`, `identity/` and `audit/`.
+
+### The counts at 523a21b
+
+| `src/splitledger/` | mutants | a test failed | a test timed out | explained | survived, and since dealt with |
+|---|---|---|---|---|---|
+| `hospital/egress.py` | 139 | 123 | 7 | 5 | 4 |
+| `hospital/history.py` | 72 | 61 | 10 | 1 | 0 |
+| `hospital/mirror.py` | 205 | 187 | 2 | 16 | 0 |
+| `hospital/state.py` | 64 | 63 | 0 | 1 | 0 |
+| `hospital/store.py` | 105 | 99 | 0 | 3 | 3 |
+| `installation/consent.py` | 95 | 94 | 0 | 1 | 0 |
+| `learning/wire.py` | 140 | 129 | 0 | 11 | 0 |
+| `ledger/client.py` | 19 | 16 | 0 | 3 | 0 |
+| `ledger/member/disk.py` | 201 | 196 | 0 | 5 | 0 |
+| `ledger/member/member_ids.py` | 70 | 70 | 0 | 0 | 0 |
+| `ledger/member/rules.py` | 73 | 69 | 0 | 4 | 0 |
+| `operations/recovery.py` | 138 | 128 | 3 | 7 | 0 |
+| `protocol/accounts.py` | 63 | 61 | 0 | 2 | 0 |
+| `protocol/generations.py` | 13 | 13 | 0 | 0 | 0 |
+| `protocol/lease.py` | 44 | 44 | 0 | 0 | 0 |
+| `protocol/machines.py` | 42 | 41 | 0 | 1 | 0 |
+| `protocol/models.py` | 34 | 34 | 0 | 0 | 0 |
+| `protocol/notices.py` | 49 | 48 | 0 | 1 | 0 |
+| `protocol/occupancy.py` | 79 | 32 | 0 | 0 | 47 |
+| `protocol/queue.py` | 224 | 217 | 4 | 3 | 0 |
+| `protocol/rights.py` | 39 | 39 | 0 | 0 | 0 |
+| `protocol/roster.py` | 98 | 97 | 0 | 1 | 0 |
+| `protocol/screening.py` | 54 | 48 | 0 | 0 | 6 |
+| `protocol/signatures.py` | 43 | 43 | 0 | 0 | 0 |
+| `protocol/snapshots.py` | 25 | 25 | 0 | 0 | 0 |
+| `protocol/state.py` | 627 | 623 | 0 | 4 | 0 |
+| `storage/blobs.py` | 80 | 78 | 0 | 2 | 0 |
+| `storage/files.py` | 23 | 22 | 0 | 1 | 0 |
+| `storage/mirror.py` | 24 | 23 | 1 | 0 | 0 |
+| `trunk/aggregation/pruning.py` | 36 | 26 | 3 | 7 | 0 |
+| `trunk/aggregation/rounds.py` | 45 | 40 | 2 | 3 | 0 |
+| `trunk/aggregation/snapshots.py` | 48 | 44 | 2 | 2 | 0 |
+| `trunk/aggregation/sums.py` | 29 | 26 | 0 | 3 | 0 |
+| `trunk/aggregation/versions.py` | 60 | 59 | 1 | 0 | 0 |
+| `trunk/coordination/attachment.py` | 17 | 17 | 0 | 0 | 0 |
+| `trunk/coordination/coordinator.py` | 29 | 20 | 0 | 9 | 0 |
+| `trunk/log/archive.py` | 166 | 151 | 1 | 14 | 0 |
+| `trunk/log/feeds.py` | 76 | 70 | 1 | 3 | 2 |
+| `trunk/log/reader.py` | 272 | 236 | 11 | 25 | 0 |
+| `trunk/membership/lifecycle.py` | 40 | 33 | 5 | 2 | 0 |
+| `trunk/membership/peers.py` | 19 | 16 | 0 | 3 | 0 |
+| `trunk/passes/proposals.py` | 39 | 36 | 3 | 0 | 0 |
+| `trunk/replicas/placement.py` | 266 | 247 | 13 | 6 | 0 |
+| `trunk/replicas/repair.py` | 205 | 176 | 4 | 25 | 0 |
