@@ -225,6 +225,11 @@ def name_shorter_leases(evidence: Evidence) -> None:
         line["message"][4] = 0.001
 
 
+def trim_too_far(evidence: Evidence) -> None:
+    beyond = 1 + max(map(len, evidence.logs.values()))
+    evidence.lives_of("trunk")[-1].lines.append({"what": "trimmed", "through": beyond})
+
+
 def call_the_cut_sparse(evidence: Evidence) -> None:
     network = msgspec.structs.replace(evidence.job.network, cut="sparse")
     evidence.job = msgspec.structs.replace(evidence.job, network=network)
@@ -298,6 +303,7 @@ FORGERIES = [
     ("boundary", lambda e: say_in(e, "Activations", 1, 4)),
     ("boundary", call_the_cut_sparse),
     ("leases", name_shorter_leases),
+    ("trimmed", trim_too_far),
     ("draining", drain_unheeded),
     ("memory", shrink_the_budget),
     ("memory", lambda e: lines(e, "trunk", "wrote")[0].update(path="/var/activations")),
@@ -315,6 +321,10 @@ def test_it_passes_a_true_record_and_fails_each_forgery(tmp_path: Path) -> None:
     for check, doctor in FORGERIES:
         doctor(forged := copy.deepcopy(evidence))
         assert check in judge(forged, Reading(forged), retraining).broken, doctor
+
+    forged = copy.deepcopy(evidence)
+    rewrite_saves(forged, lambda save: save.__setitem__(12, 0.5))  # too small to change a weight
+    assert "activation size" in Retraining(forged, Reading(forged)).differences[0]
 
     rewrite_saves(evidence, lambda save: save.__setitem__(4, 0))  # every step read version 0
     reading = Reading(evidence)

@@ -7,6 +7,7 @@ python -m tests.independent drill DIR queue-SEED   plays many jobs on one enrolm
 python -m tests.independent record JOB.toml DIR    runs any job with taps
 python -m tests.independent check DIR              checks the folder of a run with taps
 python -m tests.independent gaps DIR FAULTS        what the faults in that list cost; see gaps.py
+python -m tests.independent stalls DIR             how long one slow hospital holds up the others
 """
 
 import asyncio
@@ -17,6 +18,7 @@ from splitledger.learning import numerics
 from tests.independent.gaps import describe_gaps
 from tests.independent.recording import record
 from tests.independent.schedules import SCHEDULES, play, schedule_of
+from tests.independent.stalls import time_stalls
 from tests.independent.sweep import sweep
 
 
@@ -50,6 +52,9 @@ def main(arguments: list[str]) -> bool:
             return check(Path(root))
         case ["gaps", root, faults_file]:
             print(describe_gaps(Path(root), Path(faults_file)))
+            return True
+        case ["stalls", home]:
+            time_stalls(Path(home))
             return True
     print(__doc__)
     return False

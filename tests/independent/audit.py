@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from tests.independent import changes, conduct, egress, records
+from tests.independent import changes, conduct, egress, records, trimming
 from tests.independent.evidence import Evidence, Note, gather
 from tests.independent.reading import Reading
 from tests.independent.retraining import Retraining
@@ -47,6 +47,7 @@ OF_TAPS = (
     changes.shut_out,
     changes.absences,
     egress.recorded,
+    trimming.trimmed,
 )
 _SHOWN = 5
 _LOSSES = ("but in the log it is None", "which the log has lost")  # how such findings end

@@ -77,6 +77,13 @@ class Deeds:
     async def kill(self, target: str, for_s: str) -> None:
         await self._strike(target, "down", lambda _: asyncio.sleep(float(for_s)))
 
+    async def kill_until(self, target: str, share: str) -> None:
+        """Each stays down until that share of the job is saved."""
+        progress, until = self._cluster.progress, self._cluster.changed.until
+        await self._strike(
+            target, "down", lambda _: until(lambda: progress.has_reached(float(share)))
+        )
+
     async def stop(self, target: str, for_s: str) -> None:
         await self._strike(target, "paused", lambda _: asyncio.sleep(float(for_s)))
 

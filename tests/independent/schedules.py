@@ -56,6 +56,8 @@ _WIDE = "studies = [2400, 2000, 1600, 1300, 970]\ntrunk_servers = 9\nlease_s = 3
 _LONG_ROUNDS = "[training]\nround_steps = 8"
 _CHANGING = "studies = [4800, 3200, 1610]\n"
 _FAST = 'in_flight = 8\ntrunk_servers = 4\n[network]\ncut = "sparse"'
+_CODE = Path(__file__).with_name("network")
+_NORMED = f'[network]\nbuild = "normed:build"\npath = "{_CODE}"\ncut = "float32"\n'
 _THIN = '[[pace]]\ntarget = "hospital-{}"\nlink_mbit_s = 30\nrtt_ms = 40\n'
 
 SCHEDULES = {
@@ -121,6 +123,11 @@ SCHEDULES = {
         "0.6 kill * 0",
         "0 stop hospital-2+hospital-3+hospital-4 25",
     ),
+    # The activations of the two short batches pass the bound on their size.
+    "running-statistics": Schedule(
+        _USUAL + _NORMED,
+        "0.2 kill trunk-0 1, 0.4 snapshot, 0.5 wipe trunk-1, 0.5 wipe hospital-1, 0.7 kill * 0",
+    ),
     "one-server": Schedule(
         _USUAL + "trunk_servers = 1\nin_flight = 1",
         "0.2 kill trunk-0 0, 0.4 wipe ledger-0 0, 0.4 kill * 0, 0.6 snapshot, 0.7 wipe hospital-2",
@@ -164,6 +171,11 @@ SCHEDULES = {
         "studies = [1, 1, 1, 1]\nepochs = 1400\ntrunk_servers = 4\n[data]\nheld_out = 1",
         "0.8 wipe trunk-1, 0.8 wipe ledger-1, 0.8 kill *, 0.85 snapshot, 0.9 rollback trunk-1,"
         "0.9 kill ledger-*, 0.95 wipe trunk-1",
+    ),
+    # The ledger is trimmed while one of three servers sleeps, and that server must then catch up.
+    "lagging-server": Schedule(
+        "studies = [1, 1, 1, 1]\nepochs = 1800\ntrunk_servers = 3\n[data]\nheld_out = 1",
+        orders="0.02 kill_until trunk-2 0.9; wipe ledger-1; kill * 0, 0.97 wipe trunk-1",
     ),
     "coordinators": Schedule(
         _WIDE + _LONG_ROUNDS,

@@ -13,9 +13,9 @@ from tests.independent.schedules import SCHEDULES
 _CORES_A_RUN = 2.5
 _LONGEST_S = 1200  # after which a drill has failed
 _LONGEST = (
-    *("long-log", "revoking", "many-sites", "lost-host", "recovering", "gone-for-good"),
+    *("lagging-server", "long-log", "revoking", "many-sites", "lost-host", "recovering"),
     *("returning-disks", "replacing", "stale-files", "own-scans", "twelve-servers", "aggregators"),
-    *("partial-aggregators", "coordinators", "mirrors"),
+    *("partial-aggregators", "coordinators", "mirrors", "gone-for-good"),
 )
 # At least one for each promise in PROMISES.md.
 BRIEF = (
@@ -23,7 +23,7 @@ BRIEF = (
     *("own-scans", "fast", "named-leases", "late-saves", "zombies", "twins", "pruning"),
     *("admitting", "sleeper", "miscounted", "wild-norms", "forks", "two-disks", "wrong-disks"),
     *("killed-launcher", "no-disks", "relapses", "growing", "stale-files", "slow-rebuild"),
-    *("no-disks-by-hand", "mirrors", "native", "stopping"),
+    *("no-disks-by-hand", "mirrors", "native", "stopping", "running-statistics", "lagging-server"),
 )
 
 

@@ -232,7 +232,11 @@ def tap_ledger(notebook: Notebook) -> None:
                 notebook.note("read", entry=fields, position=after, digest=blake3(entry).digest(16))
             yield entries
 
-    EtcdLedger.follow = tapped_follow
+    async def tapped_trim(self, through: int, trim=EtcdLedger.trim) -> None:
+        notebook.note("trimmed", through=through)
+        await trim(self, through)
+
+    EtcdLedger.follow, EtcdLedger.trim = tapped_follow, tapped_trim
     EtcdLedger.append = tapped(EtcdLedger.append, "proposed", 0)
     Gateway.append = tapped(Gateway.append, "posted", 8)
 
