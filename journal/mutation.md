@@ -124,6 +124,9 @@ earlier run, and the other 5 delete what lets a loop pause or end. The seeds wer
 On two of the 18 machines the unmutated tests failed, in `tests/contracts/test_ledger.py`, and those machines' shares were run again. Neither failure left a traceback. The test failed
 once more in about 400 tries, and that time it had trimmed the ledger before one of its own background readers had read that far. The test killed no mutant, so it flatters no count.
 
+The members' backups came in after this run, and changed `ledger/member/disk.py` and `trunk/log/reader.py`. Only the 59 new mutants of those two files
+were run, against the quick tests. 21 of them survived at first, and each was given a test.
+
 ### What it found
 
 - **A bug in `recover`.** If the server with the longest log went down while the logs were compared, `recover` called that server's log
@@ -149,7 +152,7 @@ Each mutant needs a run of its tests, so code that only a test on a real cluster
 | the declared sizes of a notice's fields, and a plan's digest | `tests/fuzzing/`, `tests/installation/` |
 | `learning/network/zeros.py`, which decides whether a cut may be sparse | `tests/learning/test_sparse.py`, which trains networks |
 
-Other code has quicker tests, but has never been in the scope: `hospital/node.py`, `attempt.py`, `boundary.py` and `history_file.py`, `storage/records.py`,
+Other code has quicker tests, but has never been in the scope: `hospital/node.py`, `attempt.py`, `boundary.py` and `history_file.py`, `ledger/member/backup.py`, `storage/records.py`,
 the scheduler and the memory budget, `transport/`, `identity/` and `audit/`.
 
 ### The counts at 523a21b

@@ -11,6 +11,7 @@ import pytest
 
 from splitledger.ledger import layout
 from splitledger.ledger.layout import LOG_KEY, PROBE_KEY, Bootstrap
+from splitledger.ledger.member.backup import Backup
 from splitledger.ledger.member.disk import read_copy
 from splitledger.ledger.member.rules import Copy, Found
 from splitledger.protocol.ports import DamagedError
@@ -173,3 +174,34 @@ def test_a_disk_that_takes_no_write_shows_it_but_a_note_may_fail(tmp_path: Path)
     member_disk(tmp_path / "missing", 0).note_reached(9)
     with pytest.raises(FileNotFoundError):
         member_disk(tmp_path / "missing", 0).try_a_write()
+
+
+SHORTER, LONGER = Copy(3, 2, 10, [b"carried"]), Copy(3, 2, 10, [*WHOLE.entries, b"d"])
+
+
+@pytest.mark.parametrize(
+    ("backup", "has_a_hole", "found"),
+    [
+        (Found(None, 4, True), False, Found(WHOLE, 4, True)),
+        (Found(SHORTER, 3, True), False, Found(WHOLE, 3, True)),
+        (Found(LONGER, 3, True), False, Found(LONGER, 3, True)),
+        (Found(LONGER, 3, False), False, Found(LONGER, 3, False)),
+        (Found(WHOLE, 3, True), True, Found(WHOLE, 3, True)),
+        (Found(WHOLE, 2, True), True, Found(WHOLE, 3, False)),  # the disk has run a later etcd
+    ],
+)
+def test_a_backup_stands_in_only_for_an_older_copy(tmp_path, backup, has_a_hole, found) -> None:
+    disk, after = member_disk(tmp_path, 0), [put(b"rotten"), *ABC] * has_a_hole
+    write(disk.fresh_folder(), *ABC, *after, rotten=b"rotten")
+    disk.keep(Backup(0, backup))
+    assert disk.read() == found
+
+
+def test_only_a_later_backup_replaces_one_and_either_makes_a_disk_not_empty(tmp_path) -> None:
+    old, new = member_disk(tmp_path / "old", 1), member_disk(tmp_path / "new", 1)
+    write(old.fresh_folder(), *ABC)
+    assert new.is_empty and not old.is_empty
+    old.back_up()
+    for backup in Backup(1, Found(SHORTER, 3, True)), old.backup(), Backup(1, Found(WHOLE, 3)):
+        new.keep(backup)
+    assert new.backup() == Backup(1, Found(WHOLE, 3, True)) and not new.is_empty

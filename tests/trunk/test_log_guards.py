@@ -516,6 +516,7 @@ async def test_a_log_is_copied_from_the_first_of_many_silent_servers_to_answer(
 async def test_a_server_of_another_generation_that_has_no_more_proves_nothing(server: Lone) -> None:
     server.others[T1].generation = 1
     assert not (await started(server.reader.run_closed(0), 10)).done()
+    assert (await started(server.reader.run_closed(0, asks_peers=False))).done()
 
 
 @alone
