@@ -247,6 +247,7 @@ FORGERIES = [
     ("snapshots", take_an_earlier_part),
     ("replicas", lose_sums),
     ("trunk_disks", lambda e: e.files["trunk-1"].update(spool=Path("spool"))),
+    ("trunk_disks", lambda e: e.files["trunk-1"].update(end=Path(__file__))),
     ("no_tracebacks", lambda e: e.said.update({"trunk-1": "Traceback (most recent call last)"})),
     ("on_time", lambda e: e.fired[0].update(saved=e.job.total_steps)),
     ("boundary", lambda e: lines(e, "hospital", "sent", "Vote")[0]["message"].append(0.693)),

@@ -24,9 +24,12 @@ from tests.independent.sweep import sweep
 
 def check(root: Path, must_finish: bool = True) -> bool:
     from tests.independent.audit import audit
-    from tests.independent.queueing import audit_jobs
+    from tests.independent.queueing import audit_jobs, audit_stopped_job
 
-    verdict = audit_jobs(root) if (root / "told.jsonl").exists() else audit(root, must_finish)
+    if (root / "told.jsonl").exists():
+        verdict = (audit_stopped_job if (root / "jobs/stopped").exists() else audit_jobs)(root)
+    else:
+        verdict = audit(root, must_finish)
     print(verdict.describe(), flush=True)
     return not verdict.broken
 

@@ -365,3 +365,13 @@ def audit_jobs(root: Path) -> Verdict:
     counts = (f"{len(record.of(what))} {what}s" for what in ("command", "fault", "disk"))
     verdict.scope = "{}, {}, and {} lost".format(*counts) + verdict.scope
     return verdict
+
+
+def audit_stopped_job(root: Path) -> Verdict:
+    evidence = gather(root / "jobs/stopped")
+    evidence.files = {node: _of_the_job(files, False) for node, files in evidence.files.items()}
+    reading = Reading(evidence)
+    verdict = judge(evidence, reading, Retraining(evidence, reading))
+    if not reading.is_finished:
+        verdict.broken["finished"] = ["the log has no complete final snapshot"]
+    return verdict

@@ -11,9 +11,10 @@ from tests.independent.reading import Reading
 from tests.independent.retraining import Retraining
 
 TRUNK_FILE = re.compile(
-    r"|lock|waiting|owner(\.draft)?|(damaged-\d+/)?records\.sqlite(-shm|-wal)?"
+    r"|lock|waiting|(owner|end)(\.draft)?|(damaged-\d+/)?records\.sqlite(-shm|-wal)?"
     r"|(blobs/(gradient|sum|state)\.[^/]+|snapshots/\d+)\.(safetensors|draft)"
 )
+_END_BYTES = 64  # the file `end` of a closed job has three numbers and a checksum
 
 
 def one_log(evidence: Evidence, reading: Reading, _):
@@ -178,6 +179,8 @@ def trunk_disks(evidence: Evidence, reading: Reading, _):
         for name, path in evidence.files[server].items():
             if not TRUNK_FILE.fullmatch(name):
                 yield f"{server} holds {name}"
+            elif name.startswith("end") and path.stat().st_size > _END_BYTES:
+                yield f"{server} holds too much in {name}"
             elif name.endswith(".safetensors"):
                 for tensor in safetensors.numpy.load_file(path):
                     if "trunk." not in tensor and tensor != "optimiser.updates":

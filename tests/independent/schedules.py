@@ -9,7 +9,7 @@ from splitledger.cluster.random_faults import with_random_faults
 from splitledger.config.files import write_toml
 from splitledger.config.job import load_job
 from tests.clusters import splitledger
-from tests.independent import losses, many_jobs, moving, sites
+from tests.independent import losses, many_jobs, moving, sites, stopped_job
 from tests.independent.recording import kill_the_launcher, record, start_a_twin
 
 RANDOM_FAULTS = 30
@@ -24,6 +24,7 @@ ON_KITS = {
     "returning-disks": losses.bring_disks_back,
     "lost-host": losses.lose_a_host,
     "recovering": losses.recover_twice,
+    "stopped-job": stopped_job.play,
 }
 
 

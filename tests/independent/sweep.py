@@ -15,7 +15,7 @@ _LONGEST_S = 1200  # after which a drill has failed
 _LONGEST = (
     *("lagging-server", "long-log", "revoking", "many-sites", "lost-host", "recovering"),
     *("returning-disks", "replacing", "stale-files", "own-scans", "twelve-servers", "aggregators"),
-    *("partial-aggregators", "coordinators", "mirrors", "gone-for-good"),
+    *("partial-aggregators", "coordinators", "mirrors", "gone-for-good", "stopped-job"),
 )
 # At least one for each promise in PROMISES.md.
 BRIEF = (
@@ -24,6 +24,7 @@ BRIEF = (
     *("admitting", "sleeper", "miscounted", "wild-norms", "forks", "two-disks", "wrong-disks"),
     *("killed-launcher", "no-disks", "relapses", "growing", "stale-files", "slow-rebuild"),
     *("no-disks-by-hand", "mirrors", "native", "stopping", "running-statistics", "lagging-server"),
+    "stopped-job",
 )
 
 
