@@ -634,6 +634,30 @@ had not written that change found it stricter: it also fails if the allowance is
 By their reading, `take_an_earlier_part` and `write_over_what_was_found` could also fail by chance, if a run's events fall unusually. Neither has.
 The audit's own changes to its checks (c6d9c23, a1718b6, ff03a0a, 456a06a and 8740b1c) had a second reader, who found them no looser.
 
+## The audit of 7960272 and cc01bf6
+
+`git show 523a21b:docs/explanation/independent-audit.md` prints the whole report. All drills ran on 24 or 32 cores of one machine, at a load of 12 to 150.
+
+| commit | drills | passed | failed |
+|---|---|---|---|
+| 7960272 | the 58 fixed schedules | 57 | `forks` |
+| 7960272 | `random-52001`, `wide-52001`, `sparse-52002`, `random-52003` | 4 | |
+| 7960272 | `queue-52001`, `queue-52002`, and beside the sweep `queue-5` and `queue-52003` | 0 | all 4, by the audit's mistake |
+| 7960272 | with the audit mended: `queue-5` and `queue-52001` to `queue-52004` | 4 | `queue-52001`, by the audit's mistakes |
+| cc01bf6 | the 58 fixed schedules, and 6 drawn from the seed 53001, of which two are of the queue | 64 | |
+
+The drills that passed in the first sweep saved over 24,000 steps. The last five drills of the queue gave 682 commands, through 212 faults
+and 195 lost disks. The system's authors ran the sweep on cc01bf6, with the audit's code unchanged. These drills failed:
+
+| drill | what happened |
+|---|---|
+| `forks` | The drill killed a server's nursery, which makes the processes that compute its passes. The server must then stop, and it was still running 60 s later. A server notices that loss only when it next needs a new process, and this one granted no further step. The job finished on the other two servers, and its record passes every check. The fault is mended in cc01bf6, on which the drill passed. |
+| four drills of the queue | Every job had ended as it should, and then the audit waited in vain. It asked a function of the system's whether the nodes had repaired their disks, and that function's arguments had changed. The audit now waits until the nodes' processes are at rest, within the same limit and with the same checks. |
+| `queue-52001`, played again | The audit reported that a server had written over a gradient that was still needed. The server had in fact set its damaged folder aside whole, and made a new file of the same name. The audit also reported that `serve` had ended by itself, when the drill had just killed it. Both mistakes are mended. The same record now passes the first check, and the drill was not played a third time. |
+
+That audit listed three exceptions. A gradient could have two replicas. A loss of power could take the last lines of the egress record, and an earlier
+audit had seen it take 28 lines of control messages. A stalled hospital had delayed the others by 3.5 s at a server with memory for only a pass or two.
+
 ## A second reading of the tests' changes after bd379ef
 
 Someone who had written none of them read every change to a fault test, to the simulator and to the audit's checks. Most only follow a new name or a reworded message.

@@ -37,6 +37,13 @@ def _record_of(life: Life) -> str | None:
     return next((name for name in names if name.endswith(".log")), None)
 
 
+def _flushes(life: Life) -> list[dict]:
+    """Of its record, and at last one that never happens."""
+    file = _record_of(life)
+    flushes = [line for line in life.of("flushed") if line["file"] == file]
+    return [*flushes, {"size": math.inf, "at_s": math.inf}]
+
+
 def _ends(record: bytes) -> dict[Departure, list[int]]:
     """Where the lines for each departure end. The same may leave several times."""
     ends, size = defaultdict(list), 0
@@ -60,9 +67,10 @@ def recorded(evidence: Evidence, *_):
     for file in {_record_of(life) for life in evidence.lives_of("hospital")}:
         ends = _ends(evidence.egress.get(file, b""))
         spare = Counter(departure[:3] for departure, lines in ends.items() for _ in lines)
-        for life in (life for life in evidence.lives_of("hospital") if _record_of(life) == file):
-            flushes = [line for line in life.of("flushed") if line["file"] == file]
-            flushes.append({"size": math.inf, "at_s": math.inf})
+        lives = (life for life in evidence.lives_of("hospital") if _record_of(life) == file)
+        # In the order in which they wrote. Of two commands, the later one may get the record first.
+        for life in sorted(lives, key=lambda life: _flushes(life)[0]["size"]):
+            flushes = _flushes(life)
             sizes = list(itertools.accumulate((line["size"] for line in flushes), max))
             # In the order in which they left, or one would be held to the line of a later twin.
             for departure, frame in sorted(_departures(life), key=lambda each: each[1]["began_s"]):
