@@ -233,6 +233,10 @@ class _Path(PurePosixPath):
             self.write(Folder())
         return self
 
+    def read_bytes(self) -> bytes:
+        """Only a backup is read so, and only `serve` makes one."""
+        raise FileNotFoundError(self)
+
     def chmod(self, mode: int) -> None:
         pass
 

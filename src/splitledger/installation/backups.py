@@ -18,6 +18,7 @@ from splitledger.installation.folders import folder_of, lay_out
 from splitledger.ledger.member.backup import Backup
 from splitledger.ledger.member.disk import Disk
 from splitledger.ledger.member.rules import QUORUM
+from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import BackupRank, CompareBackup, Content, Done
 from splitledger.protocol.ports import Channel
 from splitledger.protocol.queue import Queue, Queued
@@ -39,8 +40,8 @@ def own_disk(copy: Copy, job: Queued) -> Disk:
     return Disk(config, signed.generation.number)
 
 
-async def compare(copy: Copy, contacts: Contacts, job: Queued) -> None:
-    """Afterwards the member has the most recent backup that it or any answering server had."""
+async def compare(copy: Copy, contacts: Contacts, job: Queued) -> list[str]:
+    """Gives this member and each server the more recent of their backups. Returns who answered."""
 
     config, keeping = lay_out(copy, job), asyncio.Lock()
     own = await asyncio.to_thread(own_disk(copy, job).backup)
@@ -52,7 +53,17 @@ async def compare(copy: Copy, contacts: Contacts, job: Queued) -> None:
             async with keeping:
                 await asyncio.to_thread(Disk(config, later.generation).keep, later)
 
-    await contacts.with_each(with_one)
+    return await contacts.with_each(with_one)
+
+
+async def restore(copy: Copy, contacts: Contacts, job: Queued) -> bool:
+    """Returns whether a member with a new disk has its backup now, or knows that there is none."""
+    if not (job.reached.position and own_disk(copy, job).is_empty):
+        return True
+    answered = await compare(copy, contacts, job)
+    present = [server for server in copy.config.servers if server not in contacts.absent]
+    has_asked_enough = Machines.at(copy.config.servers).survive_a_loss(answered, among=present)
+    return has_asked_enough or not own_disk(copy, job).is_empty
 
 
 # At a trunk server.

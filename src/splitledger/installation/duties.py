@@ -210,33 +210,40 @@ class Member(Node):
     def __init__(self, copy: Copy, contacts: Contacts, log_format: str) -> None:
         super().__init__(copy, contacts, log_format)
         self._compared_s: dict[str, float] = {}  # when, of the jobs that have not run here since
+        self._backing_up = asyncio.Lock()  # no etcd starts meanwhile
 
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
         return [*super()._chores(), self._keep_backups]
 
     async def _prepare(self, duty: Duty) -> str:
         job = self._job(duty)
-        self._compared_s.pop(job.run, None)
+        async with self._backing_up:
+            self._compared_s.pop(job.run, None)
         # Or four new members would begin the ledger of a job that has a log afresh.
         Disk(lay_out(self._copy, job), job.reached.generation).note_reached(job.reached.position)
-        if job.reached.position and backups.own_disk(self._copy, job).is_empty:
-            await backups.compare(self._copy, self._contacts, job)
-        return ""
+        if await backups.restore(self._copy, self._contacts, job):
+            return ""
+        return f"trunk servers on two machines, which may have this member's backup of {job.name}"
 
     async def _keep_backups(self) -> None:
-        """A job that has just stopped comes first, and the others take turns."""
         await asyncio.sleep(LOOK_S)
-        busy = {duty.run for duty in self._children}
-        stopped = [job for job in backups.stopped_jobs(self._copy.queue) if job.run not in busy]
-        if not stopped:
-            return
-        job = min(stopped, key=lambda each: self._compared_s.get(each.run, -math.inf))
-        disk, is_new = backups.own_disk(self._copy, job), job.run not in self._compared_s
-        if is_new or now_s() > max(self._compared_s.values()) + BACKUPS_COMPARED_S:
-            if is_new or not await asyncio.to_thread(disk.backup):
+        async with self._backing_up:
+            if (job := self._next_to_compare()) is None:
+                return
+            disk = backups.own_disk(self._copy, job)
+            if job.run not in self._compared_s or not await asyncio.to_thread(disk.backup):
                 await asyncio.to_thread(disk.back_up)
             self._compared_s[job.run] = now_s()
-            await backups.compare(self._copy, self._contacts, job)
+        await backups.compare(self._copy, self._contacts, job)
+
+    def _next_to_compare(self) -> Queued | None:
+        """A job that has just stopped comes first, and the others take turns."""
+        busy, compared_s = {duty.run for duty in self._children}, self._compared_s
+        stopped = [job for job in backups.stopped_jobs(self._copy.queue) if job.run not in busy]
+        if new := [job for job in stopped if job.run not in compared_s]:
+            return new[0]
+        is_due = stopped and now_s() > max(compared_s.values()) + BACKUPS_COMPARED_S
+        return min(stopped, key=lambda job: compared_s[job.run]) if is_due else None
 
 
 class Party(Node):

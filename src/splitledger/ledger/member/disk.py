@@ -91,7 +91,7 @@ class Disk:
 
     @property
     def is_empty(self) -> bool:
-        return not (self._folders() or self.backup())
+        return not (self._folders() or ((kept := self.backup()) and kept.found.copy))
 
     def backup(self) -> Backup | None:
         """Of the time when the job last stopped: see `installation/backups.py`."""
