@@ -153,3 +153,15 @@ members, one at a time. Nobody had repaired that ledger, so two steps that a hos
 
 A backup is what the member would have read from its own disk at the next bootstrap. So the ledger's argument needs no change: a restored backup is at worst an old disk. Neither side is in
 charge, since the member and each server compare ranks and the one that is behind takes the other's file. A failed job now needs no `recover` however many members have been replaced.
+
+## What the fifth review found
+
+It attacked the backups, and lost saved steps in two ways. Both were mistakes in keeping the books, and neither touched the ledger's argument.
+
+| what happened | now |
+|---|---|
+| A job was retried while a member was writing its backup. The member then took that backup for the one of the job's *next* stop. | No etcd starts while a backup is being made. |
+| `jobs` counted backup files, so those of an earlier stop passed for new ones. | A server counts the members that it has heard from since the job stopped. |
+| A member asked for its backup once, reached only a new server, and then advised `recover`. | It waits for servers on two machines. |
+| Damage that came while a closed job was open was hashed into the note that the job is whole. | The process reads everything once more as its last act. |
+| Two members that lost their disks together took old backups, and the loss went unnoticed. That is beyond the fault model. | A resumed job tells the queue of its first new entries at once, so an old backup is seen to be short. |

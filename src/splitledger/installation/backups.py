@@ -7,9 +7,9 @@ it again. To the ledger a backup is only that member's old disk, which may come 
 """
 
 import asyncio
+import collections
 from pathlib import Path
 
-from splitledger.config.job import MEMBERS
 from splitledger.identity.credentials import Credentials
 from splitledger.identity.revocations import SignedGeneration
 from splitledger.installation.contacts import Contacts
@@ -73,15 +73,30 @@ def folder_at_server(copy: Copy, job: Queued) -> Path:
     return folder_of(copy, job).root / "ledger-backups"
 
 
-def lacks_backups(copy: Copy, job: Queued) -> bool:
-    folder = folder_at_server(copy, job)
-    return sum((folder / member).exists() for member in MEMBERS) < QUORUM
+class Heard:
+    """The members whose backups this server has taken or confirmed since each job last stopped.
 
+    The files alone would not do, as they may be of an earlier stop.
+    """
 
-async def answer(channel: Channel, copy: Copy, job: Queued) -> None:
-    path = make_folder(folder_at_server(copy, job)) / channel.peer
-    if later := await _swap(channel, await asyncio.to_thread(Backup.read, path)):
-        await asyncio.to_thread(write_durably, path, later.encoded())
+    def __init__(self, copy: Copy) -> None:
+        self._copy, self._members = copy, collections.defaultdict[str, set[str]](set)
+
+    async def answer(self, channel: Channel, job: Queued) -> None:
+        path = make_folder(folder_at_server(self._copy, job)) / channel.peer
+        held = await asyncio.to_thread(Backup.read, path)
+        if later := await _swap(channel, held):
+            await asyncio.to_thread(write_durably, path, (held := later).encoded())
+        is_of_use = held and (held.found.copy or not job.reached.position)
+        if is_of_use and any(each.run == job.run for each in stopped_jobs(self._copy.queue)):
+            self._members[job.run].add(channel.peer)
+
+    def forget(self, job: Queued) -> None:
+        self._members.pop(job.run, None)
+
+    def lacking(self) -> list[Queued]:
+        stopped = stopped_jobs(self._copy.queue)
+        return [job for job in stopped if len(self._members[job.run]) < QUORUM]
 
 
 # At both.

@@ -39,6 +39,7 @@ class Desk:
     def __init__(self, copy: Copy) -> None:
         self.saved: dict[str, int] = {}  # steps, by run, as this server's own processes have said
         self.waits = Waits()  # of `serve`, which `splitledger jobs` shows
+        self.backups = backups.Heard(copy)
         self._copy = copy
         self._written_s = now_s()
         self._process = secrets.token_bytes(8)
@@ -76,7 +77,7 @@ class Desk:
                 case CompareBackup() if role_of(channel.peer) == "ledger":
                     if (job := self._copy.queue.by_run.get(opening.run)) is None or job.is_removed:
                         raise DeclinedError("not-found")
-                    await backups.answer(channel, self._copy, job)
+                    await self.backups.answer(channel, job)
                 case _:
                     raise DeclinedError("forbidden")
         except (OSError, BadInputError) as error:

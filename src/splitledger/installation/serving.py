@@ -17,7 +17,7 @@ from typing import Literal
 from splitledger.config.node import role_of
 from splitledger.config.timing import LOOK_S, REFILL_TURN_S
 from splitledger.errors import BadInputError
-from splitledger.installation import backups, code, consent
+from splitledger.installation import code, consent
 from splitledger.installation.children import run_command
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
@@ -210,8 +210,7 @@ class _Server(Party):
     def _describe_repairs(self) -> str:
         if unheard := self._unheard():  # so its copy of the queue may lack whole jobs
             return f"{', '.join(unheard)}, before it checks and repairs the earlier jobs"
-        stopped = backups.stopped_jobs(self._copy.queue)
-        names = ", ".join(job.name for job in stopped if backups.lacks_backups(self._copy, job))
+        names = ", ".join(job.name for job in self._desk.backups.lacking())
         unsaved = names and f"the ledger members' backups, to finish the repair of: {names}"
         return "; ".join(filter(None, [super()._describe_repairs(), unsaved]))
 
@@ -221,6 +220,7 @@ class _Server(Party):
     async def _prepare(self, duty: Duty) -> str:
         """A closed job's log and replicas are kept even without its code or its first weights."""
         if not duty.is_closed:
+            self._desk.backups.forget(self._job(duty))
             await self._check_code(self._job(duty))
             return await super()._prepare(duty)
         await self._check(duty)  # as a process that is told `--whole` asks no other server

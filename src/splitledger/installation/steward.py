@@ -69,12 +69,14 @@ async def _see_out(copy: Copy, contacts: Contacts, job: Queued, desk: Desk) -> N
         await copy.changed.until(is_past)
 
     async def keep_telling() -> None:
-        """Every node writes each notice to its disk, so the log is told of only as it doubles."""
+        """Every node writes each notice to its disk, so news is told only as it doubles."""
+        start = job.reached.position
         while True:
             await asyncio.sleep(LOOK_S)
             known, end = copy.queue.by_run[job.run].reached, _end_in(watch.last)
             desk.saved[job.run] = end.saved
-            if end.position > 2 * known.position or end.generation > known.generation:
+            has_doubled = end.position - start > 2 * (known.position - start)
+            if has_doubled or end.generation > known.generation:
                 await tell_how_far(copy, contacts, job, end)
 
     with _asking(lay_out(copy, job)) as operator:

@@ -108,7 +108,12 @@ class Keeper:
             if not (closing.is_whole or self._state.finished):
                 await until(holds_all)
                 await self._repair.refill_unlogged()
-            await until(lambda: now_s() >= needed_until_s and holds_all())
+            await until(is_done)
+            await self._repair.scrub()  # `serve` will take the folder, as it is now, for sound
+            await until(is_done)
+
+        def is_done() -> bool:
+            return now_s() >= needed_until_s and holds_all()
 
         async def until(has_come: Callable[[], bool]) -> None:
             while not has_come():

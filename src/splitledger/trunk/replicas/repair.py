@@ -54,7 +54,10 @@ class Repair:
 
     async def run(self) -> None:
         await race(
-            self._refill_rounds(), self._refill_steps(), self._collect_garbage(), self._scrub()
+            self._refill_rounds(),
+            self._refill_steps(),
+            self._collect_garbage(),
+            self._keep_scrubbing(),
         )
 
     @property
@@ -193,10 +196,13 @@ class Repair:
         in_snapshot = version in (self._state.version, *(s.version for s in self._state.snapshots))
         return 0 < version <= self._looked_through and not (blob.kind == "state" and in_snapshot)
 
-    async def _scrub(self) -> None:
+    async def _keep_scrubbing(self) -> None:
         while True:
-            await self._archive.scrub()
-            for blob in self._blobs.held():
-                await self._blobs.read(blob)  # if that fails it is in doubt, and so lacking
-            self._scrubbed = True
+            await self.scrub()
             await asyncio.sleep(SCRUB_S)
+
+    async def scrub(self) -> None:
+        await self._archive.scrub()
+        for blob in self._blobs.held():
+            await self._blobs.read(blob)  # if that fails it is in doubt, and so lacking
+        self._scrubbed = True
