@@ -8,6 +8,7 @@ it again. To the ledger a backup is only that member's old disk, which may come 
 
 import asyncio
 import collections
+import functools
 from pathlib import Path
 
 from splitledger.identity.credentials import Credentials
@@ -60,10 +61,12 @@ async def restore(copy: Copy, contacts: Contacts, job: Queued) -> bool:
     """Returns whether a member with a new disk has its backup now, or knows that there is none."""
     if not (job.reached.position and own_disk(copy, job).is_empty):
         return True
-    answered = await compare(copy, contacts, job)
     present = [server for server in copy.config.servers if server not in contacts.absent]
-    has_asked_enough = Machines.at(copy.config.servers).survive_a_loss(answered, among=present)
-    return has_asked_enough or not own_disk(copy, job).is_empty
+    are_enough = functools.partial(Machines.at(copy.config.servers).survive_a_loss, among=present)
+    # The queue comes first, as it shows whether the job has gone on since a backup was made.
+    return are_enough(await contacts.compare_with_all()) and are_enough(
+        await compare(copy, contacts, job)
+    )
 
 
 # At a trunk server.

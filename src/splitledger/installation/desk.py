@@ -41,7 +41,7 @@ class Desk:
         self.waits = Waits()  # of `serve`, which `splitledger jobs` shows
         self.backups = backups.Heard(copy)
         self._copy = copy
-        self._written_s = now_s()
+        self._written_s, self._is_full = now_s(), False
         self._process = secrets.token_bytes(8)
         self._turns = collections.defaultdict[str, asyncio.Lock](asyncio.Lock)
 
@@ -50,13 +50,16 @@ class Desk:
 
         def write() -> None:
             with tempfile.TemporaryFile(dir=make_folder(Path(self._copy.config.state))) as file:
+                os.write(file.fileno(), bytes(4096))
                 os.fsync(file.fileno())
 
         try:
             await asyncio.to_thread(write)
+            self._is_full = False
         except OSError as error:
             if error.errno != errno.ENOSPC:  # a full disk has lost nothing
                 raise
+            self._is_full = True
         self._written_s = now_s()
         await asyncio.sleep(DISK_TRIED_S)
 
@@ -89,7 +92,8 @@ class Desk:
         heard = asked.heard if asked.process == self._process else 0
         await copy.changed.until(lambda: copy.count > heard, QUEUE_HOLD_S if asked.may_wait else 0)
         told = encode(copy.since(heard))
-        waiting = self.waits.describe(at_once=True)[:MAX_WAITING_CHARACTERS]
+        words = "free space on its disk" if self._is_full else self.waits.describe(at_once=True)
+        waiting = words[:MAX_WAITING_CHARACTERS]
         news = QueueNews(self._process, copy.count, self.saved, len(told), waiting)
         await channel.send(news, told)
 

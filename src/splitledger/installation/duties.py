@@ -219,11 +219,12 @@ class Member(Node):
         job = self._job(duty)
         async with self._backing_up:
             self._compared_s.pop(job.run, None)
+        if not await backups.restore(self._copy, self._contacts, job):
+            return f"trunk servers on two machines, which may have its backup of job {job.name}"
         # Or four new members would begin the ledger of a job that has a log afresh.
-        Disk(lay_out(self._copy, job), job.reached.generation).note_reached(job.reached.position)
-        if await backups.restore(self._copy, self._contacts, job):
-            return ""
-        return f"trunk servers on two machines, which may have this member's backup of {job.name}"
+        reached = self._job(duty).reached
+        Disk(lay_out(self._copy, job), reached.generation).note_reached(reached.position)
+        return ""
 
     async def _keep_backups(self) -> None:
         await asyncio.sleep(LOOK_S)
