@@ -11,6 +11,7 @@ import collections
 import functools
 from pathlib import Path
 
+from splitledger.config.job import MEMBERS
 from splitledger.identity.credentials import Credentials
 from splitledger.identity.revocations import SignedGeneration
 from splitledger.installation.contacts import Contacts
@@ -61,8 +62,8 @@ async def restore(copy: Copy, contacts: Contacts, job: Queued) -> bool:
     """Returns whether a member with a new disk has its backup now, or knows that there is none."""
     if not (job.reached.position and own_disk(copy, job).is_empty):
         return True
-    present = [server for server in copy.config.servers if server not in contacts.absent]
-    are_enough = functools.partial(Machines.at(copy.config.servers).survive_a_loss, among=present)
+    servers = copy.config.servers
+    are_enough = functools.partial(Machines.at(servers).survive_a_loss, among=servers)
     # The queue comes first, as it shows whether the job has gone on since a backup was made.
     return are_enough(await contacts.compare_with_all()) and are_enough(
         await compare(copy, contacts, job)
@@ -83,23 +84,24 @@ class Heard:
     """
 
     def __init__(self, copy: Copy) -> None:
-        self._copy, self._members = copy, collections.defaultdict[str, set[str]](set)
+        self._copy = copy
+        self._have_a_log = collections.defaultdict[str, dict[str, bool]](dict)  # by run and member
 
     async def answer(self, channel: Channel, job: Queued) -> None:
         path = make_folder(folder_at_server(self._copy, job)) / channel.peer
         held = await asyncio.to_thread(Backup.read, path)
         if later := await _swap(channel, held):
             await asyncio.to_thread(write_durably, path, (held := later).encoded())
-        is_of_use = held and (held.found.copy or not job.reached.position)
-        if is_of_use and any(each.run == job.run for each in stopped_jobs(self._copy.queue)):
-            self._members[job.run].add(channel.peer)
+        if any(each.run == job.run for each in stopped_jobs(self._copy.queue)):
+            self._have_a_log[job.run][channel.peer] = bool(held and held.found.copy)
 
     def forget(self, job: Queued) -> None:
-        self._members.pop(job.run, None)
+        self._have_a_log.pop(job.run, None)
 
     def lacking(self) -> list[Queued]:
-        stopped = stopped_jobs(self._copy.queue)
-        return [job for job in stopped if len(self._members[job.run]) < QUORUM]
+        """The jobs for which it has neither three members' logs, nor all that there are."""
+        heard = ((job, self._have_a_log[job.run]) for job in stopped_jobs(self._copy.queue))
+        return [job for job, of in heard if sum(of.values()) < QUORUM and len(of) < len(MEMBERS)]
 
 
 # At both.
