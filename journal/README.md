@@ -127,5 +127,5 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Fewer concepts in the servers](fewer-concepts.md) | a file for each gradient; one order of servers; the field's words | slots; removing `drain`, feeds or the memory budget |
 | [Simplifying for 0.1](simplifying.md) | short modules, held to the same bits | fewer lines |
 
-[Earlier results](earlier-results.md) has the main figures of commits before the release, and [earlier figures](earlier-figures.md) has those that the guides once gave.
+[Earlier results](earlier-results.md) has the figures of release 0.1, [the results on the way to 0.2](results-before-0.2.md) those of later commits, and [earlier figures](earlier-figures.md) has those that the guides once gave.
 [Bugs](bugs.md) has each bug that was found: its symptom, its cause and its mend.

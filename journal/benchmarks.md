@@ -106,7 +106,7 @@ Only `unsplit` shares neither, and there it rose from 0.32 to 0.41. The earlier 
 
 ## On a long link
 
-For [one large site](../docs/reference/measurements.md#compared-with-other-frameworks) the link is the limit, and not the processors. So the best ways on one machine
+For [one large site](results-before-0.2.md#compared-with-other-frameworks) the link is the limit, and not the processors. So the best ways on one machine
 were not the best here. Each figure is one run of 18 s at 1 Gbit/s and 20 ms, in steps a second (8008d97). Several processes on the hospital's machine count as one site.
 
 | processes × steps in flight | FLARE | Flower | torch RPC |

@@ -65,3 +65,16 @@ We hoped that [the `.progress` file](history.md) could go, or share the egress r
   a start would have to cut off lines that someone may have read already.
 - The history's way is to sync the lines elsewhere first. After a loss of power, the egress record would then lack them until
   the hospital started again, which is the exception that we set out to remove.
+
+## On real links
+
+We then compared bd379ef with 9585fbe on five virtual machines. The later commit syncs every line, and also keeps gradients [in files instead of slots](fewer-concepts.md).
+One hospital trained with four servers over 1 Gbit/s and 20 ms, for about 45 s at a time, in turns. A sync took about 1 ms. The figures are steps a second after the first 15 s.
+
+| | bd379ef | 9585fbe | 9585fbe, syncing only payloads' lines | f56c861, which only lacks slots |
+|---|---|---|---|---|
+| whole payloads, 4 in flight | 5.95, 6.29, 6.03 | 6.33, 6.11, 6.02 | | |
+| a sparse cut, 8 in flight | 11.9, 13.0, 11.8, 12.7 | 10.9, 11.8, 12.0, 11.1, 12.8 | 10.7, 10.9, 12.5 | 11.2, 11.6, 11.9 |
+
+The main job's speed is the same. The fast setting may be about 4% slower, but the runs vary by more than that. After the first two pairs we blamed the syncs. That guess was wrong, since
+leaving them out gained nothing. In the simulator, a disk whose sync takes 50 ms now slows a hospital from 6.55 to 4.75 steps a second.

@@ -5,7 +5,7 @@ deleted native modules, the process for each pass and the ledger's fourth member
 
 **The decision** (8b45c98). A large payload's first KiB is sent with its message, so that the other TLS records start in the middle of a page.
 That mends the one cause that was an accident. The other causes are the price of choices that we keep.
-[The results](../docs/reference/measurements.md#against-0090297) have the speed that follows.
+[The results](results-before-0.2.md#against-0090297) have the speed that follows.
 
 ## The causes
 

@@ -5,7 +5,7 @@ of a step is the trunk's arithmetic, and only trunk servers ever do that. They p
 identical servers does not need.
 
 **The decision.** `[numerics] trunk` may be `"native"` or `"bfloat16"`. Hospitals stay portable, and so does the default.
-[The results](../docs/reference/measurements.md#real-networks-against-pytorchs-ddp) have the speeds on a running cluster.
+[The results](results-before-0.2.md#real-networks-against-pytorchs-ddp) have the speeds on a running cluster.
 
 | CPU seconds on one core of a busy AMD machine, single runs | portable | native | bfloat16 |
 |---|---|---|---|

@@ -3,7 +3,7 @@
 **The problem.** Every default had been tuned on the stand-in. We wanted ResNet-18 and a small ViT, dealt to 8 hospitals with
 default settings, to come within 0.01 AUROC of the same network on the pooled data under AdamW. That had never been measured.
 
-**The outcome.** The target is [missed](../docs/reference/measurements.md#real-networks-against-pooled-training). We kept one change of the update rule,
+**The outcome.** The target is [missed](results-before-0.2.md#real-networks-against-pooled-training). We kept one change of the update rule,
 which is stronger centring (b77a908), and mended how servers score (9bf71b5, 97f665d). Two known causes are left: small sites that finish early, and each
 site's secret bottom. They do not explain all that the ViT loses.
 

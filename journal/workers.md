@@ -65,7 +65,7 @@ right that workers must own their connections. Until they do, run several server
 
 That left three ways to use a large machine: threads, forks, and several servers. We ran each with DenseNet-121 on 32 cores
 (`python -m benchmarks.networks densenet`; 619a2a0 is the last commit with the old ways, and its limits on threads were lifted by hand).
-[The results](../docs/reference/measurements.md#real-networks-against-pytorchs-ddp) say why these figures are rough.
+[The results](results-before-0.2.md#real-networks-against-pytorchs-ddp) say why these figures are rough.
 
 | one server, portable, every run | studies a second |
 |---|---|
