@@ -12,7 +12,7 @@ from tests.independent.evidence import lines_in
 _SLOW, _OTHERS = "hospital-3", ("hospital-0", "hospital-1", "hospital-2")
 _TRICKLE = f'[[pace]]\ntarget = "{_SLOW}"\nlink_mbit_s = 10'  # 13 s for each payload
 _WATCHED_S, _PAUSE_S = 45.0, 5.0
-_SERVERS_AND_MIB = ((3, 512), (1, 96), (2, 48), (1, 48))  # one step takes up to 48 MiB
+_SERVERS_AND_MIB = ((3, 512), (1, 144), (2, 48), (1, 48))  # two steps need 144 MiB
 
 
 async def _pause_often(cluster: Cluster) -> None:
