@@ -164,5 +164,5 @@ It attacked the backups, and lost saved steps in two ways. Both were mistakes in
 | `jobs` counted backup files, so those of an earlier stop passed for new ones. | A server counts the members that it has heard from since the job stopped. |
 | A member asked for its backup once, reached only a new server, and then advised `recover`. | It waits for servers on two machines. |
 | Damage that came while a closed job was open was hashed into the note that the job is whole. | The process reads everything once more as its last act. |
-| Two members that lost their disks together took old backups, and the loss went unnoticed. That is beyond the fault model. | A resumed job tells the queue of its first new entries at once, so an old backup is seen to be short. The member reads the queue from two machines first. |
+| Two members that lost their disks together took old backups, and the loss went unnoticed. That is beyond the fault model. | A resumed job tells the queue of its first new entries at once, so an old backup is seen to be short. The member reads the queue from two machines first, and a short backup does not count as a sound disk. |
 | A server with a full disk held up the others' repairs, and `jobs` named the wrong server. | `jobs` says whose disk is full. |

@@ -4,9 +4,12 @@ import json
 import shutil
 from pathlib import Path
 
+import pytest
+
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import MEMBERS
 from splitledger.identity.credentials import Credentials
+from splitledger.process import waiting_for
 from tests.clusters import splitledger, wait_until
 from tests.installation.served import OWN_NETWORK, Served
 
@@ -110,7 +113,10 @@ def test_a_job_that_fails_or_is_cancelled_makes_way_for_the_next(tmp_path: Path)
         assert "revoked" in refused.stderr
 
 
-def test_a_job_whose_code_has_broken_is_repaired_and_never_begins_afresh(tmp_path: Path) -> None:
+@pytest.mark.parametrize("way_on", ["backups", "recover"])
+def test_a_job_whose_code_has_broken_is_repaired_and_never_begins_afresh(
+    tmp_path: Path, way_on: str
+) -> None:
     two = "studies = { charite = 64, mercy = 64 }"
     with Served(tmp_path, two, "trunk_servers = 2", OWN_NETWORK) as kits:
         kits.serve()
@@ -145,12 +151,18 @@ def test_a_job_whose_code_has_broken_is_repaired_and_never_begins_afresh(tmp_pat
         wait_until(lambda: not splitledger("retry", kits.root, "long", status=None).returncode)
         for member in MEMBERS:
             wait_until(lambda member=member: "the log had reached" in kits.said_by(member))
-        kits.kill(*MEMBERS)
-        for folder in backups:
-            shutil.copytree(folder.with_name("away"), folder, dirs_exist_ok=True)
-        for member in MEMBERS:
-            shutil.rmtree(kits.folder("long", member))
-        kits.serve(*MEMBERS)
+        for server in kits.job.servers:
+            state = RunFolder(kits.folder("long", server)).state(server)
+            wait_until(lambda state=state: "the ledger" in waiting_for(state))
+        if way_on == "recover":
+            splitledger("recover", kits.folder("long"))
+        else:
+            kits.kill(*MEMBERS)
+            for folder in backups:
+                shutil.copytree(folder.with_name("away"), folder, dirs_exist_ok=True)
+            for member in MEMBERS:
+                shutil.rmtree(kits.folder("long", member))
+            kits.serve(*MEMBERS)
         wait_until(lambda: history.read_text().count('"saved"') > told + 10)
         assert "has a final snapshot" in splitledger("cancel", kits.root, "long").stdout
         assert history.read_text().count('"saved"') >= told > 0

@@ -130,6 +130,8 @@ def test_a_backup_is_the_members_old_disk_until_a_later_one_or_damage(tmp_path: 
     (path,) = tmp_path.iterdir()
     disk.note_epoch(4)  # of a bootstrap that came to nothing
     assert disk.read() == Found(old.copy, 4, True)
+    disk.note_reached(2)  # so the job has gone on since the backup was made
+    assert disk.read() == Found(old.copy, 4, False, 2)
     path.write_bytes(path.read_bytes().replace(b"entry", b"entrz"))
     assert disk.read().copy is None
 

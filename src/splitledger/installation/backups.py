@@ -93,7 +93,9 @@ class Heard:
         if later := await _swap(channel, held):
             await asyncio.to_thread(write_durably, path, (held := later).encoded())
         if any(each.run == job.run for each in stopped_jobs(self._copy.queue)):
-            self._have_a_log[job.run][channel.peer] = bool(held and held.found.copy)
+            log = held.found.copy if held else None
+            has_all = log is not None and log.position >= job.reached.position
+            self._have_a_log[job.run][channel.peer] = has_all
 
     def forget(self, job: Queued) -> None:
         self._have_a_log.pop(job.run, None)

@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from splitledger.ledger.member.rules import Found
 from splitledger.protocol.steps import digest
@@ -19,6 +20,19 @@ class Backup(msgspec.Struct, frozen=True):
         """Higher is more recent."""
         copy = self.found.copy
         return self.generation, *(copy.rank if copy else (-1, -1, -1)), self.found.epoch
+
+    def added_to(self, own: Found) -> Found:
+        """What a member has, given this backup and what the rest of its disk holds.
+
+        A backup that ends before a position that was committed may be of an earlier stop. Its
+        entries count, but its member does not then count as one that has forgotten nothing.
+        """
+        old, epoch = self.found, max(own.epoch, self.found.epoch)
+        is_no_better = own.copy and old.copy and (own.copy.rank, own.remembers) > (old.copy.rank, 0)
+        if not old.copy or is_no_better:
+            return replace(own, epoch=epoch)
+        is_current = old.copy.position >= own.reached and (own.remembers or old.epoch >= own.epoch)
+        return Found(old.copy, epoch, old.remembers and is_current, own.reached)
 
     def encoded(self) -> bytes:
         content = msgspec.msgpack.encode(self)

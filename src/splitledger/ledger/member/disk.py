@@ -83,11 +83,8 @@ class Disk:
         best = max(filter(None, copies.values()), key=lambda copy: copy.rank, default=None)
         epoch = max(_number_in(self._epoch_path), best.epoch if best else 0)
         remembers = not cut_short if best else epoch > 0 and not self._damaged
-        if old := (kept := self.backup()) and kept.found:
-            if old.copy and (best is None or old.copy.rank >= best.rank):
-                best, remembers = old.copy, old.remembers and (remembers or old.epoch >= epoch)
-            epoch = max(epoch, old.epoch)
-        return Found(best, epoch, remembers, _number_in(self._reached_path))
+        found = Found(best, epoch, remembers, _number_in(self._reached_path))
+        return kept.added_to(found) if (kept := self.backup()) else found
 
     @property
     def is_empty(self) -> bool:
