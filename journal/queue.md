@@ -166,3 +166,5 @@ It attacked the backups, and lost saved steps in two ways. Both were mistakes in
 | Damage that came while a closed job was open was hashed into the note that the job is whole. | The process reads everything once more as its last act. |
 | Two members that lost their disks together took old backups, and the loss went unnoticed. That is beyond the fault model. | A resumed job tells the queue of its first new entries at once, so an old backup is seen to be short. The member reads the queue from two machines first, and a short backup does not count as a sound disk. |
 | A server with a full disk held up the others' repairs, and `jobs` named the wrong server. | `jobs` says whose disk is full. |
+
+The audit of dd252ae then saw a running job stopped for another, probably because a server came back alone with an old queue and began that other job. A server now begins no job until it has heard from a second machine.

@@ -100,6 +100,12 @@ class Contacts(contextlib.ExitStack):
         return sorted(self._copy.config.servers.keys() - self.waiting.keys() - {self._name})
 
     @property
+    def has_heard_another(self) -> bool:
+        """Of a server. Alone, its copy may be so old that a job it began would stop another."""
+        servers = self._copy.config.servers
+        return Machines.at(servers).survive_a_loss([self._name, *self.waiting], among=servers)
+
+    @property
     def has_heard_all(self) -> bool:
         """Whether this copy has every notice that was on two machines when this process began."""
         machines = Machines.at(servers := self._copy.config.servers)

@@ -37,7 +37,7 @@ async def keep_jobs_going(copy: Copy, contacts: Contacts, desk: Desk) -> None:
     while True:
         queue = copy.queue
         ready = (job for job in queue.ready if code.is_here(job.plan, folder_of(copy, job).code))
-        if job := next(ready, None):
+        if contacts.has_heard_another and (job := next(ready, None)):
             await contacts.say(Began(job.run, job.attempt, queue.next_place))
         elif job := queue.running:
             await _see_out(copy, contacts, job, desk)
