@@ -685,3 +685,8 @@ The same reader then attacked the changes to the system, and found no way to los
   That happened in 15 of 63,388 reads beside a writer that never paused.
 - **A hospital could not stop until a server answered,** if it was told to stop just as it turned to all servers for news. Python 3.11's `asyncio.wait_for` dropped
   the cancellation. The fuzzer hung on that in 4 of 11 runs on a busy machine.
+
+## A second reading of the audit's own changes
+
+The audit of dd252ae changed two of its checks, and another reader compared each with the earlier version. The matching of egress lines to processes (6957a4a) is as strict as before.
+Allowing a server the file `end` (4f66a3c) is looser than it needs to be, since it checks only the file's size, and in every schedule. That is still to be tightened.

@@ -985,3 +985,12 @@ This and the next two seeds failed on bd379ef, and none lost a step. We checked 
 - **Cause.** One `except` caught both "the logs differ" and "did not answer". Asking again also replaced the lengths that the servers had reported.
 - **Fix.** The two errors are kept apart, and the new ledger begins at the length that was reported when every server had stopped reading.
   `tests/ledger/test_recovery_rules.py` has both cases.
+
+## Four seeds that fail on fdac1dd
+
+**Not mended yet.** A sweep of 100,160 new seeds failed four. Run one with `python -m tests.simulation --seeds N --trace`.
+
+| seeds | symptom | what we know |
+|---|---|---|
+| 11073350, 11073761, 21088424 | A hospital finishes without the file of its part of a snapshot. | In each, the hospital's disk was wiped or damaged, in a job that prunes its history. A hospital checks those files only when it starts. We have not found the step at which the file is left out. |
+| 21087375 | A job of 40 hospitals has not finished 90 s after the last fault. | We have not looked into it. |
