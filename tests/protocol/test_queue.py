@@ -101,6 +101,11 @@ def test_a_retry_keeps_the_answers_and_forgets_the_failure() -> None:
         ("trunk-0", Ended(A.run, 1, CANCELLED, SITES)),
     ]
     assert states(queue_of(*failed))[1] == "a failed" and queue_of(*failed).open is None
+    assert [job.name for job in queue_of(*failed).closed] == ["first", "a"]
+    assert [job.name for job in queue_of(*failed[:-2]).closed] == ["first"]
+    assert [job.name for job in queue_of(*failed, ("operator", Removed(A.run, 1))).closed] == [
+        "first"
+    ]
     again = queue_of(*failed, ("operator", Offer(A.run, 3, A)))
     assert (
         states(again)[2] == "a waiting" and again.ready[0].name == "a" and again.ready[0].has_begun

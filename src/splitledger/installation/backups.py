@@ -29,8 +29,7 @@ from splitledger.storage.files import make_folder, write_durably
 
 def stopped_jobs(queue: Queue) -> list[Queued]:
     """The jobs that have had the ledger, and may need it again."""
-    closed = (job for job in queue.jobs if job.has_begun and job is not queue.open)
-    return [job for job in closed if not (job.has_final_snapshot or job.is_removed)]
+    return [job for job in queue.closed if not job.has_final_snapshot]
 
 
 # At a member.

@@ -167,9 +167,7 @@ class _Server(Party):
 
     def _kept(self) -> list[Queued]:
         """Also a job that has saved steps, and waits to go on."""
-        queue = self._copy.queue
-        closed = (job for job in queue.jobs if job.has_begun and job is not queue.open)
-        return [job for job in closed if self._is_in(job) and not job.is_removed]
+        return list(filter(self._is_in, self._copy.queue.closed))
 
     def _keeping(self, job: Queued) -> Duty:
         """The job is checked again whenever a server tells of more log, or comes, or goes."""

@@ -211,6 +211,12 @@ class Queue:
         return self.running or next((each for each in lingering if not each.is_removed), None)
 
     @property
+    def closed(self) -> list[Queued]:
+        """The jobs that have had the ledger and given it up, and that are not removed."""
+        open_job, begun = self.open, (each for each in self.jobs if each.has_begun)
+        return [each for each in begun if each is not open_job and not each.is_removed]
+
+    @property
     def ready(self) -> list[Queued]:
         """The jobs that could begin now. One that waits for an answer holds up no other."""
         waiting = (each for each in self.jobs if each.is_waiting and not each.is_over)
