@@ -23,7 +23,7 @@ from tests.docs.pages import GUIDES, blocks, headings, prose
 from tests.repository import ROOT
 
 REFERENCE = ROOT / "docs/reference"
-PAGES = [*GUIDES, *ROOT.glob("journal/*.md"), *ROOT.glob("tests/**/*.md")]
+PAGES = [*GUIDES, *ROOT.glob("journal/**/*.md"), *ROOT.glob("tests/**/*.md")]
 each_guide = pytest.mark.parametrize("page", GUIDES, ids=lambda page: str(page.relative_to(ROOT)))
 
 
