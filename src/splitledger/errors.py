@@ -3,10 +3,22 @@
 import errno
 import os
 
-_PASSING = (errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOSPC, errno.EAGAIN, errno.EIO)
+# What only a person can mend. No list of the other errors could be complete, so those all pass.
+_THE_USERS = {
+    *(errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.EEXIST, errno.ENOTEMPTY),  # a wrong path
+    *(errno.ELOOP, errno.ENAMETOOLONG, errno.EXDEV),
+    *(errno.EACCES, errno.EPERM),
+    *(errno.EINVAL, errno.ESPIPE, errno.EOVERFLOW, errno.ENOEXEC),  # a wrong kind of file
+    *(errno.EADDRINUSE, errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT),  # a wrong address
+    *(errno.ENOSYS, errno.EOPNOTSUPP),  # a kernel or a file system that will not do
+}
 _SHORTAGES = ("can't start new thread", "can't allocate memory", "std::bad_alloc")
 _ONEDNN_SHORTAGES = ("could not create a primitive", "could not execute a primitive")  # and no more
-_LOADER_SHORTAGES = ("failed to map segment", *map(os.strerror, _PASSING))  # it gives no number
+_PASSING_WORDS = (  # the loader gives no number, and OpenSSL and the resolver have their own
+    "failed to map segment",
+    "Temporary failure in name resolution",
+    *map(os.strerror, errno.errorcode.keys() - _THE_USERS),
+)
 
 
 class BadInputError(Exception):
@@ -35,8 +47,8 @@ def is_passing(error: BaseException | None) -> bool:
         return is_passing(error.__context__)
     if isinstance(error, RuntimeError):
         return str(error) in _ONEDNN_SHORTAGES or any(each in str(error) for each in _SHORTAGES)
-    if isinstance(error, OSError) and error.errno:
-        return error.errno in _PASSING
+    if isinstance(error, OSError) and error.errno and type(error).__module__ == "builtins":
+        return error.errno not in _THE_USERS
     if isinstance(error, OSError | ImportError):
-        return any(words in str(error) for words in _LOADER_SHORTAGES)
+        return any(words in str(error) for words in _PASSING_WORDS)
     return isinstance(error, MemoryError)
