@@ -95,10 +95,10 @@ def test_a_server_whose_log_is_well_chained_but_differs(forger) -> None:
 
 
 def test_a_feed_and_a_round_index_that_do_not_follow_from_the_log(forger) -> None:
-    forger.write_record("trunk-1", SITE, 3, forger.log.feeds[SITE][4])
+    forger.write_record("trunk-1", f"feed/{SITE}", 3, forger.log.feeds[SITE][4])
     forger.write_record("trunk-2", "rounds", 1, forger.log.facts(Closed)[1])
     found = problems(forger)
-    assert f"trunk-1/records.sqlite: record 3 of {SITE} disagrees" in found
+    assert f"trunk-1/records.sqlite: record 3 of feed/{SITE} disagrees" in found
     assert "trunk-2/records.sqlite: record 1 of rounds disagrees" in found
 
 

@@ -60,6 +60,7 @@ class Heartbeat(NamedTuple):
     position: int
     chain_hash: str
     addresses: dict
+    facts_hash: str
 
 
 def _kind_of(der: bytes, hospital: str) -> str:

@@ -127,7 +127,7 @@ class Lone:
         self.hears_of(*job.servers)
 
     def reopened(self, generation: Generation = FIRST_GENERATION) -> Archive:
-        return Archive(self.job, "run", self.records, generation)
+        return Archive(self.job, "run", self.records, generation, lambda run: run.require(TERMS))
 
     def hears_of(self, *live: str, durable: int = 0) -> None:
         healths = dict.fromkeys(live, Health(durable, True))

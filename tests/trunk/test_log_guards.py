@@ -60,7 +60,7 @@ from splitledger.protocol.ports import (
 from splitledger.trunk.coordination.attachment import Attachment
 from splitledger.trunk.coordination.attendance import Attendance
 from splitledger.trunk.coordination.coordinator import Coordinator
-from splitledger.trunk.log.archive import CHECKPOINT_RECORDS, Logged
+from splitledger.trunk.log.archive import CHECKPOINT_RECORDS, Archive, Logged, feed_table
 from splitledger.trunk.log.feeds import Feeds
 from splitledger.trunk.log.reader import KEPT_FOR_A_THIRD, MAX_UNWRITTEN, TRIM_ENTRIES
 from tests.protocol.scripts import DIGEST, A, B, close, prepare, save, step
@@ -125,7 +125,8 @@ async def test_a_checkpoint_is_written_for_every_so_many_records_and_frees_their
 async def test_a_scrub_reads_the_first_and_the_last_record_of_every_table(server: Lone) -> None:
     await written(server, encoded(*OPENING, save(step(0)), close(1, 1)))
     await server.archive.scrub()
-    for key in ("log", 1), ("log", 5), ("rounds", 1), (A, 0), (A, 2), (B, 1):
+    of_feeds = (feed_table(A), 0), (feed_table(A), 2), (feed_table(B), 1)
+    for key in ("log", 1), ("log", 5), ("rounds", 1), *of_feeds:
         with (
             mock.patch.dict(server.disk.records.visible, {key: Harm.GARBLED}),
             pytest.raises(DamagedError),
@@ -378,9 +379,11 @@ async def test_a_server_asks_for_a_recovery_only_while_the_ledger_is_spoilt(serv
 async def test_a_server_computes_nothing_from_a_log_of_other_terms_on_its_disk(
     server: Lone,
 ) -> None:
+    server.archive = Archive(server.job, "run", server.records)  # which takes any terms
     server.reads(replace(TERMS, job="another"))
+    await server.writes_the_log()
     with pytest.raises(FatalError, match="a different job"):
-        dataclasses.replace(server.reader)
+        server.reopened()
 
 
 @alone

@@ -232,6 +232,7 @@ class Heartbeat(Tagged, frozen=True):
     position: Number  # how far the coordinator has read the log
     chain_hash: bytes  # at `position`
     addresses: dict[str, str]  # of the servers that were added to the run
+    facts_hash: bytes = b""  # of all that it has concluded by `position`, if anything
 
 
 class PreVote(Tagged, frozen=True):

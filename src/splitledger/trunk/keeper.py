@@ -11,6 +11,8 @@ import itertools
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from splitledger.concurrency import Waits, now_s, race
 from splitledger.config.job import Job
 from splitledger.config.node import role_of
@@ -73,7 +75,11 @@ class Keeper:
         """`terms` are those on which this server computes, if it does."""
         network, blobs, waits = ports.network, ports.blobs, ports.waits
         self._name, self._job, self._network, self._ports = name, job, network, ports
-        self.archive = archive = Archive(job, run, ports.records, ports.generation)
+
+        def require_terms(logged: Begin) -> None:
+            logged.require(terms or replace(logged, job=job.identity()))
+
+        self.archive = archive = Archive(job, run, ports.records, ports.generation, require_terms)
         self._state = archive.state
         self._peers = peers = Peers(name, archive.state.roster, network)
         self._reader = reader = LogReader(

@@ -18,7 +18,7 @@ from splitledger.protocol.entries import Closed, Marked, encode
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.state import State
 from splitledger.storage.records import records_path
-from splitledger.trunk.log.archive import Checkpoint
+from splitledger.trunk.log.archive import Checkpoint, feed_table
 
 Key = tuple[str, int]  # a table, and a number in it
 # Each record that a server should have: from which position of the log on, and its value.
@@ -55,7 +55,8 @@ def check_archives(folder: RunFolder, log: Log, findings: Findings) -> None:
 def _archive_of(log: Log) -> Expected:
     records = {("log", at): (at, encode(row)) for at, row in enumerate(log.rows, start=1)}
     for hospital, feed in log.feeds.items():
-        records |= {(hospital, at): (item.position, encode(item)) for at, item in enumerate(feed)}
+        table = feed_table(hospital)
+        records |= {(table, at): (item.position, encode(item)) for at, item in enumerate(feed)}
     for item in log.items:
         if isinstance(item.fact, Closed):
             records["rounds", item.fact.round.version] = item.position, encode(item.fact)

@@ -171,6 +171,12 @@ class Attachment:
                 f"{due.position}, so the ledger has lost more disks than it can survive. Keep this "
                 'server\'s state folder, and see "Recover the ledger" in the runbook.'
             )
+        if due.facts_hash and archive.facts_hash_at(due.position) not in (None, due.facts_hash):
+            raise FatalError(
+                f"{coordinator} and this server have drawn different facts from the same log by "
+                f"position {due.position}, so one of them is wrong. Stop the run, keep both state "
+                'folders, and see "Servers that disagree" in the runbook.'
+            )
         self._to_read = None if due is heartbeat else (heartbeat, now_s())
 
     def _lose_touch_soon(self) -> None:

@@ -199,4 +199,5 @@ class Coordinator:
             position=state.position,
             chain_hash=state.chain_hash,
             addresses=state.roster.addresses,
+            facts_hash=self._archive.facts_hash,
         )

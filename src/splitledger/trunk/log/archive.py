@@ -7,27 +7,46 @@ end of the log, so these copies are the log's only whole record.
 Beside the log are two indexes: the rounds, and each hospital's *feed* of the facts that concern it.
 They would touch a page for each hospital in each write, so they go to disk only with a checkpoint
 of the state. A restart reads the log on from there, which makes the rest of them again.
+
+The state begins from this server's own job file. So the run's terms are compared before the entry
+that holds them is read, and a checkpoint names the job from which it began.
 """
 
 import asyncio
+import collections
 from collections.abc import Callable, Iterator
 from typing import Protocol, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from splitledger.concurrency import Signal, now_s
 from splitledger.config.job import Job
 from splitledger.config.timing import FLUSH_S, RETRY_AT_ONCE_S
-from splitledger.protocol.entries import Admitted, Closed, Fact, concerned, encode
+from splitledger.protocol.entries import (
+    Admitted,
+    Begin,
+    Closed,
+    Fact,
+    concerned,
+    decode_entry,
+    encode,
+)
 from splitledger.protocol.generations import FIRST_GENERATION, Generation
 from splitledger.protocol.messages import Item
 from splitledger.protocol.ports import DamagedError, Records, Row
 from splitledger.protocol.state import State
-from splitledger.protocol.steps import first_chain_hash
+from splitledger.protocol.steps import first_chain_hash, next_chain_hash
 
 T = TypeVar("T")
 
 CHECKPOINT_RECORDS = 1000
+_FACTS_HASHES = 1000  # that are remembered, for a heartbeat that is behind this server
+
+
+def feed_table(hospital: str) -> str:
+    """No other table has such a name, whatever the hospital is called."""
+    return f"feed/{hospital}"
 
 
 class Logged(msgspec.Struct, frozen=True, array_like=True):
@@ -41,6 +60,8 @@ class Checkpoint(msgspec.Struct):
     state: State
     feed_lengths: dict[str, int]
     generation: Generation = FIRST_GENERATION  # in which the log was last written
+    job: str = ""  # the identity of the one from which the state began
+    facts_hash: bytes = b""
 
 
 class LogView(Protocol):
@@ -57,8 +78,14 @@ class LogView(Protocol):
 
 class Archive:
     def __init__(
-        self, job: Job, run: str, records: Records, generation: Generation = FIRST_GENERATION
+        self,
+        job: Job,
+        run: str,
+        records: Records,
+        generation: Generation = FIRST_GENERATION,
+        require_terms: Callable[[Begin], None] = lambda _: None,
     ) -> None:
+        """`require_terms` raises `FatalError` if the run's terms are not this server's."""
         self._read = Signal()  # more of the log
         self._stored = Signal()  # more of it is on disk, or is wanted there
         self._wanted = 0  # the position that somebody waits to see on disk
@@ -66,11 +93,11 @@ class Archive:
         self._records = records
         self._recent: dict[tuple[str, int], bytes] = {}  # the records since the checkpoint
         self._writing_since_s: float | None = None
-        initial = State.initial(job, run)
-        checkpoint = Checkpoint(initial, dict.fromkeys(initial.accounts, 0))
-        if stored := records.read("checkpoint", 0):
-            checkpoint = msgspec.msgpack.decode(stored, type=Checkpoint)
+        self._job, self._require_terms = job.identity(), require_terms
+        checkpoint = self._last_checkpoint(State.initial(job, run))
         self.state, self.feed_lengths = checkpoint.state, checkpoint.feed_lengths
+        self.facts_hash = checkpoint.facts_hash  # a hash chain of all facts so far
+        self._facts_hashes = collections.deque([self.facts_hash], _FACTS_HASHES)  # by position
         while stored := records.read("log", self.state.position + 1):
             logged = msgspec.msgpack.decode(stored, type=Logged)
             self.extend([logged.entry])
@@ -82,11 +109,26 @@ class Archive:
         # A process that was killed may have left these in the page cache only, so write them again.
         self.durable = 0
 
+    def _last_checkpoint(self, initial: State) -> Checkpoint:
+        first = Checkpoint(initial, dict.fromkeys(initial.accounts, 0))
+        if not (stored := self._records.read("checkpoint", 0)):
+            return first
+        last = msgspec.msgpack.decode(stored, type=Checkpoint)
+        if not last.state.terms:  # so nothing could tell then whether the job file was right
+            return replace(first, generation=last.generation)
+        self._require_terms(last.state.terms)
+        if last.job != self._job:
+            raise DamagedError("its checkpoint was made with another job than the run's")
+        return last
+
     def extend(self, new: list[bytes]) -> None:
         state = self.state
         for entry in new:
+            if not state.terms and isinstance(terms := decode_entry(entry), Begin):
+                self._require_terms(terms)
             for fact in state.read(entry):
                 self._index(fact)
+            self._facts_hashes.append(self.facts_hash)
             self._recent["log", state.position] = encode(Logged(state.chain_hash, entry))
         self._read.notify()
 
@@ -105,10 +147,11 @@ class Archive:
         elif isinstance(fact, Admitted):
             self.feed_lengths[fact.hospital] = 0
         item = encode(Item(self.state.position, self.state.chain_hash, fact))
+        self.facts_hash = next_chain_hash(self.facts_hash, item)
         told = concerned(fact)
         for hospital in self.feed_lengths if told is None else told:
             if hospital in self.feed_lengths:
-                self._recent[hospital, self.feed_lengths[hospital]] = item
+                self._recent[feed_table(hospital), self.feed_lengths[hospital]] = item
                 self.feed_lengths[hospital] += 1
 
     async def keep_writing(self) -> None:
@@ -129,7 +172,9 @@ class Archive:
     async def _write_checkpoint(self) -> None:
         keys = list(self._recent)
         new = (key for key in keys if key[0] != "log" or key[1] > self.durable)
-        checkpoint = encode(Checkpoint(self.state, self.feed_lengths, self.generation))
+        checkpoint = encode(
+            Checkpoint(self.state, self.feed_lengths, self.generation, self._job, self.facts_hash)
+        )
         await self._write(
             [*((*key, self._recent[key]) for key in new), ("checkpoint", 0, checkpoint)]
         )
@@ -152,6 +197,11 @@ class Archive:
             else first_chain_hash(self._run)
         )
 
+    def facts_hash_at(self, position: int) -> bytes | None:
+        """None if that was read too long ago."""
+        back = self.state.position - position
+        return self._facts_hashes[-1 - back] if 0 <= back < len(self._facts_hashes) else None
+
     def entries(self, after: int, most: int) -> Iterator[bytes]:
         positions = range(after + 1, min(after + most, self.durable) + 1)
         return (self._get("log", position, Logged).entry for position in positions)
@@ -161,7 +211,7 @@ class Archive:
 
     def feed(self, hospital: str, start: int, most: int) -> list[Item]:
         indexes = range(start, min(start + most, self.feed_lengths[hospital]))
-        return [self._get(hospital, index, Item) for index in indexes]
+        return [self._get(feed_table(hospital), index, Item) for index in indexes]
 
     async def scrub(self) -> None:
         """Reads every record, so that damage is found while other copies are still whole."""
@@ -171,7 +221,7 @@ class Archive:
                 await asyncio.sleep(RETRY_AT_ONCE_S)
 
     def _keys(self) -> Iterator[tuple[str, int]]:
-        spans = {hospital: range(length) for hospital, length in self.feed_lengths.items()}
+        spans = {feed_table(name): range(length) for name, length in self.feed_lengths.items()}
         spans["log"] = range(1, self.state.position + 1)
         spans["rounds"] = range(1, self.state.version + 1)
         return ((table, key) for table, span in spans.items() for key in span)

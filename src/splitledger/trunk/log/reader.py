@@ -75,8 +75,6 @@ class LogReader:
 
     def __post_init__(self) -> None:
         self._state = self._archive.state
-        if self._state.terms and self._terms:  # before it computes a round from the log on its disk
-            self._state.terms.require(self._terms)
         self._heard_s = -math.inf  # from the ledger
         self._caught_up = False
         self.has_closed_log = False  # as much of it as can be had
@@ -224,7 +222,6 @@ class LogReader:
         archive, state = self._archive, self._state
         archive.extend(entries)
         if state.terms and self._terms:
-            state.terms.require(self._terms)
             state.roster.require_apart(self._peers.name, self._terms.hosts)
         if state.roster.stage_of(self._peers.name) == "drained":
             raise DrainedError("This server has been retired from the run, as it is drained.")
