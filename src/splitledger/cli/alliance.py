@@ -14,6 +14,7 @@ from splitledger.config.folder import OPERATOR, RunFolder, load_kit
 from splitledger.config.node import split_address
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import numerics
+from splitledger.whole_files import write_whole
 
 if TYPE_CHECKING:
     from splitledger.identity.authorities import Authorities
@@ -90,7 +91,7 @@ def request(kit: Kit, out: Out = None) -> None:
             file=sys.stderr,
         )
     content = own.request(config.name)
-    out.write_bytes(content)
+    write_whole(out, content)
     print(f"Send {out} to the operator. The file contains nothing secret.")
     print(
         "Tell the operator its fingerprint separately, for example by telephone: "
@@ -113,7 +114,7 @@ def sign(
     hosts = [host for newest in authorities.issued(node)[-1:] for host in newest.hosts]
     content = request_file.read_bytes()
     signed = authorities.sign(node, content, hosts, days)
-    out.write_bytes(signed.pem)
+    write_whole(out, signed.pem)
     print(f"Signed a certificate for {node}, valid until {signed.expiry}.")
     print(f"If {node} confirms the fingerprint {_fingerprint(content)}, send it {out}.")
 

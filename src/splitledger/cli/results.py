@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import csv
 import json
-import os
 import re
 import sys
 from collections.abc import Iterator
@@ -19,6 +18,7 @@ from splitledger.config.job import load_job
 from splitledger.config.node import NodeConfig, role_of
 from splitledger.errors import BadInputError
 from splitledger.learning import numerics
+from splitledger.whole_files import replacing
 
 if TYPE_CHECKING:
     from splitledger.results.model import OwnModel, TrainedModel
@@ -285,17 +285,11 @@ def _hand_out_trunk(operator: NodeConfig, number: int | None, out: Path | None) 
 
 @contextlib.contextmanager
 def _writing(path: Path, mode: str) -> Iterator[IO[Any]]:
-    """What is cut short does not take the file's name."""
-    draft = path.parent / f"{path.name}.{os.getpid()}.draft"
     try:
-        with draft.open(mode) as file:
+        with replacing(path, mode) as file:
             yield file
-        draft.replace(path)
     except OSError as error:
         raise BadInputError(f"{path}: {error.strerror}. Give `--out` another path.") from None
-    finally:
-        with contextlib.suppress(OSError):
-            draft.unlink()
 
 
 def _described(model: "TrainedModel") -> str:

@@ -34,6 +34,7 @@ from splitledger.ledger.member.etcd import find_etcd
 from splitledger.operations.provision import node_config, write_node_file
 from splitledger.protocol.lease import lease_for
 from splitledger.storage.files import exclusive, make_folder
+from splitledger.whole_files import DRAFT
 
 log = logging.getLogger(__name__)
 
@@ -162,6 +163,7 @@ def _check_folder(job: Job, job_file: Path, folder: RunFolder) -> None:
         if folder.launcher.exists():  # an earlier preparation was cut short
             own += [folder.launcher, folder.job_file, folder.credentials(OPERATOR).parent]
             own += [folder.code, folder.authorities, folder.cache(OPERATOR).parent]
+            own += root.glob(f"*{DRAFT}")
         if foreign := {path.resolve() for path in root.iterdir()} - {p.resolve() for p in own}:
             raise BadInputError(
                 f"{root} contains {min(foreign).name}, and is not the folder of a run. Give "
@@ -193,7 +195,7 @@ def _create(job: Job, folder: RunFolder, inherited: dict[Path, bytes]) -> None:
 
 def write_node_files(job: Job, run: str, folder: RunFolder, links: Links) -> None:
     """Written afresh at every start, because the last one's ports may have been taken since."""
-    folder.node_file(OPERATOR).parent.mkdir(exist_ok=True)
+    make_folder(folder.node_file(OPERATOR).parent)
     for name in (*job.nodes, OPERATOR):
         role = role_of(name)
         members = {

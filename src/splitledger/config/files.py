@@ -11,6 +11,7 @@ from msgspec import inspect
 
 from splitledger.config.first_release import RENAMED_KEYS
 from splitledger.errors import BadInputError
+from splitledger.whole_files import write_whole
 
 T = TypeVar("T")
 
@@ -31,7 +32,7 @@ def read_toml(path: Path, schema: type[T]) -> T:
 
 
 def write_toml(path: Path, value: Section) -> None:
-    path.write_bytes(as_toml(value))
+    write_whole(path, as_toml(value))
 
 
 def as_toml(value: Section) -> bytes:

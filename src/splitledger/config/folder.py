@@ -2,6 +2,7 @@
 
     job.toml                  the job, as it was last started
     network/                  the code of its network, and the files that the code reads
+    network.digest            the digest of the code for which `provision` made the folder
     config/NAME.toml          each node's file, and the operator's
     credentials/NAME/         certificates and secrets, which outlast a lost disk
     nodes/NAME/               each node's state folder
@@ -45,6 +46,10 @@ class RunFolder:
     @property
     def code(self) -> Path:
         return self.root / "network"
+
+    @property
+    def code_digest(self) -> Path:
+        return self.root / "network.digest"
 
     @property
     def launcher(self) -> Path:

@@ -4,14 +4,15 @@ The alliance's folder stays with its operator. It holds the authorities, and is 
 The operator runs the trunk servers and ledger members, so their kits come with their keys. A
 hospital's comes with none, and nor does another operator's: they make theirs on site.
 
-Provisioning again changes no key. It adds the kits that are new, and brings every node file up to
-date with the alliance file, keeping what a site has said of itself.
+Provisioning again changes no key, no code and no studies. It adds the kits that are new, and brings
+every node file up to date with the alliance file, keeping what a site has said of itself.
 """
 
 import itertools
 import logging
 import shutil
-from collections.abc import Iterable
+import socket
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -28,8 +29,9 @@ from splitledger.config.training import length_warning
 from splitledger.errors import BadInputError
 from splitledger.identity.authorities import Authorities
 from splitledger.identity.credentials import CORE_ROLES, Credentials
-from splitledger.learning.network.user_code import code_digest
+from splitledger.learning.network.user_code import code_digest, copy_code, folder_of
 from splitledger.protocol.machines import FEWEST_MACHINES, Machines
+from splitledger.whole_files import copy_whole, make_folder, write_whole
 
 log = logging.getLogger(__name__)
 
@@ -44,18 +46,24 @@ def provision(alliance_file: Path, folder: RunFolder, is_trial: bool) -> list[st
     _check_folder(folder, job, alliance)
     if not is_trial:
         _check_machines(alliance_file, alliance, job)
+        _check_addresses(alliance_file, alliance, folder)
     job = tried(job)
+    code = _same_code(folder, job, alliance)
     if warning := length_warning(job.total_steps, job.trunk_servers):
         log.warning(warning)
     grown = job.grown(alliance.admitted)
     names = dict.fromkeys([*grown.nodes, *alliance.hosts, *alliance.others])
     new = [name for name in names if not folder.kit(name).job_file.exists()]
     authorities = Authorities.found(folder.authorities)
+    if code:
+        write_whole(folder.code_digest, f"{code}\n".encode())
     for name, kit in {OPERATOR: folder, **{name: folder.kit(name) for name in names}}.items():
         _give_credentials(name, kit, alliance, authorities, is_trial)
-        kit.node_file(name).parent.mkdir(exist_ok=True)
+        make_folder(kit.node_file(name).parent)
         write_node_file(kit, _placed(name, authorities.run, alliance), grown, is_trial)
         _give_job(name, kit, job, is_trial)
+        if code and _has_code_beside_it(job) and (is_trial or role_of(name) != "hospital"):
+            copy_code(job.network, kit.code)  # after the job file, by which `sources` knows a copy
     return new
 
 
@@ -174,6 +182,33 @@ def _check_folder(folder: RunFolder, job: Job, alliance: Alliance) -> None:
         )
 
 
+def _same_code(folder: RunFolder, job: Job, alliance: Alliance) -> str | None:
+    """The code's digest, unless this machine has never had the code. No run's code may change."""
+    began = folder.code_digest.read_text().strip() if folder.code_digest.exists() else None
+    try:
+        folder_of(job.network)
+    except BadInputError:
+        if began is None:
+            return None
+        raise
+    code = code_digest(job.network)
+    if began not in (None, code):
+        way = "restore the code"
+        if folder.code.exists():
+            way += f', or set `network.path = "{folder.code.resolve()}"`, the run\'s own copy'
+        raise BadInputError(
+            f"{folder.root} was provisioned before the code of {job.network.build} in "
+            f"{alliance.job}, or a file that it reads, changed. To train the new code, name a new "
+            f"folder or use `splitledger submit`. To add a node to this run, {way}."
+        )
+    return code
+
+
+def _has_code_beside_it(job: Job) -> bool:
+    path = job.network.path
+    return path is not None and folder_of(job.network) == Path(path).resolve()
+
+
 def _check_machines(path: Path, alliance: Alliance, job: Job) -> None:
     """No machine's loss may lose a saved step. A server that is added later can only help."""
     for one, other in itertools.combinations(MEMBERS, 2):
@@ -195,6 +230,35 @@ def _check_machines(path: Path, alliance: Alliance, job: Job) -> None:
         )
 
 
+def _check_addresses(path: Path, alliance: Alliance, folder: RunFolder) -> None:
+    """Nodes know a machine by its host's spelling, so one that is spelt twice would count twice."""
+    hosts = {name: host.lower() for name, host in alliance.hosts.items()}
+    with ThreadPoolExecutor(32) as threads:
+        addresses = dict(zip(hosts, threads.map(_addresses_of, hosts.values()), strict=True))
+    for one, other in itertools.combinations(hosts, 2):
+        shared = addresses[one] & addresses[other]
+        if not shared or hosts[one] == hosts[other] or role_of(one) != role_of(other):
+            continue
+        if role_of(one) == "ledger":
+            fix = "Give each ledger member a machine of its own."
+        elif all(folder.kit(name).job_file.exists() for name in (one, other)):
+            continue  # a server's host cannot be changed, and stays in the file after it has left
+        else:
+            fix = "Spell that machine's host in the same way on every line."
+        raise BadInputError(
+            f"{path}: `hosts.{one}` and `hosts.{other}` both lead to {min(shared)}, but would "
+            f"count as two machines, so the loss of that one could lose saved steps. {fix} For a "
+            "trial, give `--trial`."
+        )
+
+
+def _addresses_of(host: str) -> set[str]:
+    try:
+        return {str(found[4][0]) for found in socket.getaddrinfo(host, None, socket.AF_INET)}
+    except (OSError, UnicodeError):  # its name need not exist yet, or be known here
+        return set()
+
+
 def _give_credentials(
     name: str, kit: RunFolder, alliance: Alliance, authorities: Authorities, is_trial: bool
 ) -> None:
@@ -212,48 +276,45 @@ def _give_credentials(
 def _give_job(name: str, kit: RunFolder, job: Job, is_trial: bool) -> None:
     """What the job names by a path is looked for in the kit. A real site puts it there itself."""
     if job.network.path is not None:
-        (kit.root / _CODE).mkdir(exist_ok=True)
-        if is_trial or role_of(name) != "hospital":
-            _copy_package(Path(job.network.path), job.network.build, kit.root / _CODE)
-            _copy_files(Path(job.network.path), job.network.files, kit.root / _CODE)
+        make_folder(kit.code)
         job = replace(job, network=replace(job.network, path=_CODE))
     if job.data.npz is not None:
         source = Path(job.data.npz)
         job = replace(job, data=replace(job.data, npz=source.name))
-        if is_trial and role_of(name) == "hospital":
-            shutil.copyfile(source, kit.root / source.name)
+        if is_trial and role_of(name) == "hospital" and not (kit.root / source.name).exists():
+            copy_whole(source, kit.root / source.name)
     if job.data.findings and role_of(name) == "hospital":
-        kit.scans(name).parent.mkdir(exist_ok=True)
+        make_folder(kit.scans(name).parent)
     if job.scans is not None:
-        if is_trial and role_of(name) == "hospital":
+        if is_trial and role_of(name) == "hospital" and not kit.job_file.exists():
             _copy_scans(job.scans.of(name), kit, name)
         job = replace(job, scans=_in_kit(job, "{hospital}", Path(), is_trial))
     write_toml(kit.job_file, job)
 
 
 def _copy_scans(scans: Scans, kit: RunFolder, hospital: str) -> None:
+    """Into a hospital's kit for a trial. A Dataset's package may hold its studies."""
     if scans.dataset and scans.path:
-        _copy_package(Path(scans.path), scans.dataset, kit.root / _CODE)
-    elif scans.folder and not kit.job_file.exists():
-        shutil.copytree(scans.folder, kit.scans(hospital), dirs_exist_ok=True)
+        package = Path(scans.path, scans.dataset.partition(":")[0].partition(".")[0])
+        if package.is_dir():
+            _copy_folder(package, kit.code / package.name)
+        elif (module := package.with_suffix(".py")).is_file():
+            copy_whole(module, kit.code / module.name)
+    elif scans.folder:
+        _copy_folder(Path(scans.folder), kit.scans(hospital))
         if scans.labels:
-            shutil.copyfile(scans.labels, kit.scans(hospital) / "labels.csv")
+            copy_whole(Path(scans.labels), kit.scans(hospital) / "labels.csv")
 
 
-def _copy_package(source: Path, build: str, target: Path) -> None:
-    package = build.partition(":")[0].partition(".")[0]
-    target.mkdir(exist_ok=True)
-    if (source / package).is_dir():
-        shutil.copytree(source / package, target / package, dirs_exist_ok=True)
-    elif (source / f"{package}.py").is_file():
-        shutil.copy(source / f"{package}.py", target)
-
-
-def _copy_files(source: Path, names: Iterable[str], target: Path) -> None:
-    for name in names:
-        if (source / name).is_file():  # or it is installed, with the code
-            (target / name).parent.mkdir(parents=True, exist_ok=True)
-            shutil.copyfile(source / name, target / name)
+def _copy_folder(source: Path, target: Path) -> None:
+    """Without the folders of runs and alliances that lie in it, such as the one being made."""
+    make_folder(target)
+    for path in source.iterdir():
+        inner = RunFolder(path)
+        if inner.job_file.exists() and inner.credentials(OPERATOR).parent.exists():
+            continue
+        (_copy_folder if path.is_dir() else copy_whole)(path, target / path.name)
+        shutil.copymode(path, target / path.name)
 
 
 def _placed(name: str, run: str, alliance: Alliance) -> NodeConfig:

@@ -3,6 +3,7 @@
 import functools
 import itertools
 import re
+import tempfile
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
@@ -19,6 +20,7 @@ from splitledger.learning.tensors import decode, from_wire
 from splitledger.protocol.models import NonFiniteError
 from splitledger.protocol.steps import digest
 from splitledger.results.model import TrainedModel
+from splitledger.whole_files import DRAFT, copy_whole, make_folder
 
 NewScans = dict[str, Decode]  # by name
 
@@ -78,8 +80,11 @@ def write_mask(folder: Path, name: str, is_file: bool, chances: Floats, shape: S
     stem = folder / re.sub(r"[^\w-]+", "_", name).strip("_")[-150:]
     stem = stem.with_name(f"{stem.name}-{digest(name.encode()).hex()[:8]}")
     try:
-        folder.mkdir(parents=True, exist_ok=True)
-        return images.write_mask(stem, chances, Path(name) if is_file else None, shape)
+        with tempfile.TemporaryDirectory(DRAFT, ".", make_folder(folder)) as place:
+            source = Path(name) if is_file else None
+            draft = images.write_mask(Path(place, stem.name), chances, source, shape)
+            copy_whole(draft, path := folder / draft.name)
+        return path
     except OSError as error:
         raise BadInputError(f"{folder}: {error.strerror}. Give `--masks` another folder.") from None
 

@@ -16,6 +16,8 @@ from splitledger.config.timing import FOLDER_LOCK_S, LOOK_S
 from splitledger.errors import BadInputError
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.steps import digest
+from splitledger.whole_files import make_folder as make_folder
+from splitledger.whole_files import sync_folder as sync_folder
 
 log = logging.getLogger(__name__)
 
@@ -50,22 +52,6 @@ def read_line(path: Path) -> bytes | None:
         return None
     line = content.partition(b"\n")[0]
     return line if content == with_checksum(line) else None
-
-
-def sync_folder(folder: Path) -> None:
-    descriptor = os.open(folder, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
-
-
-def make_folder(folder: Path) -> Path:
-    if not folder.is_dir():
-        make_folder(folder.parent)
-        folder.mkdir(exist_ok=True)
-        sync_folder(folder.parent)
-    return folder
 
 
 def move_aside(paths: list[Path], state: Path, why: str) -> Path:

@@ -12,6 +12,7 @@ from splitledger.config.folder import RunFolder
 from splitledger.hospital.metrics import metrics_path
 from splitledger.learning.scores import summarise
 from splitledger.protocol.models import Scores
+from splitledger.whole_files import replacing
 
 _MOST_NAMED = 41  # hospitals along an axis
 _CURVE_POINTS = 50
@@ -74,7 +75,8 @@ def draw_curves(metric: str, notes: dict[str, list[Note]], path: Path) -> None:
         held_out.set_ylabel("few studies, or differing findings: see report.json")
     for axes in (losses, held_out):
         axes.spines[["top", "right"]].set_visible(False)
-    figure.savefig(path, dpi=110)
+    with replacing(path) as file:
+        figure.savefig(file, format="png", dpi=110)
 
 
 def _mean_losses(notes: list[Note]) -> tuple[list[float], list[float]]:

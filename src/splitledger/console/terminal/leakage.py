@@ -13,6 +13,7 @@ from splitledger.audit.leakage.scans import ScanLeak
 from splitledger.audit.leakage.wiretap import Victim
 from splitledger.errors import BadInputError
 from splitledger.learning.tasks.guesses import SCALE, bound
+from splitledger.whole_files import replacing
 
 _PICTURED = 8
 
@@ -80,7 +81,8 @@ def draw(rows: dict[str, Tensor], path: Path) -> None:
             axes.imshow(picture.mean(0), cmap="gray", vmin=true.min(), vmax=true.max())
             axes.set(xticks=[], yticks=[])
     try:
-        figure.savefig(path, format="png")
+        with replacing(path) as file:
+            figure.savefig(file, format="png")
     except OSError as error:
         raise BadInputError(f"{path}: {error.strerror}. Give `--pictures` another path.") from None
 

@@ -12,6 +12,7 @@ from splitledger.config.folder import RunFolder
 from splitledger.console.web.store import Store
 from splitledger.console.web.watch import look_once
 from splitledger.errors import BadInputError, FatalError
+from splitledger.whole_files import replacing
 
 
 def page(store: Store | None = None) -> Iterator[str]:
@@ -38,7 +39,7 @@ def page(store: Store | None = None) -> Iterator[str]:
 async def write_page(folder: RunFolder, path: Path) -> None:
     try:
         await look_once(folder)
-        with path.open("w", encoding="utf-8") as file:
+        with replacing(path, "w") as file:
             file.writelines(page(Store(folder.console)))
     except sqlite3.Error as error:
         raise FatalError(

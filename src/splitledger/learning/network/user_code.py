@@ -9,7 +9,6 @@ has been imported. So what the user does to the original changes nothing for the
 import functools
 import importlib
 import importlib.util
-import shutil
 import sys
 from collections.abc import Callable
 from importlib.machinery import ModuleSpec, PathFinder
@@ -22,6 +21,7 @@ from blake3 import blake3
 from splitledger.config.folder import RunFolder
 from splitledger.config.network import STAND_IN, NetworkChoice
 from splitledger.errors import BadInputError
+from splitledger.whole_files import copy_whole
 
 PIP_FOLDERS = "site-packages", "dist-packages"
 
@@ -101,8 +101,7 @@ def copy_code(choice: NetworkChoice, target: Path) -> None:
     folder = folder_of(choice)
     code = [path.relative_to(_roots(choice)[0].parent) for _, path in sources(choice)]
     for name in [*code, *map(Path, choice.files)]:
-        (target / name).parent.mkdir(parents=True, exist_ok=True)
-        shutil.copyfile(folder / name, target / name)
+        copy_whole(folder / name, target / name)
 
 
 def package_of(choice: NetworkChoice) -> str:

@@ -29,6 +29,7 @@ from splitledger.results.evaluation import alliance, page, site, tables
 from splitledger.results.model import open_model
 from splitledger.results.trunks import OverTheWire, choose
 from splitledger.storage.files import write_durably
+from splitledger.whole_files import make_folder
 
 
 @dataclass
@@ -142,7 +143,8 @@ def _as_csv(rows: Iterable[Iterable[object]]) -> str:
 
 def _write(path: Path, text: str) -> None:
     try:
-        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        if not path.parent.is_dir():
+            make_folder(path.parent).chmod(0o700)
         write_durably(path, text.encode())
         path.chmod(0o600)
     except OSError as error:
