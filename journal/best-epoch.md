@@ -24,8 +24,8 @@ the ninth, had a held-out AUROC of 0.942, and its last had 0.933. The same studi
 | An operator's process that watches the scores | It is one more process that must stay up, and a later job could not tell which epoch it had chosen. |
 | **A rule of the log, on the shared `Score`s** | Every reader finds the same epoch, after any crash. No new kind of number leaves a hospital. |
 
-The log cannot know whose policy shares scores. It compares the epochs that all who have ever shared have scored. So while a slow site's first score is
-still to come, the quicker sites decide alone. Saying so in the `Join` would mend that, but a site that then had no score would hold up the choice for good.
+At first the log compared the epochs that all who had ever shared had scored, so the quicker sites decided alone. Now
+[every hospital answers for every epoch](bugs/epochs-judged-without-a-hospital.md).
 
 ## How a run stops
 

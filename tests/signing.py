@@ -22,6 +22,7 @@ from splitledger.protocol.entries import (
     Evaluation,
     GroupCommit,
     Join,
+    NoScore,
     Part,
     Refuse,
     Save,
@@ -86,7 +87,7 @@ def hospital_of(entry: Entry) -> str | None:
     match entry:
         case Save(step=step) | Refuse(step=step):
             return step.id.hospital
-        case Evaluation(hospital=name) | Waive(hospital=name):
+        case Evaluation(hospital=name) | Waive(hospital=name) | NoScore(hospital=name):
             return name
         case Join(hospital=name) | Score(hospital=name) | Part(party=name) if name != TRUNK:
             return name

@@ -9,7 +9,7 @@ from splitledger.config.job import Job
 from splitledger.config.training import Training
 from splitledger.console.web.chronicle import Event
 from splitledger.console.web.overview import Overview
-from splitledger.protocol.entries import Add, Elect, Join, Mark, Pause, Resume, Score
+from splitledger.protocol.entries import Add, Elect, Join, Mark, NoScore, Pause, Resume, Score
 from splitledger.protocol.messages import Disk
 from tests.console.made_up import DIGEST, MadeUp
 
@@ -177,6 +177,7 @@ def test_a_researcher_sees_the_network_the_epoch_and_only_shared_scores(
         run.look()
     run.disk = Disk(99 << 30, 1 << 30)
     run.write(Score("hospital-1", 1, 873), Score("hospital-1", 2, 850))
+    run.write(*(NoScore("hospital-0", epoch, "withheld") for epoch in (1, 2)))
     assert not run.look().learning.losses
     page.goto(run.write_page(tmp_path / "page.html"))
     for words in ("Epoch3of 10", "Time left38 s", "Disk free1.0 GiB"):
@@ -185,4 +186,5 @@ def test_a_researcher_sees_the_network_the_epoch_and_only_shared_scores(
     expect(page.locator("#losses")).to_contain_text("never leave")
     expect(page.locator("#scores circle")).to_have_count(2)
     expect(page.locator("#scores")).to_contain_text("best")
+    expect(page.locator("#scores")).to_contain_text("from 1, without hospital-0")
     expect(page.locator("#verdict")).to_contain_text("low on disk space")

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from splitledger import Findings
-from splitledger.console.report.scores import Note, draw_curves, final_scores
+from splitledger.console.report.scores import Note, by_epoch, draw_curves, final_scores
 from splitledger.learning.scores import coverage, describe
 from splitledger.protocol.models import Measure, Scores
 
@@ -68,3 +68,10 @@ def test_a_sound_headline_is_the_plain_mean_and_has_no_warning() -> None:
     assert auroc["mean"] == auroc["comparable"]["mean"] == pytest.approx(2.5 / 3)
     [line] = describe("AUROC", auroc)
     assert "over 3 finding(s) with 250 positives and 350 negatives" in line
+
+
+def test_a_mean_names_the_hospitals_that_it_lacks() -> None:
+    notes = {"hospital-0": final(10, 20, 30), "hospital-1": [], "hospital-2": final(0, 0, 0)}
+    for auroc in final_scores(notes), by_epoch(notes)[0]:
+        assert "no score of hospital-1" in "\n".join(describe("AUROC", auroc))
+        assert auroc["left_out"] == ["hospital-1", "hospital-2"]

@@ -204,7 +204,7 @@ class Reading:
             if party in self.awaited(snapshot):
                 snapshot.parts[party] = content
 
-    def _score(self, hospital: str, epochs: int, thousandths: int, _: str) -> None:
+    def _score(self, hospital: str, epochs: int, digits: int, exponent: int, _: str) -> None:
         """It decides nothing."""
 
     def _evaluation(self, hospital: str, snapshot: int, findings: list, _: str) -> None:

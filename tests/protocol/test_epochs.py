@@ -1,5 +1,6 @@
 """The log marks each epoch, finds the best one from the shared scores, and can end a run early."""
 
+import pytest
 from msgspec.structs import replace
 
 from splitledger.config.job import Job
@@ -12,6 +13,7 @@ from splitledger.protocol.entries import (
     Join,
     Mark,
     Marked,
+    NoScore,
     Refuse,
     Retire,
     Score,
@@ -41,6 +43,10 @@ def train(state: State, steps: int, hospitals: tuple[str, ...] = (A, B)) -> list
 
 def score(state: State, hospital: str, *thousandths: int) -> list[str]:
     return kinds(state, *(Score(hospital, n, each) for n, each in enumerate(thousandths, start=1)))
+
+
+def withhold(state: State, hospital: str, *epochs: int) -> list[str]:
+    return kinds(state, *(NoScore(hospital, n, "withheld") for n in epochs))
 
 
 def best(state: State) -> list[int]:
@@ -76,6 +82,7 @@ def test_only_epochs_that_every_sharing_hospital_has_scored_are_compared() -> No
 
 def test_the_best_error_is_the_lowest_and_the_first_of_its_equals() -> None:
     train(state := begun(higher_is_better=False), 8)
+    withhold(state, B, 1, 2, 3)
     score(state, A, 900, 400, 400)
     assert best(state) == [2]
 
@@ -83,12 +90,14 @@ def test_the_best_error_is_the_lowest_and_the_first_of_its_equals() -> None:
 def test_a_score_cannot_be_changed_or_given_before_its_snapshot() -> None:
     land(state := begun(), Score(A, 2, 999))
     train(state, 4)
+    withhold(state, B, 1, 2)
     land(state, Score(A, 1, 600), Score(A, 2, 500), Score(A, 2, 900))
     assert best(state) == [1]
 
 
 def test_a_hospital_is_told_the_best_epoch_and_nobodys_scores() -> None:
     train(state := begun(), 2)
+    withhold(state, B, 1)
     score(state, A, 600)
     told = state.snapshots[0].as_told_to(B)
     assert told.is_best and A not in repr(told)
@@ -96,10 +105,70 @@ def test_a_hospital_is_told_the_best_epoch_and_nobodys_scores() -> None:
 
 def test_the_run_stops_when_its_patience_is_spent_and_not_before() -> None:
     train(state := begun(), 8)
+    withhold(state, B, 1, 2, 3, 4)
     assert score(state, A, 500, 700, 700) == []
     assert kinds(state, Score(A, 4, 600)) == ["Stopped"]
     marks = [fact for fact in train(state, 2) if isinstance(fact, Marked)]
     assert marks == [Marked(4, 20, True, 5)]
+
+
+def test_no_run_is_stopped_before_its_slowest_hospital_has_given_its_first_score() -> None:
+    train(state := begun(), 8)
+    assert score(state, A, 900, 900, 900, 900) == [] and best(state) == []
+    assert score(state, B, 500, 600, 700, 800) == [] and best(state) == [4]
+
+
+def test_a_hospital_that_stops_sharing_counts_no_more_and_counts_again_once_it_has_shared() -> None:
+    train(state := begun(replace(JOB, training=Training(keep_best=True))), 6)
+    score(state, A, 500, 600, 700)
+    score(state, B, 900)
+    withhold(state, B, 1, 2, 3)
+    assert best(state) == [3]
+    score(state, B, 100, 500, 500)
+    assert best(state) == [1]
+
+
+def test_no_epoch_is_the_best_once_nobody_shares() -> None:
+    train(state := begun(), 4)
+    score(state, A, 900)
+    withhold(state, B, 1, 2)
+    withhold(state, A, 2)
+    assert best(state) == [] and usual_snapshot(state.snapshots) == 1
+
+
+def test_an_epoch_that_a_hospital_has_failed_to_score_is_not_the_best_and_holds_up_no_other() -> (
+    None
+):
+    train(state := begun(), 6)
+    score(state, A, 900, 600, 700)
+    land(state, NoScore(B, 1, "failed"), NoScore(B, 1, "withheld"), Score(B, 2, 900))
+    land(state, Score(B, 3, 500))
+    assert best(state) == [2]
+
+
+def test_a_hospital_that_can_never_score_itself_leaves_the_choice_to_the_others() -> None:
+    train(state := begun(), 4)
+    score(state, A, 900, 600)
+    land(state, NoScore(B, 1, "failed"), NoScore(B, 2, "failed"))
+    assert best(state) == [1]
+
+
+def test_the_best_epoch_is_one_in_which_an_admitted_hospital_has_a_part() -> None:
+    train(state := begun(), 2)
+    land(state, Score(A, 1, 900), Score(B, 1, 900), Admit(late := "hospital-2", 64))
+    assert best(state) == []
+    land(state, Join(late, 1, DIGEST, ()))
+    train(state, 6, hospitals=(A, B, late))
+    land(state, *(Score(name, n, 1000 - 100 * n) for name in (A, B) for n in (2, 3)))
+    assert withhold(state, late, 2, 3) == [] and best(state) == [2]
+
+
+@pytest.mark.parametrize("unit", [1e-7, 1.0, 1e6])
+def test_the_best_epoch_is_the_same_in_any_unit(unit: float) -> None:
+    train(state := begun(higher_is_better=False), 6)
+    errors = list(enumerate([0.815, 0.1829, 0.1831], start=1))
+    land(state, *(Score.of(name, n, unit * error) for name in (A, B) for n, error in errors))
+    assert best(state) == [2]
 
 
 def test_a_stop_leaves_every_batch_that_may_be_open_and_no_other() -> None:

@@ -140,7 +140,7 @@ def test_a_step_that_read_weights_which_its_hospital_has_dropped_is_refused() ->
 
 def test_a_score_does_not_take_the_place_of_a_later_one(state: State) -> None:
     land(state, Score(A, 2, 600), Score(A, 2, 700), Score(A, 1, 500), Retire(A), Score(A, 3, 800))
-    assert state.accounts[A].score.thousandths == 700
+    assert state.accounts[A].score.digits == 700
 
 
 def test_a_hospital_files_its_part_once_and_need_not_wait_for_the_trunks(state: State) -> None:

@@ -73,7 +73,7 @@ def test_a_vote_is_good_for_nothing_but_what_was_computed(state: State, change: 
 
 def test_a_score_cannot_be_forged(state: State) -> None:
     land(state, THIEF.signed(Score(A, 1000, 1)), Score(A, 1, 900))
-    assert state.accounts[A].score.thousandths == 900
+    assert state.accounts[A].score.digits == 900
 
 
 @pytest.mark.parametrize(

@@ -4,6 +4,7 @@ It takes each entry as it lands, and computes the weights that every party ought
 that counts and names other weights, or that no honest node could have proposed, ends the run.
 """
 
+import math
 from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -21,6 +22,7 @@ from splitledger.protocol.entries import (
     Join,
     Leave,
     Mark,
+    NoScore,
     Part,
     Pause,
     Prune,
@@ -58,7 +60,8 @@ class Marker:
     states: dict[str, bytes]  # of the hospitals
     parts: dict[str, bytes] = field(default_factory=dict)  # that have been filed
     epochs: int = 0  # that it ends, if the job keeps its best
-    scores: dict[str, int] = field(default_factory=dict)
+    scores: dict[str, int] = field(default_factory=dict)  # in units of 10⁻⁹
+    excuses: dict[str, str] = field(default_factory=dict)  # for having shared none
 
 
 @dataclass
@@ -143,7 +146,13 @@ class Replay:
             case Score() if entry.hospital not in self.retired:
                 for marker in self.markers:
                     if 0 < marker.epochs == entry.epochs:
-                        marker.scores.setdefault(entry.hospital, entry.thousandths)
+                        marker.scores.setdefault(entry.hospital, round(1e9 * entry.value))
+                        marker.excuses.pop(entry.hospital, None)
+            case NoScore() if entry.hospital not in self.retired:
+                for marker in self.markers:
+                    may_say = marker.excuses.get(name := entry.hospital) != "failed"
+                    if 0 < marker.epochs == entry.epochs and may_say and name not in marker.scores:
+                        marker.excuses[name] = entry.why
             case Admit() if self.is_stopped:
                 pass
             case Admit() if entry.hospital not in self.sites and not self.is_closing:
@@ -189,10 +198,17 @@ class Replay:
     def _is_out_of_patience(self) -> bool:
         if not (patience := self.job.training.patience):
             return False
-        sites = {name for marker in self.markers for name in marker.scores} - self.retired
-        known = ([marker.scores.get(name) for name in sites] for marker in self.markers)
-        sums = [sum(scores) for scores in known if scores and None not in scores]
-        return len(sums) > patience and max(sums[-patience:]) <= max(sums[:-patience])
+        sites, judged = self.sites.keys() - self.retired, []
+        for marker in self.markers:
+            if marker.epochs and sites <= marker.states.keys():
+                if sites - marker.scores.keys() - marker.excuses.keys():
+                    break
+                judged.append(marker)
+        sites &= {name for marker in judged for name in marker.scores}
+        sites -= {name for each in judged for name, why in each.excuses.items() if why != "failed"}
+        known = ([marker.scores.get(name) for name in sites] for marker in judged)
+        sums = [-math.inf if None in scores else sum(scores) for scores in known if scores]
+        return len(sums) > patience and max(sums[-patience:]) <= max(sums[:-patience]) > -math.inf
 
     def servers_at(self, *stages: str) -> list[str]:
         return [name for name, (stage, _) in self.stages.items() if stage in stages]

@@ -105,10 +105,10 @@ def test_the_worst_site_has_the_largest_error() -> None:
     assert summarise(scores)["worst"] == 9
 
 
-@pytest.mark.parametrize("mean", [-3.5, 250.0, 1e12])
-def test_any_score_can_be_shared(mean: float) -> None:
-    shared = decode_entry(encode(Score.of("hospital-0", 1, mean)))
-    assert shared.thousandths / 1000 == min(mean, 10_000)
+@pytest.mark.parametrize("mean", [-3.5, 250.0, 1e12, 0.0, 1.0, 0.9994, 182_900.0, 1.234e-7])
+def test_any_score_can_be_shared_to_four_digits_and_no_more(mean: float) -> None:
+    shared = decode_entry(encode(Score.of("hospital-0", 1, mean * (1 - 1e-5))))
+    assert shared.value == mean
 
 
 # Label protection.

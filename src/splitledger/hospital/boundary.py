@@ -19,7 +19,15 @@ from splitledger.concurrency import now_s
 from splitledger.config.policy import Policy
 from splitledger.config.timing import LONGEST_CONVERSATION_S
 from splitledger.errors import FatalError
-from splitledger.protocol.entries import ROUNDED_TO, Evaluation, Join, Proposal, Score, encode
+from splitledger.protocol.entries import (
+    ROUNDED_TO,
+    Evaluation,
+    Join,
+    NoScore,
+    Proposal,
+    Score,
+    encode,
+)
 from splitledger.protocol.messages import (
     ActivationGradient,
     Activations,
@@ -276,8 +284,9 @@ class Boundary:
             return said
 
     async def propose(self, server: str, entry: Proposal) -> None:
-        if isinstance(entry, Score) and not self._policy.share_scores:
-            raise _stopped(Score)
+        has_failed = isinstance(entry, NoScore) and entry.why == "failed"  # which its labels decide
+        if (isinstance(entry, Score) or has_failed) and not self._policy.share_scores:
+            raise _stopped(type(entry))
         if isinstance(entry, Evaluation) and not self._may_share(entry):
             raise _stopped(Evaluation)
         async with self._dial(server, {}) as (outlet, channel):

@@ -15,7 +15,7 @@ from splitledger.config.timing import ANSWER_S, NO_NEWS_S, RETRY_SOON_S, STRANDE
 from splitledger.errors import ClosedError, FatalError
 from splitledger.hospital.boundary import Boundary, Parcel
 from splitledger.hospital.servers import Servers
-from splitledger.protocol.entries import Join, Part, Refuse, Score, Waive
+from splitledger.protocol.entries import Join, NoScore, Part, Refuse, Score, Waive
 from splitledger.protocol.messages import Follow, News, Stranded
 from splitledger.protocol.models import NonFiniteError
 from splitledger.protocol.ports import DeclinedError, LinkError
@@ -102,7 +102,7 @@ class HomeServer:
                     self._servers.leave_home()
                 await self._changed.until(is_settled, ANSWER_S)
 
-    async def share(self, score: Score) -> None:
+    async def share(self, score: Score | NoScore) -> None:
         what = "the ledger to accept its score"
         with contextlib.suppress(ClosedError):
             await self.insist(what, lambda server: self._boundary.propose(server, score))

@@ -124,7 +124,7 @@ class Mirror:
         for heard, name in sorted(_checkpoints(names), reverse=True):
             if heard > (state.heard if state else 0) and (data := await self._read(files, name)):
                 state = _decode(data)
-                state.scored = False  # the scores were on the state disk too
+                state.forget_scores()  # the scores were on the state disk too
         for snapshot, digest in state.parts.items() if state else ():
             name = f"snapshot-{snapshot}"
             is_lacking = name in names and not self._store.checkpoint_at(snapshot)

@@ -159,6 +159,8 @@ class Hospital:
         for snapshot in sorted(self.state.parts):
             if not await self._parts.restore(snapshot):
                 await self._remake_part(snapshot)
+                if self._store.last_snapshot < snapshot:
+                    self._parts.lost.append(snapshot)
         if self.state.scored:
             return
         async with self._tasks, self._rebuilder:

@@ -2,7 +2,8 @@
 
 Their activations go through the trunk as a step's do, but only forward, while training goes on.
 If the job keeps its best epoch, the hospital scores the run's snapshot of each epoch instead of its
-own weights at its own epochs' ends. It skips none of those, even if it is killed on the way.
+own weights at its own epochs' ends. It skips none of those, even if it is killed on the way, and
+answers each in the log, if only to say that it has no score to share: see `protocol/epochs.py`.
 
 A score is made from the true labels and from features that a server chooses, so a server that lies
 can make each shared score answer a question about those labels. The hospital therefore shares only
@@ -21,7 +22,7 @@ from splitledger.hospital.boundary import Parcel
 from splitledger.hospital.home import HomeServer, PrunedError
 from splitledger.hospital.snapshots import OwnParts
 from splitledger.hospital.store import Store
-from splitledger.protocol.entries import Score
+from splitledger.protocol.entries import NoScore, Score
 from splitledger.protocol.models import HospitalModel, NonFiniteError
 from splitledger.protocol.ports import MetricsLog, Workers
 
@@ -61,39 +62,54 @@ class Scorer:
         def is_over() -> bool:
             return state.final_version is not None and not state.unfiled
 
+        if state.has_withheld and self._policy.share_scores:  # or it could never count
+            state.forget_scores()
         while self._waiting or self._due() or not is_over():
             await self._changed.until(lambda: self._waiting or self._due() or is_over())
             if self._waiting:
-                await self._score(*self._waiting.popleft(), final=False)
-            for snapshot, epochs, version in self._due():
-                if part := await self._parts.read(snapshot):
-                    await self._score(epochs, version, part, final=False)
-                del state.unscored[snapshot]
-        assert state.final_version is not None and state.final_snapshot is not None
-        own_epochs = math.ceil(state.applied / self._job.batches_of(self._hospital))
-        epochs, _ = state.unscored.get(state.final_snapshot, (own_epochs, None))
-        await self._score(epochs, state.final_version, state.states[-1], final=True)
+                epochs, version, weights = self._waiting.popleft()
+                await self._share(epochs, await self._mean(epochs, version, weights, final=False))
+            for snapshot in self._due():
+                await self._score_snapshot(snapshot)
+                state.unscored.remove(snapshot)
+        assert state.final_snapshot is not None
+        await self._score_snapshot(state.final_snapshot)
         state.scored = True
 
-    def _due(self) -> list[tuple[int, int, int]]:
-        """The snapshots of earlier epochs that can be scored, with their epochs and versions."""
-        return [
-            (snapshot, epochs, version)
-            for snapshot, (epochs, version) in self._state.unscored.items()
-            if version is not None and snapshot != self._state.final_snapshot
-        ]
+    def _due(self) -> list[int]:
+        """The snapshots of earlier epochs that can be scored."""
+        state = self._state
+        earlier = (each for each in state.unscored if each != state.final_snapshot)
+        return [each for each in earlier if each in state.versions]
 
-    async def _score(self, epochs: int, version: int, state: bytes, final: bool) -> None:
+    async def _score_snapshot(self, snapshot: int) -> None:
+        state, shares = self._state, self._policy.share_scores
+        is_final, is_judged = snapshot == state.final_snapshot, snapshot in state.epochs
+        own_epochs = math.ceil(state.applied / self._job.batches_of(self._hospital))
+        epochs, version = state.epochs.get(snapshot, own_epochs), state.versions[snapshot]
+        if is_judged and not shares:
+            state.has_withheld = True
+            await self._home.share(self._signer.signed(NoScore(self._hospital, epochs, "withheld")))
+        part = state.states[-1] if is_final else await self._parts.read(snapshot)
+        mean = await self._mean(epochs, version, part, is_final) if part else None
+        if is_judged and shares and mean is None:
+            await self._home.share(self._signer.signed(NoScore(self._hospital, epochs, "failed")))
+        await self._share(epochs, mean, is_final)
+
+    async def _share(self, epochs: int, mean: float | None, final: bool = False) -> None:
+        if self._policy.share_scores and mean is not None and epochs <= self._job.epochs:
+            score = Score.of(self._hospital, epochs, mean)
+            score = await self._store.first_score(0 if final else epochs, score)
+            await self._home.share(self._signer.signed(score))
+
+    async def _mean(self, epochs: int, version: int, state: bytes, final: bool) -> float | None:
         """A bad held-out study, or a version that was pruned meanwhile, costs only a score."""
         try:
             batches = range(self._model.held_out_batches)
             results = [await self._results(version, state, batch) for batch in batches]
             scores = await self._workers.run(self._model.score, state, results)
             await self._metrics.note_scores(epochs, version, final, scores)
-            if self._policy.share_scores and scores.mean is not None and epochs <= self._job.epochs:
-                score = Score.of(self._hospital, epochs, scores.mean)
-                score = await self._store.first_score(0 if final else epochs, score)
-                await self._home.share(self._signer.signed(score))
+            return scores.mean
         except NonFiniteError:
             log.warning(
                 "has no score for epoch %d: version %d of the trunk gives NaN or infinity, because "
@@ -105,6 +121,7 @@ class Scorer:
             log.info(
                 "has no score for epoch %d: version %d of the trunk is pruned", epochs, version
             )
+        return None
 
     async def _results(self, version: int, state: bytes, batch: int) -> bytes:
         activations = await self._workers.run(self._model.held_out_activations, state, batch)

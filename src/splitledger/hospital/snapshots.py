@@ -8,7 +8,7 @@ import logging
 from dataclasses import dataclass
 
 from splitledger.concurrency import Signal, Waits
-from splitledger.errors import FatalError
+from splitledger.errors import FatalError, StartAgainError
 from splitledger.hospital.home import HomeServer
 from splitledger.hospital.store import Store
 from splitledger.protocol.entries import TRUNK, Filed, Marked, Part
@@ -29,6 +29,7 @@ class OwnParts:
 
     def __post_init__(self) -> None:
         self._unkept: set[int] = set()  # snapshots whose checkpoint is yet to be durable
+        self.lost: list[int] = []  # whose parts it could not make again when it started
 
     async def write(self, marked: Marked) -> None:
         state = self._store.state
@@ -38,7 +39,8 @@ class OwnParts:
         state.parts[marked.snapshot] = self._store.digest(state.states[-1])
         state.unfiled.append(marked.snapshot)
         if marked.epochs:
-            state.unscored[marked.snapshot] = marked.epochs, None
+            state.epochs[marked.snapshot] = marked.epochs
+            state.unscored.append(marked.snapshot)
         if marked.final:
             state.final_snapshot = marked.snapshot
 
@@ -72,10 +74,8 @@ class OwnParts:
     def note_filed(self, filed: Filed) -> None:
         state, part = self._store.state, filed.part
         if part.party == TRUNK:
-            if part.snapshot in state.unscored:
-                state.unscored[part.snapshot] = state.unscored[part.snapshot][0], filed.version
-            if part.snapshot == state.final_snapshot:
-                state.final_version = filed.version
+            if part.snapshot in state.parts and filed.version is not None:
+                state.versions[part.snapshot] = filed.version
         elif part.digest == state.parts[part.snapshot]:
             state.unfiled.remove(part.snapshot)
         else:
@@ -96,12 +96,16 @@ class OwnParts:
         return True
 
     async def read(self, snapshot: int) -> bytes | None:
-        """From the snapshot's checkpoint, or else from its file. None only if both are damaged."""
+        """From the snapshot's checkpoint, or else from its file. None only if it is lost for good.
+
+        An error in reading looks like damage. Starting again outlasts the one and mends the other.
+        """
         store, checkpoint = self._store, self._store.checkpoint_at(snapshot)
         part = checkpoint.states[-1] if checkpoint else await self._files.read(snapshot)
         if part and store.digest(part) == store.state.parts[snapshot]:
             return part
-        log.warning("cannot read its part of snapshot %d, and so does not score it", snapshot)
+        if snapshot not in self.lost:
+            raise StartAgainError(f"it cannot read its part of snapshot {snapshot}")
         return None
 
     async def _file(self, snapshot: int) -> None:

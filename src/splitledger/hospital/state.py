@@ -25,10 +25,11 @@ class HospitalState(msgspec.Struct):
     studies: int = 0  # how many the log says that it trains on, once it has joined
     parts: dict[int, bytes] = {}  # the digests of its parts, by snapshot
     unfiled: list[int] = []  # snapshots whose part is written, but not yet in the log
-    # By snapshot: the epoch that it ends and, once that is known, the trunk's version.
-    unscored: dict[int, tuple[int, int | None]] = {}
+    versions: dict[int, int] = {}  # of the trunk, by snapshot, once the trunk's part is filed
+    epochs: dict[int, int] = {}  # that each snapshot ends, if the job keeps its best
+    unscored: list[int] = []  # of those snapshots
+    has_withheld: bool = False  # some of their scores, by its policy at the time
     final_snapshot: int | None = None
-    final_version: int | None = None  # of the trunk
     scored: bool = False  # on the final snapshot, which is the last thing that it does
     paused: bool = False
     addresses: dict[str, str] = {}  # of the servers that were added to the run
@@ -37,6 +38,14 @@ class HospitalState(msgspec.Struct):
     @property
     def applied(self) -> int:
         return self.batches.saved
+
+    @property
+    def final_version(self) -> int | None:
+        return None if self.final_snapshot is None else self.versions.get(self.final_snapshot)
+
+    def forget_scores(self) -> None:
+        """It scores every snapshot again, whose version of the trunk outlasts pruning."""
+        self.unscored, self.has_withheld, self.scored = list(self.epochs), False, False
 
     @property
     def follow(self) -> Follow:

@@ -67,7 +67,7 @@ class Store:
 
     async def first_score(self, turn: int, score: Score) -> Score:
         """Returns the score that was first given for this turn, which is durable by then."""
-        if stored := self._read("scores", turn):
+        if stored := self._records.read("scores", turn):  # an error must not pass for none
             return msgspec.msgpack.decode(stored, type=Score)
         await self._records.write([("scores", turn, encode(score))])
         return score

@@ -152,6 +152,13 @@ class _Watch:
             self._since_s |= {"saved": status.saved, "stuck": now_s()}
         return why if self._has_held("stuck", STUCK_S) else None
 
+    def _yet_to_judge(self, job: Queued, status: Status, scoring: list[str]) -> list[str]:
+        """The best epoch is a result of the job, so it waits for them as long as for any step."""
+        final, patience_s = status.snapshots[-1], job.job.retire_after_s
+        if not final.epochs or self._has_held("finished", patience_s):
+            return []
+        return [site for site in scoring if site not in final.scores]
+
     async def _end_of_log(self, job: Queued, status: Status) -> int | None:
         """Where the log may be closed, once the sites have scored and two machines have it all."""
         is_overdue = self._has_held("finished", SCORING_S)
@@ -160,6 +167,9 @@ class _Watch:
             site for site in sites if not (job.stays_away(site) or job.site_is(site, "done"))
         ]
         if not status.settled or (scoring and not is_overdue):
+            return None
+        if unheard := self._yet_to_judge(job, status, scoring):
+            self.awaited = f"{', '.join(unheard)} to score the epochs of job {job.name}"
             return None
         before = [each for each in (await self._operator.survey()).values() if each]
         if not (is_overdue or all(each.settled for each in before)):

@@ -5,7 +5,8 @@ may be stale, or there twice. `state.py` reads them in that order and turns the 
 *facts*. A fact is final as soon as it is read.
 """
 
-from typing import Annotated
+import math
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -28,9 +29,13 @@ from splitledger.protocol.steps import (
 TRUNK = "trunk"  # the trunk's name as a party to a snapshot
 MOST_FINDINGS, MOST_KINDS = 100, 3  # in an `Evaluation`, which must fit in a hospital's message
 ROUNDED_TO = 10  # its counts, so that two evaluations a study apart seldom show that study's label
-_MOST_THOUSANDTHS = 10**7
+SCORE_DIGITS = 4  # that are significant. Each further one would tell more of the held-out labels.
+_MOST_EXPONENT = 60  # beyond float32 at either end
 
-Thousandths = Annotated[int, msgspec.Meta(ge=-_MOST_THOUSANDTHS, le=_MOST_THOUSANDTHS)]
+# A shared number is `digits × 10^exponent`, so it is as exact in any unit, and no more so.
+Digits = Annotated[int, msgspec.Meta(ge=-(10**SCORE_DIGITS), le=10**SCORE_DIGITS)]
+Exponent = Annotated[int, msgspec.Meta(ge=-_MOST_EXPONENT, le=_MOST_EXPONENT)]
+WhyNoScore = Literal["withheld", "failed"]
 
 
 class Tagged(msgspec.Struct, frozen=True, array_like=True, tag=True, forbid_unknown_fields=True):
@@ -229,21 +234,40 @@ class Score(Tagged, frozen=True):
 
     hospital: str
     epochs: Number
-    thousandths: Thousandths
+    digits: Digits
+    exponent: Exponent = -3
     signature: Signature = UNSIGNED
 
     @classmethod
     def of(cls, hospital: str, epochs: int, mean: float) -> "Score":
-        return cls(hospital, epochs, in_thousandths(mean))
+        [digits], exponent = to_digits([mean], SCORE_DIGITS)
+        return cls(hospital, epochs, digits, exponent)
+
+    @property
+    def value(self) -> float:
+        return from_digits(self.digits, self.exponent)
+
+
+class NoScore(Tagged, frozen=True):
+    """A hospital has no `Score` for an epoch's snapshot, so the log need not wait for one.
+
+    Its policy has "withheld" the score, or else it would have shared one, but "failed" to get one.
+    """
+
+    hospital: str
+    epochs: Number
+    why: WhyNoScore
+    signature: Signature = UNSIGNED
 
 
 class SharedFinding(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """The metric that `Begin` names, its 95% interval, and the studies of each kind."""
 
-    value: Thousandths
-    low: Thousandths
-    high: Thousandths
+    value: Digits
+    low: Digits
+    high: Digits
     counts: Annotated[tuple[Number, ...], msgspec.Meta(max_length=MOST_KINDS)]
+    exponent: Exponent = -3
 
 
 class Evaluation(Tagged, frozen=True):
@@ -258,8 +282,17 @@ class Evaluation(Tagged, frozen=True):
     signature: Signature = UNSIGNED
 
 
-def in_thousandths(value: float) -> int:
-    return round(max(-_MOST_THOUSANDTHS, min(_MOST_THOUSANDTHS, 1000 * value)))
+def to_digits(values: list[float], significant: int) -> tuple[list[int], int]:
+    """Their digits and their one exponent, at which the largest has so many digits."""
+    bound = 10.0**_MOST_EXPONENT
+    values = [max(-bound, min(bound, value)) for value in values]
+    largest = max(map(abs, values)) or 1.0
+    exponent = max(-_MOST_EXPONENT, math.ceil(math.log10(largest)) - significant)
+    return [round(value / 10.0**exponent) for value in values], exponent
+
+
+def from_digits(digits: int, exponent: int) -> float:
+    return float(f"{digits}e{exponent}")
 
 
 class Waive(Tagged, frozen=True):
@@ -332,7 +365,7 @@ class Prune(Tagged, frozen=True):
 # What only an operator may propose.
 Order = Mark | Retire | Admit | Add | Drain | Pause | Resume | Stop | Prune
 # What a hospital may propose, of itself.
-Proposal = Join | Refuse | Part | Score | Evaluation | Waive
+Proposal = Join | Refuse | Part | Score | NoScore | Evaluation | Waive
 Entry = (
     Begin
     | Join
@@ -343,6 +376,7 @@ Entry = (
     | Round
     | Part
     | Score
+    | NoScore
     | Evaluation
     | Waive
     | Enlist

@@ -4,6 +4,7 @@ from splitledger.config.node import role_of
 from splitledger.protocol.entries import (
     Evaluation,
     Join,
+    NoScore,
     Order,
     Part,
     Proposal,
@@ -61,7 +62,7 @@ def may_open(name: str, opening: Message) -> bool:
 def may_propose(name: str, entry: Proposal | Order) -> bool:
     """A hospital speaks only for itself, and only an operator gives orders."""
     match entry:
-        case Join() | Score() | Evaluation() | Waive():
+        case Join() | Score() | NoScore() | Evaluation() | Waive():
             return name == entry.hospital
         case Refuse():
             return name == entry.step.id.hospital

@@ -7,6 +7,7 @@ lands. It may let through an entry that then counts for nothing, but never stops
 from splitledger.protocol.entries import (
     Evaluation,
     Join,
+    NoScore,
     Order,
     Part,
     Proposal,
@@ -14,6 +15,7 @@ from splitledger.protocol.entries import (
     Score,
     Waive,
 )
+from splitledger.protocol.epochs import to_be_told
 from splitledger.protocol.signatures import is_signed_by
 from splitledger.protocol.state import State
 
@@ -32,8 +34,9 @@ def could_count(state: State, hospital: str, entry: Proposal | Order) -> bool:
             is_due = entry.snapshot < len(snapshots) and entry.incarnation == account.incarnation
             is_news = is_due and hospital in snapshots[entry.snapshot].awaited
         case Score():
-            scored = (each for each in snapshots if 0 < each.epochs == entry.epochs)
-            is_news = entry != account.score or any(hospital not in each.scores for each in scored)
+            is_news = entry != account.score or bool(to_be_told(snapshots, entry))
+        case NoScore():
+            is_news = bool(to_be_told(snapshots, entry))
         case Evaluation():
             is_news = entry.snapshot < len(snapshots) and entry != account.evaluation
         case Waive():

@@ -6,7 +6,7 @@ Only the rules in `state.py` change it.
 import msgspec
 from msgspec.structs import replace
 
-from splitledger.protocol.entries import TRUNK
+from splitledger.protocol.entries import TRUNK, WhyNoScore
 from splitledger.protocol.steps import Blob
 
 
@@ -18,12 +18,16 @@ class Snapshot(msgspec.Struct):
     parts: dict[str, bytes] = {}  # the digest that each party has filed
     oldest_read: int = 0  # no step saved since then has read an older version
     epochs: int = 0  # which it ends, if the job keeps its best. That and the next two: `epochs.py`
-    scores: dict[str, int] = {}  # in thousandths, of the hospitals that have shared one
+    scores: dict[str, float | WhyNoScore] = {}  # of the hospitals that have answered
     is_best: bool = False
 
     @property
     def complete(self) -> bool:
         return not self.awaited
+
+    @property
+    def parties(self) -> set[str]:
+        return {*self.parts, *self.awaited}
 
     @property
     def trunk_blob(self) -> Blob | None:

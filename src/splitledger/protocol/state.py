@@ -49,6 +49,7 @@ from splitledger.protocol.entries import (
     Leave,
     Mark,
     Marked,
+    NoScore,
     Part,
     Pause,
     Paused,
@@ -69,7 +70,7 @@ from splitledger.protocol.entries import (
     Waive,
     decode_entry,
 )
-from splitledger.protocol.epochs import judge
+from splitledger.protocol.epochs import judge, to_be_told
 from splitledger.protocol.roster import Place, Roster
 from splitledger.protocol.rounds import round_facts, step_weight, weigh_by_norm
 from splitledger.protocol.signatures import Signed, is_signed_by, vouches_for
@@ -144,7 +145,7 @@ class State(msgspec.Struct):
                 return self._mark(final=False) if is_next else []
             case Part():
                 return self._file_part(entry)
-            case Score():
+            case Score() | NoScore():
                 return self._record_score(entry)
             case Evaluation():
                 return self._record_evaluation(entry)
@@ -449,21 +450,22 @@ class State(msgspec.Struct):
         self.roster.begin(terms)
         return [Begun(terms)]
 
-    def _record_score(self, score: Score) -> list[Fact]:
+    def _record_score(self, score: Score | NoScore) -> list[Fact]:
         """Nobody need be told, unless it shows that the run has stopped getting better."""
         account = self._active(score.hospital)
         if account is None or not self.is_from(score.hospital, score):
             return []
-        if account.score is None or account.score.epochs <= score.epochs:
+        latest = account.score.epochs if account.score else 0
+        if isinstance(score, Score) and score.epochs >= latest:
             account.score = score
-        for snapshot in self.snapshots:
-            if 0 < snapshot.epochs == score.epochs:
-                snapshot.scores.setdefault(score.hospital, score.thousandths)
+        for snapshot in to_be_told(self.snapshots, score):
+            snapshot.scores[score.hospital] = score.value if isinstance(score, Score) else score.why
         return self._judge_epochs()
 
     def _judge_epochs(self) -> list[Fact]:
         assert self.terms is not None
-        since_best = judge(self.snapshots, self.retired, self.terms.higher_is_better)
+        hospitals = set(self.batches_by_hospital())
+        since_best = judge(self.snapshots, hospitals, self.terms.higher_is_better)
         return self._stop() if self.patience and since_best >= self.patience else []
 
     def _stop(self) -> list[Fact]:
@@ -510,7 +512,8 @@ class State(msgspec.Struct):
         steps = self._steps_for(admit.studies)
         self.accounts[admit.hospital] = Account(Batches(steps), admit.studies)
         self.steps_left += steps
-        return [Admitted(admit.hospital, admit.studies, self.terms, self.paused)]
+        admitted = Admitted(admit.hospital, admit.studies, self.terms, self.paused)
+        return [admitted, *self._judge_epochs()]
 
     def _rearrange(self, entry: Add | Enlist | Drain | Leave) -> list[Fact]:
         if not self.roster.read(entry, self.position):

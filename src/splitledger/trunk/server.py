@@ -13,7 +13,7 @@ from splitledger.config.timing import (
 )
 from splitledger.protocol import messages
 from splitledger.protocol.budget import Budget, bytes_for_passes
-from splitledger.protocol.entries import Begin, Order, Proposal, Retire, Score, encode
+from splitledger.protocol.entries import Begin, NoScore, Order, Proposal, Retire, Score, encode
 from splitledger.protocol.messages import Done, Message, Propose
 from splitledger.protocol.models import TrunkModel
 from splitledger.protocol.occupancy import Occupancy
@@ -233,7 +233,7 @@ class TrunkServer(Keeper):
         if not self._reader.ready or (is_wanted and not await self._reader.propose(entry)):
             raise DeclinedError("not-ready")
         # A hospital's last `Score` may choose the best epoch, and the run may end right after it.
-        is_score = isinstance(entry, Score)
+        is_score = isinstance(entry, Score | NoScore)
         if is_score and not await self.archive.until_durable(self._state.position, ANSWER_S):
             raise DeclinedError("not-ready")
         await channel.send(Done())

@@ -90,7 +90,7 @@ class Inspection:
             waiting=self._waiting(),
             metric=state.metric,
             score_by_hospital={
-                name: account.score.thousandths / 1000
+                name: account.score.value
                 for name, account in state.accounts.items()
                 if account.score
             },

@@ -69,10 +69,12 @@ def summary(report: Report) -> list[str]:
     if report["stopped_early"]:
         lines.append("The run was stopped early.")
     if best := report["best"]:
+        of_best = best[report["metric"].lower()]
+        without = f" without {', '.join(of_best['left_out'])}" if of_best["left_out"] else ""
         lines.append(
-            f"The best epoch was {best['epoch']}, with {report['metric']} "
-            f"{best[report['metric'].lower()]['mean']:.3f}. That is snapshot {best['snapshot']}, "
-            "which `evaluate`, `predict` and `export` use."
+            f"The best epoch was {best['epoch']}, with {report['metric']} {of_best['mean']:.3f}"
+            f"{without}. That is snapshot {best['snapshot']}, which `evaluate`, `predict` and "
+            "`export` use."
         )
     if report["retired"]:
         lines.append(f"The run finished without {', '.join(report['retired'])}, now retired.")
@@ -85,9 +87,8 @@ def _epochs(log: Log, notes: dict[str, list[scores.Note]]) -> Report:
         if each.is_best and each.epochs in by_epoch:
             key = log.state.metric.lower()
             best = {"epoch": each.epochs, "snapshot": number, key: by_epoch[each.epochs]}
-    means = [
-        {"epoch": n, "mean": s["mean"], "hospitals": s["hospitals"]} for n, s in by_epoch.items()
-    ]
+    keys = "mean", "hospitals", "left_out"
+    means = [{"epoch": n} | {key: each[key] for key in keys} for n, each in by_epoch.items()]
     return {"epochs": means, "best": best, "stopped_early": log.state.stopped}
 
 

@@ -35,7 +35,7 @@ def read_notes(folder: RunFolder, hospitals: list[str]) -> dict[str, list[Note]]
 
 def final_scores(notes: dict[str, list[Note]]) -> dict[str, Any]:
     finals = {name: n.scores for name in notes for n in notes[name] if n.final and n.scores}
-    return summarise(finals)
+    return _summed_up(finals, list(notes))
 
 
 def by_epoch(notes: dict[str, list[Note]]) -> dict[int, dict[str, Any]]:
@@ -45,7 +45,18 @@ def by_epoch(notes: dict[str, list[Note]]) -> dict[int, dict[str, Any]]:
         for note in own:
             if note.scores:
                 found[note.epochs][name] = note.scores
-    return {epochs: summarise(found[epochs]) for epochs in sorted(found)}
+    return {epochs: _summed_up(found[epochs], list(notes)) for epochs in sorted(found)}
+
+
+def _summed_up(scores: dict[str, Scores], hospitals: list[str]) -> dict[str, Any]:
+    """A mean over some of the hospitals must not pass for that of all."""
+    summary = summarise(scores)
+    summary["left_out"] = [name for name in hospitals if name not in summary["hospitals"]]
+    if silent := [name for name in hospitals if name not in scores]:
+        summary["warnings"].append(
+            f"there is no score of {', '.join(silent)}: left out of the mean."
+        )
+    return summary
 
 
 def draw_curves(metric: str, notes: dict[str, list[Note]], path: Path) -> None:

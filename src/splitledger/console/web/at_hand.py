@@ -49,7 +49,7 @@ class AtHand:
         learning = overview.learning
         learning.is_at_hand, overview.folder_bytes = True, self._size_bytes
         learning.losses = sorted((at / n, loss / n) for n, at, loss in self._losses.values())
-        learning.scores = by_epoch(self._scores)
+        learning.scores = by_epoch(self._scores, [each.name for each in overview.hospitals])
 
     def _new_notes(self, hospital: str) -> Iterator[Note]:
         with (

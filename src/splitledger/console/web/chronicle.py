@@ -142,7 +142,7 @@ class Chronicle(msgspec.Struct):
     def _note_score(self, score: Score) -> None:
         account = self.state.accounts.get(score.hospital)
         if account and account.score == score:  # so it has counted
-            self.scores.setdefault(score.epochs, {})[score.hospital] = score.thousandths / 1000
+            self.scores.setdefault(score.epochs, {})[score.hospital] = score.value
             if len(self.scores) > LATEST_EPOCHS:
                 del self.scores[min(self.scores)]
 

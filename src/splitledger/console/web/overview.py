@@ -88,6 +88,10 @@ class Snapshot(msgspec.Struct):
     is_best: bool
 
 
+# An epoch, its mean, how many hospitals are in that, and those that are not.
+EpochMean = tuple[int, float, int, list[str]]
+
+
 class Learning(msgspec.Struct):
     """What is trained, and how that is going, as far as whoever has this folder may know."""
 
@@ -95,7 +99,7 @@ class Learning(msgspec.Struct):
     epoch: int  # that is being trained, from 1
     epochs: int
     best_epoch: int | None
-    scores: list[tuple[int, float, int]]  # an epoch, its mean, and how many hospitals are in that
+    scores: list[EpochMean]
     losses: list[tuple[float, float]] = []  # a saved step, and the mean loss of those around it
     is_at_hand: bool = False  # the hospitals' own records are, so not only shared scores count
 
@@ -203,12 +207,15 @@ def _learning(job: Job, chronicle: Chronicle) -> Learning:
         epoch=min(job.epochs, 1 + job.epochs * state.saved // max(1, planned)),
         epochs=job.epochs,
         best_epoch=next((each.epochs for each in state.snapshots if each.is_best), None),
-        scores=by_epoch(chronicle.scores),
+        scores=by_epoch(chronicle.scores, list(state.batches_by_hospital())),
     )
 
 
-def by_epoch(scores: dict[int, dict[str, float]]) -> list[tuple[int, float, int]]:
-    return [(n, statistics.fmean(own.values()), len(own)) for n, own in sorted(scores.items())]
+def by_epoch(scores: dict[int, dict[str, float]], hospitals: list[str]) -> list[EpochMean]:
+    return [
+        (n, statistics.fmean(own.values()), len(own), [h for h in hospitals if h not in own])
+        for n, own in sorted(scores.items())
+    ]
 
 
 def _troubles(overview: Overview) -> dict[str, Event]:
@@ -276,7 +283,7 @@ def _hospital(name: str, chronicle: Chronicle, look: Look, patience_s: float) ->
         last_saved=activity.last_saved,
         saved_at=activity.saved_at,
         quiet_since=activity.quiet_since or look.time,
-        score=account.score.thousandths / 1000 if account.score else None,
+        score=account.score.value if account.score else None,
         next_step=(account.incarnation, account.sequence),
         lately=activity.lately,
     )

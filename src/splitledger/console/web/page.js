@@ -241,9 +241,9 @@ function drawLearning() {
   $("whose").textContent = `mean of the hospitals${is_at_hand ? "" : " that share it"}, by epoch`;
   const most = Math.max(...scores.map(([, , hospitals]) => hospitals));
   const none = is_at_hand ? "The first comes when an epoch has ended." : "No hospital has shared a score so far.";
-  drawCurve("scores", scores, Math.max(epoch, ...scores.map(([at]) => at)), none, ([at, mean, hospitals], cx, cy) => [
+  drawCurve("scores", scores, Math.max(epoch, ...scores.map(([at]) => at)), none, ([at, mean, hospitals, lacking], cx, cy) => [
     shape("circle", { class: at === best_epoch ? "good" : hospitals < most ? "partial" : "", cx, cy, r: at === best_epoch ? 4.5 : 3 },
-      shape("title", {}, `Epoch ${at}: ${mean.toFixed(3)}, from ${hospitals}, each over its own findings, however few their studies`)),
+      shape("title", {}, `Epoch ${at}: ${mean.toFixed(3)}, from ${hospitals}${lacking.length ? `, without ${lacking.join(", ")}` : ""}, each over its own findings, however few their studies`)),
     ...(at === best_epoch ? [shape("text", { x: cx, y: cy - 8, "text-anchor": "end" }, "best")] : []),
   ]);
 }

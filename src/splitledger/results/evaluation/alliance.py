@@ -19,8 +19,11 @@ from splitledger.protocol.entries import (
     ROUNDED_TO,
     Evaluation,
     SharedFinding,
-    in_thousandths,
+    from_digits,
+    to_digits,
 )
+
+_SHARED_DIGITS = 3  # that are significant
 
 Outline = dict[str, list[str]]  # the findings that a task measures, with the kinds that it counts
 
@@ -44,8 +47,8 @@ def shareable(
         if min(result.patients.values(), default=0) < fewest_patients:
             return None
         counts = tuple(count - count % ROUNDED_TO for count in result.counts.values())
-        ends = in_thousandths(low), in_thousandths(high)
-        return SharedFinding(in_thousandths(value), *ends, counts[:MOST_KINDS])
+        (value, low, high), exponent = to_digits([value, low, high], _SHARED_DIGITS)
+        return SharedFinding(value, low, high, counts[:MOST_KINDS], exponent)
 
     return Evaluation(hospital, snapshot, tuple(map(shared, results.values())))
 
@@ -61,13 +64,18 @@ def named(evaluation: Evaluation, key: str, outline: Outline) -> dict[str, Resul
     """The findings that are not suppressed. `key` is the metric's."""
     return {
         finding: Result(
-            {key: Estimate(shared.value / 1000, shared.low / 1000, shared.high / 1000)},
+            {key: _estimate(shared)},
             dict(zip(kinds, shared.counts, strict=False)),
             patients={},
         )
         for (finding, kinds), shared in zip(outline.items(), evaluation.findings, strict=False)
         if shared
     }
+
+
+def _estimate(shared: SharedFinding) -> Estimate:
+    figures = shared.value, shared.low, shared.high
+    return Estimate(*(from_digits(each, shared.exponent) for each in figures))
 
 
 def pooled(evaluations: list[Evaluation], key: str, outline: Outline) -> dict[str, Pooled]:

@@ -1,0 +1,26 @@
+"""A job that keeps its best epoch is not closed while a hospital is still scoring its epochs."""
+
+import asyncio
+from types import SimpleNamespace
+from unittest import mock
+
+import pytest
+
+from splitledger.config.job import Job
+from splitledger.installation import steward
+from splitledger.protocol.snapshots import Snapshot
+
+
+def test_a_job_waits_for_the_scores_that_choose_its_best_epoch(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(steward, "SCORING_S", -1)
+    monkeypatch.setattr(steward, "LOOK_S", 0)
+    monkeypatch.setattr(steward, "_unretired", lambda _: ["hospital-0"])
+    job = mock.Mock(job=Job(studies=(32,)), stays_away=lambda _: False, site_is=lambda *_: False)
+    final = Snapshot(10, True, 3, [], epochs=5)
+    status = SimpleNamespace(settled=True, position=7, snapshots=[final], roster=mock.Mock())
+    watch = steward._Watch("trunk-0", mock.Mock(survey=mock.AsyncMock(return_value={})), job)
+    assert asyncio.run(watch._end_of_log(job, status)) is None and "hospital-0" in watch.awaited
+    final.scores["hospital-0"] = "withheld"
+    assert asyncio.run(watch._end_of_log(job, status)) == 7

@@ -1,0 +1,82 @@
+"""Every hospital answers for every epoch, whatever happens to its policy and its disk."""
+
+import asyncio
+
+import pytest
+
+from splitledger.config.job import Job
+from splitledger.config.policy import Policy
+from splitledger.config.training import Training
+from splitledger.hospital.store import Store
+from tests.simulation import machines
+from tests.simulation.disk import FakeParts
+from tests.simulation.machines import Alliance
+from tests.simulation.test_recoveries import run_for
+from tests.simulation.test_snapshot_losses import serving
+
+JOB = Job(studies=(320,), epochs=12, trunk_servers=3, training=Training(keep_best=True))
+EPOCHS = list(range(1, 13))
+
+
+def run_until(alliance: Alliance, epochs: int) -> None:
+    """Until the hospital has shared the score of that epoch."""
+    world, markers = alliance.world, alliance.oracle.replay.markers
+    world.run(lambda: any(each.scores for each in markers[epochs - 1 :]) or world.now_s > 60)
+    assert world.now_s <= 60 and not world.failure
+
+
+def shared(alliance: Alliance) -> list[int]:
+    return [each.epochs for each in alliance.oracle.replay.markers if each.scores]
+
+
+def test_a_part_that_cannot_be_read_for_a_while_is_scored_all_the_same(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    read = FakeParts.read
+
+    async def unreadable(self: FakeParts, snapshot: int) -> bytes | None:
+        if asyncio.get_running_loop() is not alliance.hospitals[0].process:
+            return await read(self, snapshot)
+        monkeypatch.undo()
+        return None
+
+    with serving(JOB) as alliance:
+        alliance.hospitals[0].start()
+        run_until(alliance, 2)
+        monkeypatch.setattr(Store, "checkpoint_at", lambda *_: None)
+        monkeypatch.setattr(FakeParts, "read", unreadable)
+        run_until(alliance, 12)
+        assert shared(alliance) == EPOCHS
+
+
+def test_a_hospital_that_begins_to_share_shares_its_earlier_epochs_too(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(machines, "Policy", lambda **_: Policy(share_scores=False))
+    with serving(JOB) as alliance:
+        [hospital], markers = alliance.hospitals, alliance.oracle.replay.markers
+        hospital.start()
+        alliance.world.run(lambda: len(markers) > 6)
+        hospital.go_down(power=False)
+        monkeypatch.undo()
+        hospital.come_up()
+        run_until(alliance, 12)
+        assert shared(alliance) == EPOCHS
+
+
+def test_a_hospital_that_goes_on_from_its_mirror_notes_every_epochs_scores_again(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """The report reads them from the state disk."""
+    noted = set[int]()
+    with serving(JOB, mirrors=("hospital-0",)) as alliance:
+        [hospital] = alliance.hospitals
+        hospital.start()
+        run_until(alliance, 10)
+        hospital.go_down(power=False)
+        hospital.disk.restore([{} for _ in hospital.disk.shelves])
+        monkeypatch.setattr(alliance.oracle, "scored", lambda _, epochs, *__: noted.add(epochs))
+        hospital.come_up()
+        run_until(alliance, 12)
+        run_for(alliance, 1)
+    assert sorted(noted) == EPOCHS
