@@ -119,10 +119,10 @@ class ManyJobs(Serving):
         busy_s = time.monotonic()
 
         def is_at_rest() -> bool:
-            """Each server keeps one process, for the last job, and a site keeps none."""
+            """No server and no site has a process for any job."""
             nonlocal busy_s
-            most = dict.fromkeys(self.job.servers, 1) | dict.fromkeys(SITES, 0)
-            if self._back_s or any(len(self._family(name, False)) > most[name] for name in most):
+            nodes = *self.job.servers, *SITES
+            if self._back_s or any(self._family(name, False) for name in nodes):
                 busy_s = time.monotonic()
             return time.monotonic() - busy_s > _REST_S
 

@@ -64,13 +64,13 @@ def states(queue: Queue) -> list[str]:
     return [f"{job.name} {queue.state_of(job)}" for job in queue.jobs]
 
 
-def test_the_first_job_runs_unasked_and_keeps_the_ledger_until_another_begins() -> None:
+def test_the_first_job_runs_unasked_and_is_closed_as_soon_as_it_has_finished() -> None:
     ready = [*OFFERS, *answers(A, "approved", "approved")]
     assert states(queue_of(*ready)) == ["first running", "a waiting", "b waiting"]
     assert queue_of(*ready).ready == []
     ended = queue_of(*ready, FIRST_ENDS)
-    assert (ended.running, ended.open.name, ended.ready[0].name) == (None, "first", "a")
-    assert queue_of(*ready, FIRST_ENDS, ("trunk-1", Began(A.run, 1, 1))).open.name == "a"
+    assert (ended.running, ended.closed[0].name, ended.ready[0].name) == (None, "first", "a")
+    assert queue_of(*ready, FIRST_ENDS, ("trunk-1", Began(A.run, 1, 1))).running.name == "a"
 
 
 def test_a_job_that_waits_for_an_answer_holds_up_no_other_until_that_site_is_left_out() -> None:
@@ -100,7 +100,7 @@ def test_a_retry_keeps_the_answers_and_forgets_the_failure() -> None:
         ("operator", Cancelled(A.run, 1)),
         ("trunk-0", Ended(A.run, 1, CANCELLED, SITES)),
     ]
-    assert states(queue_of(*failed))[1] == "a failed" and queue_of(*failed).open is None
+    assert states(queue_of(*failed))[1] == "a failed" and queue_of(*failed).running is None
     assert [job.name for job in queue_of(*failed).closed] == ["first", "a"]
     assert [job.name for job in queue_of(*failed[:-2]).closed] == ["first"]
     assert [job.name for job in queue_of(*failed, ("operator", Removed(A.run, 1))).closed] == [
@@ -146,6 +146,23 @@ def test_nodes_that_have_heard_the_same_in_any_order_run_the_same_job() -> None:
         assert not queue.running.stays_away("st-marys")  # whose approval this copy lacks
 
 
+def test_a_job_that_an_old_copy_begins_waits_behind_the_running_job() -> None:
+    said = [FIRST_ENDS, *OFFERS, *answers(A, "approved", "approved")]
+    said += [("trunk-0", Began(B.run, 2, 3)), ("trunk-1", Began(A.run, 1, 1))]
+    assert states(queue_of(*said)) == ["first finished", "a waiting", "b running"]
+    after = queue_of(*said, ("trunk-0", Ended(B.run, 2, "", SITES, final_position=9)))
+    assert not after.running and [job.name for job in after.ready] == ["a"]
+    assert queue_of(*said, ("operator", Cancelled(A.run, 1))).by_run[A.run].failure == CANCELLED
+
+
+def test_a_job_that_was_cancelled_while_it_waited_never_runs_whoever_begins_it() -> None:
+    said = [FIRST_ENDS, *OFFERS, ("operator", Cancelled(A.run, 1, was_waiting=True))]
+    queue = queue_of(*said, ("trunk-2", Began(A.run, 1, 9)))
+    assert not queue.running and queue.by_run[A.run].failure == CANCELLED
+    retried = ("operator", Offer(A.run, 3, A)), ("trunk-0", Began(A.run, 3, 10))
+    assert queue_of(*said, *retried).running.name == "a"
+
+
 def test_a_job_is_known_by_its_name_or_its_run_and_takes_the_next_attempt_and_place() -> None:
     namesake = replace(A, servers={"trunk-0": "host:1"})
     began = "trunk-0", Began(B.run, 2, 5)
@@ -167,16 +184,18 @@ def test_only_a_server_ends_a_job_that_has_begun() -> None:
 
 def test_a_final_snapshot_ends_a_job_for_every_attempt() -> None:
     queue = queue_of(FIRST_ENDS, ("operator", Offer(FIRST, 1, None)))
-    assert states(queue) == ["first finished"] and queue.open.has_final_snapshot
+    assert states(queue) == ["first finished"] and queue.closed[0].has_final_snapshot
 
 
-def test_only_the_last_job_to_begin_keeps_the_ledger_and_not_once_it_is_removed() -> None:
+def test_every_job_that_has_finished_is_closed_until_it_is_removed() -> None:
     def ran(job: Plan, number: int) -> list[Said]:
         ended = Ended(job.run, number, "", SITES, final_position=9)
         return [("trunk-0", Began(job.run, number, number)), ("trunk-0", ended)]
 
-    assert queue_of(FIRST_ENDS, *OFFERS, *ran(A, 1), *ran(B, 2)).open.name == "b"
-    assert not queue_of(FIRST_ENDS, *OFFERS, *ran(A, 1), ("operator", Removed(A.run, 1))).open
+    both = queue_of(FIRST_ENDS, *OFFERS, *ran(A, 1), *ran(B, 2))
+    assert not both.running and [job.name for job in both.closed] == ["first", "a", "b"]
+    removed = queue_of(FIRST_ENDS, *OFFERS, *ran(A, 1), ("operator", Removed(A.run, 1)))
+    assert not removed.running and [job.name for job in removed.closed] == ["first"]
     assert queue_of(FIRST_ENDS, ("operator", Removed(FIRST, 0))).by_run[FIRST].is_removed
 
 
@@ -206,7 +225,7 @@ def test_a_job_is_not_ready_once_it_has_failed_and_has_no_ledger_until_it_begins
     cancelled = queue_of(*said, ("operator", Cancelled(A.run, 1)))
     assert not cancelled.ready and states(cancelled)[1] == "a failed"
     failed = [("trunk-0", Began(A.run, 1, 1)), ("trunk-0", Ended(A.run, 1, "broken", SITES))]
-    assert not queue_of(*said, *failed, ("operator", Offer(A.run, 3, A))).open
+    assert not queue_of(*said, *failed, ("operator", Offer(A.run, 3, A))).running
 
 
 def test_a_job_has_the_sites_of_its_own_plan_that_have_approved() -> None:
@@ -235,6 +254,7 @@ def test_each_site_that_is_left_out_has_its_own_notice() -> None:
     ("earlier", "later"),
     [
         (Cancelled(FIRST, 1), Cancelled(FIRST, 2)),
+        (Cancelled(FIRST, 1), Cancelled(FIRST, 1, was_waiting=True)),
         (SiteReport(FIRST, 1, 9, "running"), SiteReport(FIRST, 2, 1, "done")),
         (ServerReport(FIRST, 1, 1, "broken"), ServerReport(FIRST, 1, 2, "")),
         (Began(FIRST, 1, 9), Began(FIRST, 2, 1)),

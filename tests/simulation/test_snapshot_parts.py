@@ -2,10 +2,13 @@
 
 import asyncio
 
+from splitledger.config.job import Job
 from splitledger.hospital.store import Store
 from splitledger.protocol.entries import Mark, encode
+from tests.simulation.disk import Harm
 from tests.simulation.test_callers import training_at_length
 from tests.simulation.test_recoveries import run_for
+from tests.simulation.test_snapshot_losses import serving
 
 
 def test_a_hospitals_part_is_filed_only_once_it_could_restart_from_there(monkeypatch) -> None:
@@ -25,3 +28,18 @@ def test_a_hospitals_part_is_filed_only_once_it_could_restart_from_there(monkeyp
         assert "hospital-1" not in marker.parts
         run_for(alliance, 2)
         assert "hospital-1" in marker.parts
+
+
+def test_a_part_that_is_damaged_while_the_job_trains_is_mended_before_the_hospital_ends() -> None:
+    with serving(Job(studies=(16_000,), trunk_servers=3)) as alliance:
+        [hospital] = alliance.hospitals
+        hospital.start()
+        run_for(alliance, 1)
+        alliance.log.land(encode(Mark(0)))
+        run_for(alliance, 0.5)
+        parts = hospital.disk.parts
+        sound = parts.visible[0]
+        parts.replace(parts.durable | {0: Harm.GARBLED})
+        assert len(parts.visible) == 1
+        run_for(alliance, 30)
+        assert len(parts.visible) == 2 and parts.visible[0] == sound

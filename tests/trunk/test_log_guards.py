@@ -490,6 +490,29 @@ async def test_a_closed_log_is_served_once_it_reaches_its_end_and_is_then_comple
 
 
 @alone
+async def test_a_closed_log_that_is_known_to_be_short_waits_even_for_absent_servers(
+    server: Lone,
+) -> None:
+    log, others = server.ledger.entries, [T1, T2, T3, T4]
+    server.archive.extend(log[:1])
+    server.peers.give_up(others)
+    for name in others:
+        server.others[name].is_down = True
+    closing = await started(server.reader.run_closed(0, len(log)), 100)
+    assert not (closing.done() or server.reader.ready) and T1 in server.waits.describe()
+    server.others[T2].is_down, server.others[T2].log = False, log
+    await closing
+    assert server.reader.ready and server.state.position == len(log)
+
+
+@alone
+async def test_a_server_that_is_refused_a_closed_log_knows_that_it_is_retired(server: Lone) -> None:
+    server.others[T1].receive = mock.AsyncMock(side_effect=DeclinedError("forbidden"))
+    with pytest.raises(FatalError, match="has been retired"):
+        await server.reader.run_closed(0)
+
+
+@alone
 async def test_a_closed_log_that_is_finished_or_that_nobody_has_waits_for_no_server(
     server: Lone,
 ) -> None:

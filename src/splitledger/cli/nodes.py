@@ -76,9 +76,10 @@ def hospital(kit: Kit, form: Format = "text", metrics_file: MetricsFile = None) 
 def trunk(
     kit: Kit,
     form: Format = "text",
-    # These four are for `serve`, which keeps the port and knows which jobs have ended.
+    # These are for `serve`, which keeps the port and knows which jobs have ended.
     listen: Annotated[str | None, typer.Option(hidden=True)] = None,
     closed_at: Annotated[int | None, typer.Option(hidden=True)] = None,
+    reached: Annotated[int, typer.Option(hidden=True)] = 0,
     without: Annotated[list[str] | None, typer.Option(hidden=True)] = None,
     whole: Annotated[bool, typer.Option("--whole", hidden=True)] = False,
 ) -> None:
@@ -91,8 +92,8 @@ def trunk(
 
         with asyncio.Runner(loop_factory=WakefulLoop) as runner:  # for the leases
             config = replace(config, listen=listen or config.listen)
-            closing = None if closed_at is None else Closing(closed_at, without or [], whole)
-            runner.run(run_server(config, closing))
+            closing = Closing(closed_at or 0, reached, without or [], whole)
+            runner.run(run_server(config, None if closed_at is None else closing))
 
 
 @app.command(rich_help_panel=_PANEL)

@@ -119,7 +119,7 @@ ENDED_SCRUB_S = 86_400.0  # and reads all that it keeps of them this often
 REFILL_TURN_S = 30.0  # one that it cannot refill makes way for another, at first after this long
 STUCK_S = 3.0  # a job that cannot go on fails after this long
 FAILING_APART_S = 30.0  # a job that fails at a node is started there again this often
-HEALTHY_AFTER_S = 30.0  # and no longer counts as failing once it has run this long
+HEALTHY_AFTER_S = 30.0  # and stops counting as failing after this long, once a step is saved
 FAILED_APART_S = 600.0  # one that has ended is tried again only this often
 
 # An operator.

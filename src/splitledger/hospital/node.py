@@ -19,7 +19,7 @@ from splitledger.concurrency import Signal, Waits, both, now_s, race
 from splitledger.config.job import Job
 from splitledger.config.policy import Policy
 from splitledger.config.timing import ANSWER_S, FOLLOW_APART_S
-from splitledger.errors import FatalError
+from splitledger.errors import FatalError, StartAgainError
 from splitledger.hospital.attempt import Attempt, Attempts
 from splitledger.hospital.boundary import Boundary
 from splitledger.hospital.history import History
@@ -173,6 +173,9 @@ class Hospital:
             for _, task in self._open.values():
                 task.cancel()
         await self._checkpoint()
+        for snapshot in sorted(self.state.parts):  # `serve` takes them for sound
+            if not await self._parts.restore(snapshot):
+                raise StartAgainError(f"its part of snapshot {snapshot} must be made again")
 
     async def _take_part(self) -> None:
         heard = self.state.heard  # until it hears more, it waits for a server, and says that

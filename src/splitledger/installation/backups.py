@@ -8,7 +8,9 @@ it again. To the ledger a backup is only that member's old disk, which may come 
 
 import asyncio
 import collections
+import contextlib
 import functools
+import shutil
 from pathlib import Path
 
 from splitledger.config.job import MEMBERS
@@ -74,6 +76,11 @@ async def restore(copy: Copy, contacts: Contacts, job: Queued) -> bool:
 
 def folder_at_server(copy: Copy, job: Queued) -> Path:
     return folder_of(copy, job).root / "ledger-backups"
+
+
+def delete_at_server(copy: Copy, job: Queued) -> None:
+    with contextlib.suppress(FileNotFoundError):
+        shutil.rmtree(folder_at_server(copy, job))
 
 
 class Heard:

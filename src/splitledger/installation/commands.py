@@ -79,7 +79,7 @@ def job_named(copy: Copy, name: str) -> Queued:
 async def look(copy: Copy, name: str | None = None) -> tuple[dict[str, int], dict[str, str]]:
     """Brings the copy and the jobs' folders up to date.
 
-    Returns each run's saved steps, and what each server waits for.
+    Returns the saved steps of the runs that a server has counted, and what each server waits for.
     """
     async with up_to_date(copy) as contacts:
         own = copy.config.name
@@ -91,9 +91,7 @@ async def look(copy: Copy, name: str | None = None) -> tuple[dict[str, int], dic
         if name and role_of(own) == "operator":
             await _keep_start(copy, job_named(copy, name))
         _warn_of_silence(copy, [*contacts.waiting], "may know more than is shown here")
-        live = contacts.saved
-        saved = {job.run: max(job.reached.saved, live.get(job.run, 0)) for job in copy.queue.jobs}
-        return saved, contacts.waiting
+        return contacts.saved, contacts.waiting
 
 
 async def _keep_start(copy: Copy, job: Queued) -> None:
@@ -208,7 +206,7 @@ async def cancel(copy: Copy, name: str) -> Queued:
     """Returns when the job has ended."""
     async with up_to_date(copy) as contacts:
         if (job := job_named(copy, name)).is_cancelled or not job.is_over:
-            await _say(copy, contacts, Cancelled(job.run, job.attempt))
+            await _say(copy, contacts, Cancelled(job.run, job.attempt, job.is_waiting))
         until_s = now_s() + 2 * STOPPING_S + ORDER_PATIENCE_S
         while not (job := copy.queue.by_run[job.run]).is_over:
             if now_s() > until_s:

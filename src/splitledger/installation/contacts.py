@@ -47,7 +47,7 @@ from splitledger.protocol.notices import (
     Statement,
     holder_of,
 )
-from splitledger.protocol.ports import Channel, LinkError
+from splitledger.protocol.ports import Channel, DeclinedError, LinkError
 from splitledger.protocol.release import QUEUE
 from splitledger.transport.network import TlsNetwork
 
@@ -101,7 +101,7 @@ class Contacts(contextlib.ExitStack):
 
     @property
     def has_heard_another(self) -> bool:
-        """Of a server. Alone, its copy may be so old that a job it began would stop another."""
+        """Of a server. Alone, its copy may be so old that it would begin a cancelled job."""
         servers = self._copy.config.servers
         return Machines.at(servers).survive_a_loss([self._name, *self.waiting], among=servers)
 
@@ -189,7 +189,11 @@ class Contacts(contextlib.ExitStack):
         for run in news.saved.keys() & copy.queue.by_run.keys():
             self.saved[run] = max(news.saved[run], self.saved.get(run, 0))
         for notice in self._lacking_in(shared):
-            await self._hand(server, notice)
+            try:
+                await self._hand(server, notice)
+            except DeclinedError as declined:
+                if declined.reason != "not-found":  # it has yet to hear of that notice's job
+                    raise
 
     def _lacking_in(self, shared: dict[Key, Statement]) -> list[Notice]:
         lacking = [

@@ -37,7 +37,7 @@ log = logging.getLogger(__name__)
 
 class Desk:
     def __init__(self, copy: Copy) -> None:
-        self.saved: dict[str, int] = {}  # steps, by run, as this server's own processes have said
+        self.saved: dict[str, int] = {}  # steps, by run, where this server has just counted them
         self.waits = Waits()  # of `serve`, which `splitledger jobs` shows
         self.backups = backups.Heard(copy)
         self._copy = copy

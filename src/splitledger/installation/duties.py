@@ -90,7 +90,7 @@ class Node:
         return [self._see_to_duties, self._tell_of_jobs]
 
     def _duties(self) -> list[Duty]:
-        job = self._copy.queue.open
+        job = self._copy.queue.running
         return [Duty(job.run, job.attempt)] if job else []
 
     async def _prepare(self, duty: Duty) -> str:
@@ -150,8 +150,8 @@ class Node:
             if not job.is_removed:
                 self._emptied.discard(job.run)
             elif self._role != "hospital" and job.run not in self._emptied:
-                for folder in self._state_of(job), backups.folder_at_server(self._copy, job):
-                    await asyncio.to_thread(keeping.empty, folder)
+                await asyncio.to_thread(keeping.delete, self._state_of(job), job.run)
+                await asyncio.to_thread(backups.delete_at_server, self._copy, job)
                 self._emptied.add(job.run)
 
     def _job(self, duty: Duty) -> Queued:
@@ -169,7 +169,10 @@ class Node:
 
         async def until_healthy() -> Exit:
             nonlocal errors, signals
+            saved = self._contacts.saved.get(duty.run, 0)
             await asyncio.sleep(HEALTHY_AFTER_S)
+            while self._contacts.saved.get(duty.run, 0) <= saved:  # an error may be slow to come
+                await asyncio.sleep(LOOK_S)
             errors = signals = 0
             with contextlib.suppress(OSError):
                 await self._report(duty, "")

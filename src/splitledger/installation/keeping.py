@@ -15,11 +15,13 @@ from blake3 import blake3
 from splitledger.installation.code import described
 from splitledger.protocol.entries import encode
 from splitledger.storage.files import write_durably
+from splitledger.storage.ownership import owned_by, server_of
 
 _WHOLE = "whole"
 # The first job's state folder may be a disk of its own, and then holds the later jobs' too.
 _NOT_ITS_OWN = ("jobs", "lost+found")
 _PASSING = (_WHOLE, "lock", "waiting")
+_SCRAPS = (*_PASSING, "end", "writable")  # which mean nothing without the rest
 
 
 def note_whole(state: Path, stamp: object) -> None:
@@ -32,9 +34,17 @@ def is_whole(state: Path, stamp: object) -> bool:
     return False
 
 
-def empty(state: Path) -> None:
-    for path in _things_in(state):
+def delete(state: Path, run: str) -> None:
+    """Only what is that run's: the folder may be a wrong disk, with the only copy of a model."""
+    set_aside = state / "set-aside"
+    of_a_member = [*state.glob(f"*-{run}-*"), *set_aside.glob(f"*-{run}-*")]
+    for path in [*owned_by(state, server_of(run)), *of_a_member]:
         shutil.rmtree(path) if path.is_dir() else path.unlink()
+    with contextlib.suppress(OSError):
+        set_aside.rmdir()
+    if all(path.name in _SCRAPS for path in _things_in(state)):
+        for name in _SCRAPS:
+            (state / name).unlink(missing_ok=True)
 
 
 def _things_in(state: Path) -> Iterator[Path]:

@@ -1,9 +1,9 @@
 """`splitledger serve`, and the duties that each role reads from the queue.
 
-ledger member  the job that has the ledger
+ledger member  the running job
 hospital       the running job, if it takes part in it; and a finished job whose model it lacks
-trunk server   the job that has the ledger; and closed jobs, when somebody asks for one or the
-               server lacks its replicas
+trunk server   the running job; and closed jobs, when somebody asks for one or the server lacks its
+               replicas
 """
 
 import asyncio
@@ -103,7 +103,7 @@ class _Site(Party):
         if is_retired:
             self._given_up.add(duty)
             return
-        # The alliance's table of evaluations is in the job's log, which the next job closes.
+        # The alliance's table of evaluations is in the job's log, which closes when the job ends.
         while policy_of(self._copy).share_evaluation and not (job := self._job(duty)).is_over:
             folder = folder_of(self._copy, job).root
             if not (await run_command("evaluate", folder, is_quiet=True)).status:
@@ -202,7 +202,7 @@ class _Server(Party):
         """The members need this, as they must never begin afresh the ledger of a job with a log."""
         job = self._job(duty)
         if end := LogEnd.read(self._state_of(job)):
-            self._ends[job.run] = end
+            self._ends[job.run], self._desk.saved[job.run] = end, end.saved
             await tell_how_far(self._copy, self._contacts, job, end)
 
     def _describe_repairs(self) -> str:
@@ -219,6 +219,7 @@ class _Server(Party):
         """A closed job's log and replicas are kept even without its code or its first weights."""
         if not duty.is_closed:
             self._desk.backups.forget(self._job(duty))
+            self._desk.saved.pop(duty.run, None)
             await self._check_code(self._job(duty))
             return await super()._prepare(duty)
         await self._check(duty)  # as a process that is told `--whole` asks no other server
@@ -229,7 +230,8 @@ class _Server(Party):
     def _arguments(self, duty: Duty) -> list[object]:
         job = self._job(duty)
         final_position = job.ended.final_position if job.ended else 0
-        closing = ["--closed-at", final_position] if duty.is_closed else []
+        ends = "--closed-at", final_position, "--reached", job.reached.position
+        closing = ends if duty.is_closed else ()
         without = [f"--without={server}" for server in duty.without]
         whole = ["--whole"] if duty.is_closed and self._is_whole(duty) else []
         return ["--listen", self.inbox_of(job.label), *closing, *without, *whole]

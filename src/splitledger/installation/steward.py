@@ -29,7 +29,7 @@ from splitledger.operations.operator import Operator
 from splitledger.protocol.entries import Retire, Stop
 from splitledger.protocol.messages import Done, Propose, Status
 from splitledger.protocol.notices import MOST_WORDS, Began, Ended, Reached
-from splitledger.protocol.queue import CANCELLED, NO_SITE, Queued
+from splitledger.protocol.queue import CANCELLED, NO_SITE, PLACES_AHEAD, Queued
 from splitledger.storage.log_end import LogEnd
 
 
@@ -68,13 +68,23 @@ async def _see_out(copy: Copy, contacts: Contacts, job: Queued, desk: Desk) -> N
     async def until_past() -> None:
         await copy.changed.until(is_past)
 
+    async def take_the_lead() -> None:
+        """The job has the ledger, so it must outrank any job that an old copy may yet begin."""
+        if not is_past() and copy.queue.by_run[job.run].place == job.place:
+            await contacts.say(Began(job.run, job.attempt, copy.queue.next_place + PLACES_AHEAD))
+
     async def keep_telling() -> None:
         """Every node writes each notice to its disk, so news is told only as it doubles."""
         start = job.reached.position
         while True:
             await asyncio.sleep(LOOK_S)
             known, end = copy.queue.by_run[job.run].reached, _end_in(watch.last)
-            desk.saved[job.run] = end.saved
+            contacts.saved[job.run] = max(end.saved, contacts.saved.get(job.run, 0))
+            if watch.now and watch.now.ready:
+                desk.saved[job.run] = end.saved
+                await take_the_lead()
+            else:
+                desk.saved.pop(job.run, None)
             has_doubled = end.position - start > 2 * (known.position - start)
             if has_doubled or end.generation > known.generation:
                 await tell_how_far(copy, contacts, job, end)
@@ -83,6 +93,7 @@ async def _see_out(copy: Copy, contacts: Contacts, job: Queued, desk: Desk) -> N
         watch = _Watch(copy.config.name, operator, lambda: copy.queue.by_run[job.run])
         with desk.waits.on(lambda: watch.awaited):
             ended = await race(until_past(), keep_telling(), watch.until_ended())
+    desk.saved.pop(job.run, None)
     await tell_how_far(copy, contacts, job, _end_in(watch.last))
     if ended:
         await contacts.say(ended)
@@ -97,6 +108,7 @@ class _Watch:
 
     def __init__(self, name: str, operator: Operator, job: Callable[[], Queued]) -> None:
         self.last: Status | None = None  # the furthest that this server's process has reported
+        self.now: Status | None = None  # its latest answer
         self.awaited = ""  # before the job can be declared finished
         self._name, self._operator, self._job = name, operator, job
         self._since_s: dict[object, float] = {}
@@ -104,6 +116,7 @@ class _Watch:
     async def until_ended(self) -> Ended:
         while True:
             status, job = await self._operator.inspect(self._name), self._job()
+            self.now = status
             if status and _end_in(status) >= _end_in(self.last):
                 self.last = status
             is_in_job = self.last or self._name in job.job.servers  # or it knows nothing of it

@@ -350,7 +350,7 @@ class QueueNews(Tagged, frozen=True):
 
     process: Nonce
     heard: Number
-    saved: dict[RunId, Number]  # steps, as this server has last seen each job
+    saved: dict[RunId, Number]  # steps, of the jobs whose logs this server has counted
     size_bytes: Annotated[int, msgspec.Meta(ge=0, le=1 << 28)]
     waiting: Waiting  # its `serve`
 

@@ -91,6 +91,7 @@ class LeftOut(Tagged, frozen=True):
 class Cancelled(Tagged, frozen=True):
     run: RunId
     attempt: Number
+    was_waiting: bool = False  # as the operator saw it. If so, no `Began` of that attempt counts.
 
 
 class Removed(Tagged, frozen=True):
@@ -238,8 +239,10 @@ def rank_of(statement: Statement) -> tuple[tuple[int, ...], bytes]:
     """The statement's bytes break a tie in the same way at every node."""
     rank: tuple[int, ...]
     match statement:
-        case Offer() | Cancelled() | Removed():
+        case Offer() | Removed():
             rank = (statement.attempt,)
+        case Cancelled():
+            rank = statement.attempt, statement.was_waiting
         case SiteReport() | ServerReport():
             rank = statement.attempt, statement.turn
         case Began():

@@ -1,9 +1,12 @@
 """What a set of notices says: how each job stands, and which job has the machines.
 
-Nodes whose sets differ may disagree for a while on which job runs. That costs only time. Each job
-has its own folders, log and keys, so to be stopped for another job is like any other crash. What
-must be agreed for good is decided in the job's own log: a job is planned for all the sites that it
-was offered to, and the log retires those that stay away.
+Only the job that has begun in the highest place can be running. A server with an old set gives a
+low place, and a job that has reached the ledger takes a place far ahead, so whoever knows little
+cannot stop a job that trains. Until then, nodes may disagree on which job runs. That costs only
+time: each job has its own folders, log and keys, and the one that gives way simply waits again.
+
+What must be agreed for good is decided in the job's own log: a job is planned for all the sites
+that it was offered to, and the log retires those that stay away.
 """
 
 from collections.abc import Mapping
@@ -32,6 +35,7 @@ CANCELLED = "the operator has cancelled it"
 NO_SITE = "no site takes part"
 REMOVED = "the operator has removed it"
 NO_START = "the job that it starts from has been removed"
+PLACES_AHEAD = 100  # more than the jobs that an old set could begin, and give up, without a ledger
 
 JobState = Literal["waiting", "running", "finished", "failed"]
 
@@ -48,6 +52,8 @@ class Queued:
     declined: set[str] = field(default_factory=set)
     left_out: set[str] = field(default_factory=set)
     is_cancelled: bool = False
+    is_withdrawn: bool = False  # it was cancelled while it waited, whoever has begun it since
+    is_overtaken: bool = False  # another job has begun in a higher place
     removal: Removed | None = None
     is_removed: bool = False  # unless that removal has come too late
     lacks_its_start: bool = False
@@ -68,8 +74,9 @@ class Queued:
 
     @property
     def is_waiting(self) -> bool:
-        """Its latest attempt has not begun."""
-        return self.last_begun is None or self.last_begun.attempt != self.attempt
+        """Its latest attempt has not begun, or that beginning does not count."""
+        has_begun = self.last_begun is not None and self.last_begun.attempt == self.attempt
+        return not has_begun or self.is_overtaken or self.is_withdrawn
 
     @property
     def place(self) -> int:
@@ -160,7 +167,7 @@ class Queued:
             case Ended():
                 self.last_ended = statement
             case Cancelled() if statement.attempt == self.attempt:
-                self.is_cancelled = True
+                self.is_cancelled, self.is_withdrawn = True, statement.was_waiting
             case SiteReport() if statement.attempt == self.attempt:
                 self.sites[about] = statement
             case ServerReport() if statement.attempt == self.attempt:
@@ -180,7 +187,9 @@ class Queue:
         self.by_run = jobs
         self._settle_removals()
         begun = [each for each in self.jobs if each.has_begun]
-        self._begun = sorted(begun, key=lambda each: each.place)
+        self._latest = max(begun, key=lambda each: each.place)  # in a tie, the earliest offer
+        for each in begun:
+            each.is_overtaken = each is not self._latest
 
     def _settle_removals(self) -> None:
         """A removal may cross a `retry`, or the offer of a job that starts from the removed one.
@@ -202,19 +211,14 @@ class Queue:
 
     @property
     def running(self) -> Queued | None:
-        return next((each for each in self._begun if not (each.is_waiting or each.is_over)), None)
-
-    @property
-    def open(self) -> Queued | None:
-        """The job that has the ledger. One that has finished keeps it until the next begins."""
-        lingering = (each for each in self._begun[-1:] if each.ended and not each.failure)
-        return self.running or next((each for each in lingering if not each.is_removed), None)
+        """The job that has the ledger."""
+        return None if self._latest.is_waiting or self._latest.is_over else self._latest
 
     @property
     def closed(self) -> list[Queued]:
-        """The jobs that have had the ledger and given it up, and that are not removed."""
-        open_job, begun = self.open, (each for each in self.jobs if each.has_begun)
-        return [each for each in begun if each is not open_job and not each.is_removed]
+        """The jobs that have begun, and are neither running nor removed."""
+        running, begun = self.running, (each for each in self.jobs if each.has_begun)
+        return [each for each in begun if each is not running and not each.is_removed]
 
     @property
     def ready(self) -> list[Queued]:
@@ -228,7 +232,7 @@ class Queue:
 
     @property
     def next_place(self) -> int:
-        return 1 + self._begun[-1].place
+        return 1 + self._latest.place
 
     def heirs_of(self, job: Queued) -> list[Queued]:
         """The jobs that start from it, and need it to make up for a lost disk."""

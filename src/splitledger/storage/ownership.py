@@ -31,13 +31,29 @@ async def own_records(state: Path, own: str, waits: Waits) -> AsyncIterator[Sqli
         yield records
 
 
+def server_of(run: str) -> str:
+    """Not its name: any server of the run can use another's log and replicas."""
+    return f"a trunk server of run {run}"
+
+
+def owned_by(state: Path, owner: str) -> list[Path]:
+    """All that the owner has written there. What names the owner comes last."""
+    path = state / "owner"
+    if (_owner_on_record(state) or (read_line(path) or b"").decode()) != owner:
+        return []
+    return [*_written_in(state), *filter(Path.exists, [path])]
+
+
+def _written_in(state: Path) -> list[Path]:
+    return [*(each for name in _WRITTEN for each in state.glob(name)), *record_files(state)]
+
+
 def _take_over(state: Path, own: str) -> None:
     """If it is cut short, the next call finishes, as what names the owner goes last."""
     path = state / "owner"
     on_file = (read_line(path) or b"").decode()
     owner = _owner_on_record(state) or on_file
-    left = [*(each for name in _WRITTEN for each in state.glob(name)), *record_files(state)]
-    if left and owner != own:
+    if (left := _written_in(state)) and owner != own:
         aside = move_aside(left, state, "foreign")
         whose = owner or "an unknown node"
         log.warning(

@@ -64,6 +64,7 @@ class Closing:
     """What `serve` knows of a job that has given the ledger up."""
 
     end: int  # of its log, if it has a final snapshot
+    reached: int  # the furthest position in its log that any server has told of
     absent: Collection[str]  # servers, for whose replicas this one must make up
     is_whole: bool  # this server has lately been found to hold all, and is only to answer others
 
@@ -92,16 +93,21 @@ class Keeper:
 
     async def run_closed(self, closing: Closing) -> None:
         """Serves a closed job until this server holds all of it, and nobody needs it."""
-        needed_until_s, absent = now_s() + CLOSED_FOR_PEERS_S, closing.absent
+        needed_until_s, absent, answering = now_s() + CLOSED_FOR_PEERS_S, closing.absent, 0
         self._peers.give_up(absent)
 
         async def answer(channel: Channel, opening: Message) -> None:
-            nonlocal needed_until_s
-            for_s = CLOSED_FOR_PEERS_S if role_of(channel.peer) == "trunk" else CLOSED_IDLE_S
-            needed_until_s = max(needed_until_s, now_s() + for_s)
+            """A caller that is turned away must not keep it, as the next process may do better."""
+            nonlocal needed_until_s, answering
             if isinstance(opening, _WRITES):
                 raise DeclinedError("closed")
-            await self._answer(channel, opening)
+            answering += 1
+            try:
+                await self._answer(channel, opening)
+            finally:
+                answering -= 1
+            for_s = CLOSED_FOR_PEERS_S if role_of(channel.peer) == "trunk" else CLOSED_IDLE_S
+            needed_until_s = max(needed_until_s, now_s() + for_s)
 
         def holds_all() -> bool:
             filed = itertools.takewhile(lambda each: each.trunk_blob, self._state.snapshots)
@@ -110,7 +116,7 @@ class Keeper:
 
         async def until_done() -> None:
             # To ask a server is to start it. If each then asked the others, none could ever end.
-            await self._reader.run_closed(closing.end, asks_peers=not closing.is_whole)
+            await self._reader.run_closed(closing.end, closing.reached, not closing.is_whole)
             if not (closing.is_whole or self._state.finished):
                 await until(holds_all)
                 await self._repair.refill_unlogged()
@@ -119,7 +125,7 @@ class Keeper:
             await until(is_done)
 
         def is_done() -> bool:
-            return now_s() >= needed_until_s and holds_all()
+            return now_s() >= needed_until_s and not answering and holds_all()
 
         async def until(has_come: Callable[[], bool]) -> None:
             while not has_come():

@@ -25,7 +25,7 @@ from splitledger.protocol.models import ModelError
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles
 from splitledger.storage.log_end import LogEnd
-from splitledger.storage.ownership import own_records
+from splitledger.storage.ownership import own_records, server_of
 from splitledger.storage.room import Gauge
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.upkeep import keep_up, watch
@@ -60,7 +60,7 @@ def check_budget(job: Job, path: Path, pass_bytes: int) -> None:
 
 
 async def run_server(config: NodeConfig, closing: Closing | None = None) -> None:
-    """`closing` is given if the job has given the ledger up to another."""
+    """`closing` is given if the job has given the ledger up."""
     job, credentials = load_job(Path(config.job)), Credentials(Path(config.credentials))
 
     async def compute(model: ForkedTrunk) -> None:
@@ -106,8 +106,7 @@ async def _live(
     rounds, gauge = ThreadWorkers(2, "rounds"), Gauge(state)
     log.info("starting in run %s, on %s", config.run, config.listen)
 
-    # Not its name: any server of the run can use another's log and replicas.
-    owner = f"a trunk server of run {config.run}"
+    owner = server_of(config.run)
 
     async def serve_a_generation(network: TlsNetwork, waits: Waits) -> None:
         revocations = network.trust.revocations

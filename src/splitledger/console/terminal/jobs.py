@@ -18,7 +18,8 @@ def as_json(copy: Copy, job: Queued, saved: dict[str, int]) -> dict[str, Any]:
         "name": job.name,
         "state": copy.queue.state_of(job),
         "hospitals": job.hospitals,
-        "saved_steps": saved.get(job.run, 0),
+        "saved_steps": _steps(job, saved),
+        "may_have_saved_more": _may_have_more(job, saved),
         "run": job.run,
         "folder": str(folder_of(copy, job).root),
         "code": job.plan and job.plan.code,
@@ -37,16 +38,16 @@ def listed(copy: Copy, saved: dict[str, int]) -> Iterator[str]:
     jobs = copy.queue.jobs
     width = max(len(job.name) for job in jobs)
     for job in jobs:
-        state, steps = copy.queue.state_of(job), saved.get(job.run, 0)
+        state, steps = copy.queue.state_of(job), _counted(job, saved)
         sites = f"{len(job.hospitals)} of {len(job.job.hospitals)} sites"
-        yield f"{job.name:<{width}}  {state:<8}  {steps:>9,} steps saved  {sites}"
+        yield f"{job.name:<{width}}  {state:<8}  {steps:>9} steps saved  {sites}"
         yield from (f"{'':<{width}}  {remark}" for remark in _remarks(job))
 
 
 def in_full(copy: Copy, job: Queued, saved: dict[str, int]) -> Iterator[str]:
     name, settings, folder = copy.config.name, job.job, folder_of(copy, job)
-    state, steps = copy.queue.state_of(job), saved.get(job.run, 0)
-    yield f"Job {job.name} is {state}, with {steps:,} steps saved. Its run ID is {job.run}."
+    state, steps = copy.queue.state_of(job), _counted(job, saved)
+    yield f"Job {job.name} is {state}, with {steps} steps saved. Its run ID is {job.run}."
     yield from _remarks(job)
     yield f"Its sites: {', '.join(settings.hospitals)}."
     yield f"Its settings are all in {folder.job_file}."
@@ -76,6 +77,20 @@ def spending(jobs: list[Queued]) -> Iterator[str]:
         else:
             names = [name for name, its in each.items() if its]
             yield f"{finding}: epsilon {epsilon:g} in total, spent by {_named(names)}"
+
+
+def _steps(job: Queued, saved: dict[str, int]) -> int:
+    return max(job.reached.saved, saved.get(job.run, 0))
+
+
+def _may_have_more(job: Queued, saved: dict[str, int]) -> bool:
+    """The queue hears of a running job's steps only as they double, so a server must count them."""
+    is_counted = saved.get(job.run, -1) >= job.reached.saved
+    return job.has_begun and not (job.has_final_snapshot or is_counted)
+
+
+def _counted(job: Queued, saved: dict[str, int]) -> str:
+    return f"{'at least ' if _may_have_more(job, saved) else ''}{_steps(job, saved):,}"
 
 
 def _code(copy: Copy, job: Queued) -> Iterator[str]:

@@ -9,7 +9,7 @@ The ledger keeps only the end of the log. A server that is further behind copies
 If the ledger has lost entries, or its generation is ending, the server stops reading and proposing.
 It stays up, because `splitledger recover` needs its log.
 
-Once a job is *closed* the ledger is the next job's. Its servers then only answer from their logs.
+Once a job is *closed* it has no ledger. Its servers then only answer from their logs.
 """
 
 import asyncio
@@ -63,6 +63,12 @@ _PAGE_BYTES = 1 << 19
 _RETIRED = "This server has been retired from the run."
 
 
+def _stop_if_retired(error: LinkError) -> None:
+    """The others refuse a retired server their logs, so it cannot read that for itself."""
+    if isinstance(error, DeclinedError) and error.reason == "forbidden":
+        raise FatalError(_RETIRED) from None
+
+
 @dataclass
 class LogReader:
     _terms: Begin | None  # on which this server computes, if it does
@@ -94,31 +100,39 @@ class LogReader:
         with self._waits.on(f"{AWAITED_RECOVERY}, because {self._halted.result()}"):
             await asyncio.Event().wait()
 
-    async def run_closed(self, end: int, asks_peers: bool = True) -> None:
-        """Returns once this server has the log up to `end`, and all that any other server has."""
+    async def run_closed(self, end: int, reached: int = 0, asks_peers: bool = True) -> None:
+        """Returns once this server has the log up to `end`, and all that any other server has.
+
+        Some server has had the log as far as `reached`. That disk may be lost, but while this
+        server has less, it answers for the job only once it has heard from all, absent or not.
+        """
 
         async def has_no_more(peer: str) -> bool:
-            with contextlib.suppress(LinkError):
+            try:
                 while await self._copy_page(peer):
                     pass
-                return True
-            return False
+            except LinkError as error:
+                _stop_if_retired(error)
+                return False
+            return True
+
+        def awaited() -> list[str]:
+            is_short = self._state.position < reached
+            return [peer for peer in unheard if is_short or not self._peers.is_absent(peer)]
 
         self._halt("the job is closed")
         await self._copy_from_peers(end, "a trunk server that has this finished job's log")
-        # The log went on until the next job began. Unless it had finished, it may have more steps.
+        # The log went on until the job was closed. Unless it had finished, it may have more steps.
         self.has_closed_log = self._state.finished
-        others = self._peers.others() if asks_peers else []
-        unheard = [peer for peer in others if not self._peers.is_absent(peer)]
-        with self._waits.on(lambda: f"{', '.join(unheard)}, which may have more of this job's log"):
+        unheard = self._peers.others() if asks_peers else []
+        with self._waits.on(lambda: f"{', '.join(awaited())}, which may have more of the log"):
             while True:
-                are_heard = await every(map(has_no_more, unheard))
-                unheard = [
-                    peer for peer, is_heard in zip(unheard, are_heard, strict=True) if not is_heard
-                ]
-                if self._state.finished or not unheard:
+                are_heard = await every(map(has_no_more, asked := awaited()))
+                heard = [*itertools.compress(asked, are_heard)]
+                unheard = [peer for peer in unheard if peer not in heard]
+                if self._state.finished or not awaited():
                     break
-                self.has_closed_log = self._state.position > 0
+                self.has_closed_log = self._state.position >= max(1, reached)
                 await asyncio.sleep(ANSWER_S)
         self.has_closed_log = True
 
@@ -240,8 +254,7 @@ class LogReader:
                         while self._state.position < through and await self._copy_page(peer):
                             pass
                     except LinkError as error:
-                        if isinstance(error, DeclinedError) and error.reason == "forbidden":
-                            raise FatalError(_RETIRED) from None  # as it cannot read for itself
+                        _stop_if_retired(error)
                 await asyncio.sleep(RETRY_S)
 
     async def _next_to_ask(self, asked: set[str]) -> str | None:

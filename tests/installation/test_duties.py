@@ -1,0 +1,211 @@
+"""What one node's `serve` does with its copy of the queue. No process and no other node runs."""
+
+import asyncio
+import contextlib
+import shutil
+from collections.abc import Callable, Coroutine, Iterator
+from pathlib import Path
+from typing import Any
+from unittest import mock
+
+import pytest
+
+from splitledger.concurrency import Waits, race
+from splitledger.config.folder import OPERATOR, RunFolder
+from splitledger.config.job import MEMBERS
+from splitledger.console.terminal import jobs as shown
+from splitledger.identity.certificates import Certificate
+from splitledger.identity.credentials import Credentials, read_key
+from splitledger.installation import duties, serving, steward
+from splitledger.installation.children import Exit
+from splitledger.installation.contacts import Contacts
+from splitledger.installation.copy import Copy
+from splitledger.installation.desk import Desk
+from splitledger.operations.provision import provision
+from splitledger.protocol.entries import encode
+from splitledger.protocol.messages import QueueNews
+from splitledger.protocol.notices import (
+    Began,
+    Ended,
+    Offer,
+    Plan,
+    Reached,
+    Removed,
+    Statement,
+    signed,
+)
+from splitledger.protocol.ports import DeclinedError
+from splitledger.protocol.queue import Queued
+from splitledger.storage.files import make_folder
+from splitledger.storage.ownership import own_records
+from tests.clusters import write_job
+
+SITE, SERVERS = "hospital-0", ("trunk-0", "trunk-1", "trunk-2", "trunk-3")
+
+
+@pytest.fixture(scope="module")
+def alliance(tmp_path_factory: pytest.TempPathFactory) -> RunFolder:
+    home = tmp_path_factory.mktemp("alliance")
+    write_job(home, "studies = [64]", "trunk_servers = 2")
+    hosts = [f'{name} = "127.251.0.{n + 1}"' for n, name in enumerate([*MEMBERS, *SERVERS])]
+    (home / "alliance.toml").write_text("\n".join(['job = "job.toml"', "[hosts]", *hosts]))
+    provision(home / "alliance.toml", folder := RunFolder(home / "alliance"), is_trial=True)
+    return folder
+
+
+class Lonely:
+    def __init__(self, alliance: RunFolder, home: Path, name: str) -> None:
+        self._alliance = alliance
+        kit = RunFolder(shutil.copytree(alliance.kit(name).root, home / name))
+        self.copy = copy = Copy(kit.node_file(name))
+        self.first, self.state = copy.config.run, make_folder(Path(copy.config.state))
+        self.contacts = Contacts(copy, copy.config.queue_egress_path)
+        self.contacts.with_each = mock.AsyncMock(return_value=[])
+
+    async def hears(self, author: str, statement: Statement) -> Queued:
+        kit = self._alliance if author == OPERATOR else self._alliance.kit(author)
+        who = Credentials(kit.credentials(author))
+        notice = signed(statement, Certificate.read(who.certificate).der, read_key(who.key))
+        await self.copy.take([notice])
+        return self.copy.queue.by_run[statement.run]
+
+    async def hears_that_first_has_finished(self) -> None:
+        await self.hears("trunk-0", Ended(self.first, 0, "", (SITE,), final_position=9))
+
+    async def hears_that_a_job_has_begun(self, servers: int = 2) -> Queued:
+        text, queue = f"studies = [64]\ntrunk_servers = {servers}", self.copy.queue
+        addresses = {name: self.copy.config.servers[name] for name in SERVERS[:servers]}
+        plan = Plan(self.first, f"job-{queue.next_attempt}", text, "stand-in", {}, addresses)
+        await self.hears(OPERATOR, Offer(plan.run, queue.next_attempt, plan))
+        return await self.hears("trunk-0", Began(plan.run, queue.next_attempt, queue.next_place))
+
+    def as_server(self) -> serving._Server:
+        return serving._Server(self.copy, self.contacts, "text", Desk(self.copy))
+
+
+Lonelies = Callable[[str], Lonely]
+
+
+@pytest.fixture
+def lonely(alliance: RunFolder, tmp_path: Path) -> Iterator[Lonelies]:
+    def make(name: str) -> Lonely:
+        stack.enter_context((node := Lonely(alliance, tmp_path, name)).contacts)
+        return node
+
+    with contextlib.ExitStack() as stack:
+        yield make
+
+
+def played(story: Callable[[], Coroutine[Any, Any, None]]) -> None:
+    asyncio.run(story())
+
+
+def test_the_last_job_to_finish_is_listed_and_repaired_as_a_closed_job(lonely: Lonelies) -> None:
+    @played
+    async def _() -> None:
+        node = lonely("trunk-0")
+        node.contacts.waiting |= dict.fromkeys(SERVERS[1:], "")
+        await node.hears_that_first_has_finished()
+        server = node.as_server()
+        assert "checked and repaired: first" in server._describe_repairs()
+        await server._scrub()
+        [duty] = server._duties()
+        assert "--closed-at" in server._arguments(duty)  # so it needs none of the job's code
+
+
+@pytest.mark.parametrize("name", ["trunk-0", "ledger-0"])
+@pytest.mark.parametrize("is_its_own", [True, False])
+def test_a_removal_deletes_only_what_is_that_jobs(
+    lonely: Lonelies, name: str, is_its_own: bool
+) -> None:
+    @played
+    async def _() -> None:
+        node = lonely(name)
+        run = node.first if is_its_own else "0" * 8
+        if name in SERVERS:
+            async with own_records(node.state, f"a trunk server of run {run}", Waits()):
+                model = make_folder(node.state / "snapshots") / "0.safetensors"
+        else:
+            model = make_folder(node.state / f"etcd-{run}-0-abcd") / "log"
+        strangers = make_folder(node.state / "foreign-1") / "model", node.state / "notes.txt"
+        for path in model, *strangers:
+            path.touch()
+        await node.hears_that_first_has_finished()
+        await node.hears(OPERATOR, Removed(node.first, 0))
+        await duties.Node(node.copy, node.contacts, "text")._see_to_duties()
+        assert all(map(Path.exists, strangers)) and model.exists() != is_its_own
+
+
+@pytest.mark.parametrize("saves_steps", [True, False])
+def test_errors_that_are_slow_to_come_count_unless_steps_are_saved_between_them(
+    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch, saves_steps: bool
+) -> None:
+    monkeypatch.setattr(duties, "HEALTHY_AFTER_S", 0)
+    for pause in "LOOK_S", "FAILING_APART_S":
+        monkeypatch.setattr(duties, pause, 0)
+
+    @played
+    async def _() -> None:
+        node, ends = lonely("ledger-0"), [Exit(0, ""), *[Exit(1, "late")] * 3]
+        saved = node.contacts.saved
+
+        async def run_once(_: duties.Duty) -> Exit:
+            for _ in range(10):
+                saved[node.first] = saved.get(node.first, 0) + saves_steps
+                await asyncio.sleep(0)
+            return ends.pop()
+
+        member = duties.Node(node.copy, node.contacts, "text")
+        member._run_once, member._report = run_once, mock.AsyncMock()
+        await member._do(duty := duties.Duty(node.first, 0))
+        assert (mock.call(duty, "late") in member._report.call_args_list) != saves_steps
+
+
+def test_a_job_that_has_reached_the_ledger_outranks_what_an_old_copy_begins(
+    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(steward, "LOOK_S", 0)
+    ready = mock.Mock(ready=True, finished=False, durable=0, saved=0, retired=[])
+    ready.generation.number, ready.saved_by_hospital, ready.snapshots = 0, {}, []
+    ready.roster.places = dict.fromkeys(SERVERS[:2])
+    ready.roster.at.return_value = []
+    monkeypatch.setattr(steward.Operator, "inspect", mock.AsyncMock(return_value=ready))
+
+    @played
+    async def _() -> None:
+        node, desk = lonely("trunk-0"), mock.MagicMock()
+        await node.hears_that_first_has_finished()
+        earlier = await node.hears_that_a_job_has_begun()
+        job = await node.hears_that_a_job_has_begun()
+
+        async def until_looked_twice() -> None:
+            while desk.saved.__setitem__.call_count < 2:
+                await asyncio.sleep(0)
+
+        await race(steward._see_out(node.copy, node.contacts, job, desk), until_looked_twice())
+        await node.hears("trunk-1", Began(earlier.run, earlier.attempt, job.place + 5))
+        assert node.copy.queue.running.run == job.run
+
+
+def test_a_count_that_no_server_has_confirmed_is_shown_as_a_lower_bound(lonely: Lonelies) -> None:
+    @played
+    async def _() -> None:
+        node = lonely(SITE)
+        await node.hears("trunk-0", Reached(node.first, 0, 500, saved=100))
+        assert "at least 100 steps saved" in next(shown.listed(node.copy, {}))
+        assert "   190 steps saved" in next(shown.listed(node.copy, {node.first: 190}))
+        await node.hears_that_first_has_finished()
+        assert "   100 steps saved" in next(shown.listed(node.copy, {}))
+
+
+def test_a_server_that_does_not_know_one_job_is_still_told_of_the_others(lonely: Lonelies) -> None:
+    @played
+    async def _() -> None:
+        node, channel = lonely("trunk-0"), mock.AsyncMock()
+        await node.hears_that_a_job_has_begun()
+        channel.receive.return_value = QueueNews(bytes(8), 0, {}, 0, "")
+        channel.receive_payload.return_value = encode([])
+        node.contacts.opened = lambda *_: contextlib.nullcontext(channel)
+        node.contacts._hand = mock.AsyncMock(side_effect=DeclinedError("not-found"))
+        await node.contacts._compare("trunk-1")
+        assert node.contacts._hand.call_count == 2
