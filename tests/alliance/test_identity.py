@@ -140,6 +140,7 @@ def each_role_keeps_to_its_own(kits: Kits) -> None:
             m.Store(blob),
             m.Fetch(blob),
             m.FetchVersion(),
+            m.AskHoldings(0),
             m.Attach(0),
             m.PreVote(),
             m.Version(0),

@@ -152,6 +152,13 @@ class Operator:
         statuses = {server: await self._ask(server, Inspect(), Status) for server in servers}
         return [server for server, status in statuses.items() if not self._is_settled(status)]
 
+    async def is_told_it_is_whole(self) -> bool:
+        """By any one server, as `status` asks."""
+        server = self._world.chance.choice(self._alliance.in_the_run(self._alliance.servers))
+        status = await self._ask(server.name, Inspect(counts=True), Status)
+        self._world.seen["job said not to be whole"] += bool(status and not status.whole)
+        return bool(status and status.whole)
+
     def _is_settled(self, status: Status | None) -> bool:
         """A server that has yet to hear of a change does not know what it should hold."""
         if status is None or not status.settled:

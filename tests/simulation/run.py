@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from splitledger.protocol import points
 from tests.signing import signing_by_hashes
+from tests.simulation.credulous import Credulous
 from tests.simulation.machines import Alliance
 from tests.simulation.nemesis import Nemesis
 from tests.simulation.outsiders import Operator
@@ -24,6 +25,7 @@ LARGE_SEEDS = range(125, 1 << 62, 250)  # which have 40 hospitals and 16 servers
 MIRRORED_SEEDS = range(10_000_000, 20_000_000)  # whose coordinator prunes by itself
 BEST_EPOCH_SEEDS = range(20_000_000, 30_000_000)  # which may stop early. A third have mirrors.
 BOUNDED_SEEDS = range(30_000_000, 40_000_000)  # whose ledger is soon trimmed on two machines
+REPAIR_SEEDS = range(70_000_000, 80_000_000)  # which lose a host whenever the job is called whole
 STALL_COST_S = {"hospital": 2.0, "trunk": 5.0}
 RESUME_S = 15.0  # from the end of the last fault to the next saved step
 FINISH_S = 90.0  # and to the end of the job
@@ -41,19 +43,24 @@ class Result:
 
 
 def stalled_in(seed: int) -> Role | None:
+    if seed in REPAIR_SEEDS:
+        return None
     return "trunk" if seed in STALLED_HOST_SEEDS else STALLED.get(seed % 10)
 
 
 def simulate(seed: int, tracing: bool = False) -> Result:
     world = World(seed, tracing)
     shape = Shape.draw(world.chance, stalled_in(seed), seed in LARGE_SEEDS)
-    if seed % 10 == ON_SHARED_HOSTS:
+    if seed in REPAIR_SEEDS:
+        shape = shape.outlasting_repairs(world.chance)
+    elif seed % 10 == ON_SHARED_HOSTS:
         shape = shape.crowded(world.chance)
     if seed in BEST_EPOCH_SEEDS and not shape.stalled:
         shape = shape.keeping_its_best(world.chance)
     if seed in MIRRORED_SEEDS or seed in BEST_EPOCH_SEEDS[::3]:
         shape = shape.mirrored(world.chance)
-    if is_against_trimming := seed in LATE_TRIM_SEEDS or seed in DRAINING_SEEDS:
+    is_against_trimming = seed in LATE_TRIM_SEEDS or seed in DRAINING_SEEDS
+    if is_against_trimming := is_against_trimming and seed not in REPAIR_SEEDS:
         shape = shape.trimming_closely(world.chance)
     if seed in BOUNDED_SEEDS:
         shape = shape.bounding_the_ledger(world.chance)
@@ -61,7 +68,8 @@ def simulate(seed: int, tracing: bool = False) -> Result:
     alliance = Alliance(world, shape, has_its_ledger=seed % 30 != AGAINST_THE_LEDGER)
     Watchdog(alliance)
     operator = Operator(alliance)
-    nemesis = Nemesis(alliance, operator, seed % 10 == AGAINST_THE_LEDGER)
+    kind = Credulous if seed in REPAIR_SEEDS else Nemesis
+    nemesis = kind(alliance, operator, seed % 10 == AGAINST_THE_LEDGER)
     story = alliance.spawn("operator").create_task(
         _story(alliance, operator, nemesis, is_against_trimming)
     )

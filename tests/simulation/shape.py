@@ -100,6 +100,23 @@ class Shape:
         job = msgspec.structs.replace(self.job, trunk_servers=count)
         return dataclasses.replace(self, job=job, hosts=tuple(hosts), is_trial=is_trial)
 
+    def outlasting_repairs(self, chance: random.Random) -> "Shape":
+        """On few hosts, often with leases in which a lost disk can be repaired."""
+        count, choice = chance.randint(2, 6), chance.choice
+        hosts = [f"host-{number % choice([2, 2, 3, 4])}" for number in range(count + 3)]
+        lease_s, round_steps = choice([4.0, 30.0, 30.0]), choice([1, 3, 8])
+        job = msgspec.structs.replace(
+            self.job,
+            studies=tuple(
+                chance.randint(200, 900) // self.job.epochs for _ in range(choice([1, 2]))
+            ),
+            trunk_servers=count,
+            lease_s=lease_s,
+            retire_after_s=86_400.0,
+            training=Training(round_steps=round_steps, staleness_steps=round_steps + 16),
+        )
+        return dataclasses.replace(self, job=job, hosts=tuple(hosts), is_trial=False)
+
     def mirrored(self, chance: random.Random) -> "Shape":
         """With a job that bounds its history. Most hospitals have a mirror, later ones too."""
         disks = Disks(history_mib=1, prune_unmirrored=chance.random() < 0.3)

@@ -88,8 +88,10 @@ def test_a_hospital_on_a_thin_link_says_that_it_waits_only_once_a_step_is_late(l
             steps_per_s(alliance, 1)
             assert not hospital.says()
         link.alone_s = {"up": 100, "down": 100}
-        steps_per_s(alliance, 50)
-        assert "a step to be saved" in hospital.says()
+        said = []  # in each second, until the step that was under way is saved, after 45 to 56 s
+        while len(said) < 50 and not steps_per_s(alliance, 1):
+            said.append(hospital.says())
+        assert len(said) > 40 and all("a step to be saved" in words for words in said[35:])
 
 
 def test_downloads_take_turns_on_a_thin_link(link: Link) -> None:

@@ -18,9 +18,9 @@ from tests.simulation.world import World
 
 
 @contextlib.contextmanager
-def training_on(*hosts: str, is_trial: bool = True) -> Iterator[Alliance]:
+def training_on(*hosts: str, is_trial: bool = True, lease_s: float = 1.5) -> Iterator[Alliance]:
     """With a server on each of these hosts. The first is the coordinator."""
-    job = Job(studies=(3_200_000,), trunk_servers=len(hosts), lease_s=1.5)
+    job = Job(studies=(3_200_000,), trunk_servers=len(hosts), lease_s=lease_s)
     shape = Shape(job, 4, 0.002, 0.002, 0.002, 0, 0, "hospital", {}, hosts, is_trial)
     alliance = Alliance(World(seed=0), shape)
     for machine in alliance.servers + alliance.hospitals:

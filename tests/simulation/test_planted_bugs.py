@@ -39,6 +39,7 @@ from splitledger.trunk.log.feeds import Feeds
 from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.membership.peers import Peers
 from splitledger.trunk.replicas import placement
+from splitledger.trunk.replicas.census import Census
 from splitledger.trunk.replicas.placement import Replicas
 from splitledger.trunk.replicas.repair import Repair
 from tests.simulation.disk import Shelf
@@ -49,6 +50,7 @@ from tests.simulation.run import (
     LATE_TRIM_SEEDS,
     MIRRORED_SEEDS,
     ON_SHARED_HOSTS,
+    REPAIR_SEEDS,
     simulate,
 )
 
@@ -144,6 +146,39 @@ def told_before_it_is_written(patch: Patch) -> None:
 def lost_replicas_not_made_again(patch: Patch) -> None:
     patch.setattr(Repair, "_refill", lambda *_: asyncio.sleep(0))
     patch.setattr(Repair, "settled", True)
+
+
+@breaks("whole", seeds=REPAIR_SEEDS[:300])
+def repair_assumed_once_each_has_done_its_share(patch: Patch) -> None:
+    """A server with a full disk is passed over, as it was before the census."""
+    repairs: dict[str, Repair] = {}
+
+    @around(patch, Repair, "__post_init__")
+    def _(true, self):
+        true()
+        repairs[self._peers.name] = self
+
+    async def shortfall(census: Census) -> str:
+        await asyncio.sleep(3)
+        peers, servers = census._peers, census._asked()
+        with_room = [each for each in servers if not repairs[each]._blobs._medium._disk.failing]
+        is_done = all(each in peers.ready and repairs[each].settled for each in with_room)
+        return "" if is_done else "a server is repairing"
+
+    patch.setattr(Census, "shortfall", shortfall)
+    patch.setattr(Census, "_mend", lambda _: asyncio.sleep(0, 0))
+
+
+@breaks("repair", seeds=REPAIR_SEEDS[:300])
+def stand_ins_replicas_not_made_again(patch: Patch) -> None:
+    @around(patch, Replicas, "add_to")
+    async def _(true, self, blob, holders):
+        return blob.kind == "gradient" and await true(blob, holders)
+
+
+@breaks("whole", seeds=REPAIR_SEEDS[:300])
+def open_steps_not_counted(patch: Patch) -> None:
+    patch.setattr(Census, "_may_be_named", lambda *_: False)
 
 
 @breaks("durable")

@@ -16,6 +16,7 @@ from tests.simulation.run import (
     BOUNDED_SEEDS,
     LARGE_SEEDS,
     MIRRORED_SEEDS,
+    REPAIR_SEEDS,
     simulate,
 )
 
@@ -113,6 +114,12 @@ def test_seeds_whose_ledger_does_not_wait_for_a_third_machine_keep_the_promises(
     results = list(map(simulate, BOUNDED_SEEDS[:40]))
     assert {result.seed: result.failure for result in results if result.failure} == {}
     assert any("log trimmed on two machines" in result.seen for result in results)
+
+
+def test_seeds_that_lose_a_host_as_soon_as_the_job_is_said_to_be_whole_keep_the_promises() -> None:
+    results = list(map(simulate, REPAIR_SEEDS[:40]))
+    assert {result.seed: result.failure for result in results if result.failure} == {}
+    assert any("job said not to be whole" in result.seen for result in results)
 
 
 def test_some_seeds_are_as_large_as_the_main_job() -> None:

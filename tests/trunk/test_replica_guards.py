@@ -322,6 +322,13 @@ async def test_damage_to_what_the_log_does_not_name_keeps_no_server_unsettled(se
 
 
 @alone
+async def test_a_machine_that_is_left_alone_is_not_settled(server: Lone) -> None:
+    server.reads(*OPENING)
+    server.peers.give_up([T1, T2, T3, T4])
+    assert not (await repairing(server)).settled
+
+
+@alone
 async def test_a_server_is_not_settled_before_its_first_scrub(server: Lone) -> None:
     server.archive.scrub = lambda: asyncio.sleep(10)
     assert not (await repairing(server)).settled

@@ -25,7 +25,7 @@ def status(root: LiveRun, as_json: AsJson = False) -> None:
 
     async def look(folder: RunFolder) -> list[str]:
         with contextlib.closing(Operator(folder.node(OPERATOR))) as operator:
-            statuses = await operator.survey()
+            statuses = await operator.counted(await operator.survey())
             if not any(statuses.values()):
                 raise operator.unanswered(folder)
             if as_json:  # as plain objects, without the tag that a message has

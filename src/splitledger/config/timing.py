@@ -76,6 +76,7 @@ SLOW_S = 1.0  # a server that takes this long over a replica is suspected
 SUSPECT_S = 10.0  # and for this long asked last
 ABSENT_S = 60.0  # after this long, a failed server's replicas are made again elsewhere
 REPAIR_S = 0.5
+CENSUS_S = 30.0  # the coordinator counts the copies of everything at least this often
 SCRUB_S = 3600.0
 
 # A server and the ledger.

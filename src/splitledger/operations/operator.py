@@ -9,6 +9,8 @@ import asyncio
 from collections.abc import Callable
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from splitledger.concurrency import race, stop
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import NodeConfig
@@ -97,6 +99,19 @@ class Operator:
         while unasked := [name for name in self.network.servers if name not in statuses]:
             statuses |= zip(unasked, await asyncio.gather(*map(self.inspect, unasked)), strict=True)
         return statuses
+
+    async def counted(self, statuses: dict[str, Status | None]) -> dict[str, Status | None]:
+        """The same statuses, each with one server's fresh count of whether the job is whole."""
+        shortfall = "no count can be made, as no trunk server is ready"
+        ready = {name: each.position for name, each in statuses.items() if each and each.ready}
+        for server in sorted(ready, key=ready.__getitem__, reverse=True):
+            if status := await self.ask(server, Inspect(counts=True), Status):
+                shortfall = status.shortfall
+                break
+        return {
+            name: status and replace(status, whole=not shortfall, shortfall=shortfall)
+            for name, status in statuses.items()
+        }
 
     async def raft_roles(self, statuses: dict[str, Status | None]) -> dict[str, RaftRole] | None:
         """Which ledger members lead or follow. Only a server can ask them, a ready one first."""

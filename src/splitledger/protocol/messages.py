@@ -253,6 +253,20 @@ class Fetch(Tagged, frozen=True):
     blob: Blob
 
 
+class AskHoldings(Tagged, frozen=True):
+    """Asks what a server has on its disk. The answer is `Holdings`, as `Content`."""
+
+    generation: Number
+
+
+class Holdings(msgspec.Struct, frozen=True, array_like=True):
+    blobs: list[Blob]
+    placing: list[Blob]  # that it is giving to servers just now, and may then name in the log
+    parts: Number  # it has those of so many snapshots, from the first on
+    durable: Number  # how much of the log
+    is_checked: bool  # it has read all its files since it started
+
+
 class AddUp(Tagged, frozen=True):
     """Asks for the weighted sum of these steps' gradients. The answer is `Content`."""
 
@@ -389,6 +403,7 @@ class Inspect(Tagged, frozen=True):
     """Asks for `Status`. The server declines as "forked" if its chain hash differs at `seen`."""
 
     seen: tuple[Number, Digest] | None = None
+    counts: bool = False  # whether the job is whole, which takes some seconds
 
 
 class Inventory(Tagged, frozen=True):
@@ -424,6 +439,8 @@ class Status(Tagged, frozen=True):
     metric: str
     score_by_hospital: dict[str, float]  # of those that share it
     stopped: bool = False  # early, so that only the steps in flight are left
+    whole: bool | None = None  # all that the job needs is on two machines. None unless counted.
+    shortfall: Waiting = ""  # why it is not
 
 
 class Examine(Tagged, frozen=True):
@@ -489,6 +506,7 @@ Message = (
     | PreVoted
     | Store
     | Fetch
+    | AskHoldings
     | AddUp
     | Content
     | FetchVersion

@@ -17,6 +17,7 @@ from splitledger.protocol.entries import (
 from splitledger.protocol.messages import (
     AddUp,
     Ask,
+    AskHoldings,
     AskSnapshots,
     Attach,
     CheckIn,
@@ -41,6 +42,7 @@ _OPENINGS: dict[str, tuple[type[Message], ...]] = {
     "hospital": (Ask, Recompute, Follow, Propose, AskSnapshots),
     "trunk": (
         *(Attach, PreVote, Store, Fetch, AddUp, Version, FetchVersion, FetchLog),
+        AskHoldings,
         Inventory,  # of a closed job
         *(Inspect, Propose),  # for `serve`, which watches its job
     ),

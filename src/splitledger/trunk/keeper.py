@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from splitledger.concurrency import Waits, now_s, race
 from splitledger.config.job import Job
 from splitledger.config.node import role_of
-from splitledger.config.timing import CLOSED_FOR_PEERS_S, CLOSED_IDLE_S, LOOK_S
+from splitledger.config.timing import CLOSED_FOR_PEERS_S, CLOSED_IDLE_S, LONGEST_LEASE_S, LOOK_S
 from splitledger.protocol import messages
 from splitledger.protocol.budget import Budget
 from splitledger.protocol.entries import Begin
@@ -37,6 +37,7 @@ from splitledger.trunk.aggregation.snapshots import Snapshots
 from splitledger.trunk.log.archive import Archive
 from splitledger.trunk.log.reader import LogReader
 from splitledger.trunk.membership.peers import Peers
+from splitledger.trunk.replicas.census import Census
 from splitledger.trunk.replicas.placement import Replicas
 from splitledger.trunk.replicas.repair import Repair
 from splitledger.trunk.status import Inspection
@@ -87,8 +88,16 @@ class Keeper:
             terms, archive, peers, ports.ledger, network, waits, ports.generation
         )
         self._replicas = replicas = Replicas(peers, blobs, network, waits)
-        self._repair = Repair(archive, peers, replicas, blobs, ports.parts, waits)
         self._snapshots = Snapshots(archive, reader, replicas, self._compute_state, ports.parts)
+        self._repair = Repair(
+            archive, peers, replicas, blobs, ports.parts, waits, self._snapshots.scrub
+        )
+        self._census = Census(
+            *(archive, reader, peers, replicas, blobs, network, waits),
+            lambda: self._repair.is_scrubbed,
+            lambda: self._snapshots.held,
+            job.lease_s or LONGEST_LEASE_S,
+        )
         self._budget = Budget(limit_bytes=0, site_share=1.0, in_flight=job.in_flight)
 
     async def run_closed(self, closing: Closing) -> None:
@@ -165,8 +174,16 @@ class Keeper:
             return self._repair.settled and self._snapshots.held == len(self._state.snapshots)
 
         log, ports = (self.archive, self._reader), self._ports
+        shortfall = self._census.shortfall
         return Inspection(
-            self._name, *log, self._budget, self._load, holds_all, ports.waits, ports.disk
+            self._name,
+            *log,
+            self._budget,
+            self._load,
+            holds_all,
+            ports.waits,
+            ports.disk,
+            shortfall,
         )
 
     # What a server that computes does differently.
@@ -175,6 +192,8 @@ class Keeper:
         match opening:
             case messages.Store() | messages.Fetch() | messages.Inventory():
                 await self._replicas.answer(channel, opening)
+            case messages.AskHoldings():
+                await self._census.answer(channel, opening)
             case messages.FetchLog():
                 await self._reader.send_log(channel, opening)
             case messages.Inspect():

@@ -112,7 +112,9 @@ class TrunkServer(Keeper):
         )
 
         self._lifecycle = Lifecycle(
-            archive, peers, reader, replicas, lambda: proposals.has_open, blobs, waits, job.lease_s
+            *(archive, peers, reader, replicas, lambda: proposals.has_open, blobs, waits),
+            job.lease_s,
+            self._census.until_whole,
         )
         self._probes = Probes(terms)
 
@@ -128,6 +130,7 @@ class TrunkServer(Keeper):
                 self._rounds.watch(),
                 self._snapshots.keep_holding(),
                 self._repair.run(),
+                self._census.run(),
                 self._lifecycle.run(),
                 self._election.run(),
                 self._stranding.run(),
@@ -167,6 +170,7 @@ class TrunkServer(Keeper):
             rounds.run(),
             self._snapshots.keep_filing(),
             self._pruning.run(),
+            self._census.keep_mending(),
             reader.keep_trimming(),
             attendance.retire_the_absent(
                 self._job.retire_after_s,

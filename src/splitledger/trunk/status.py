@@ -1,6 +1,6 @@
 """Tells an operator the state of this server and of the run. No step depends on this module."""
 
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from splitledger.concurrency import Waits, now_s
@@ -29,6 +29,7 @@ class Inspection:
     _holds_all: Callable[[], bool]  # the replicas and snapshots that it should
     _waits: Waits
     _disk: Callable[[], Disk | None] = lambda: None
+    _shortfall: Callable[[], Awaitable[str]] | None = None  # why the job is not whole
 
     def __post_init__(self) -> None:
         self._members: dict[str, tuple[str, float]] = {}  # what each waits for, and when it said so
@@ -61,6 +62,7 @@ class Inspection:
         was_ready = self._reader.ready  # and so able to tell that a log ends too soon
         if request.seen and await self._reader.contradicts(*request.seen):
             raise DeclinedError("forked")
+        shortfall = await self._shortfall() if request.counts and self._shortfall else None
         finished = state.finished
         is_written = finished and await self._archive.until_durable(state.position, ANSWER_S)
         return Status(
@@ -88,6 +90,8 @@ class Inspection:
             durable=self._archive.durable,
             chain_hash=chain_hash_at(self._archive.durable),
             waiting=self._waiting(),
+            whole=None if shortfall is None else not shortfall,
+            shortfall=shortfall or "",
             metric=state.metric,
             score_by_hospital={
                 name: account.score.value

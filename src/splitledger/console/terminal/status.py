@@ -40,6 +40,10 @@ def describe(
     for name in statuses if not newest.ready else ():  # whose log may be old or empty
         if name not in newest.roster.places and not statuses[name]:
             yield f"{name}: does not answer, and may have been added"
+    if newest.whole:
+        yield "the job is whole: all that it needs has enough replicas"
+    elif newest.shortfall:
+        yield f"the job is not whole: {newest.shortfall}"
     for name in job.members:
         raft_role = "unknown" if raft_roles is None else raft_roles.get(name, "does not answer")
         yield f"{name}: {raft_role}"

@@ -4,7 +4,7 @@ from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from typing import Any
 
-from splitledger.concurrency import race
+from splitledger.concurrency import Signal, race
 from splitledger.errors import FatalError
 from splitledger.protocol.entries import TRUNK, Part
 from splitledger.protocol.points import reach
@@ -26,14 +26,28 @@ class Snapshots:
 
     def __post_init__(self) -> None:
         self.held = 0  # how many snapshots' parts are on this server's disk
+        self._damaged = Signal()
 
     async def keep_holding(self) -> None:
         snapshots = self._log.state.snapshots
-        while await self._log.until(
-            lambda: snapshots[self.held :] and snapshots[self.held].trunk_blob
-        ):
-            await self._hold(self.held, snapshots[self.held])
-            self.held += 1
+
+        def is_due() -> bool:
+            return self.held < len(snapshots) and bool(snapshots[self.held].trunk_blob)
+
+        while await race(self._log.until(is_due), self._damaged.until(is_due)):
+            await self._hold(number := self.held, snapshots[number])
+            if self.held == number:  # or an earlier part has meanwhile been found damaged
+                self.held += 1
+
+    async def scrub(self) -> None:
+        for number, snapshot in enumerate(self._log.state.snapshots[: self.held]):
+            if not await self._has(number, snapshot):
+                self.held = min(self.held, number)
+                self._damaged.notify()
+                break
+
+    async def _has(self, number: int, snapshot: Snapshot) -> bool:
+        return digest(await self._parts.read(number) or b"") == snapshot.parts[TRUNK]
 
     async def keep_filing(self) -> None:
         """On the coordinator."""
@@ -67,7 +81,7 @@ class Snapshots:
     async def _hold(self, number: int, snapshot: Snapshot) -> None:
         blob = snapshot.trunk_blob
         assert blob is not None and snapshot.version is not None
-        if digest(await self._parts.read(number) or b"") == blob.digest:
+        if await self._has(number, snapshot):
             return
         trunk = await self._replicas.fetch(blob) or await race(
             self._compute_state(snapshot.version), self._replicas.until_fetched(blob)

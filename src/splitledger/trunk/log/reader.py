@@ -84,6 +84,7 @@ class LogReader:
         self._heard_s = -math.inf  # from the ledger
         self._caught_up = False
         self.has_closed_log = False  # as much of it as can be had
+        self._closed_at = 0  # the position, if the job is closed and has finished
         self._spoilt = ""  # how the ledger has seemed so, since the last entry
         self._halted: asyncio.Future[str] = asyncio.get_running_loop().create_future()  # and why
         if self._generation.is_ending or self._generation != self._archive.generation:
@@ -121,6 +122,7 @@ class LogReader:
             return [peer for peer in unheard if is_short or not self._peers.is_absent(peer)]
 
         self._halt("the job is closed")
+        self._closed_at = end
         await self._copy_from_peers(end, "a trunk server that has this finished job's log")
         # The log went on until the job was closed. Unless it had finished, it may have more steps.
         self.has_closed_log = self._state.finished
@@ -162,6 +164,11 @@ class LogReader:
             and now_s() - self._heard_s < timing().out_of_touch_s
             and self._archive.disk_stall_s < timing().silence_s
         )
+
+    @property
+    def needed_position(self) -> int:
+        """How much of the log the job needs. What follows a finished job's end decides nothing."""
+        return (self._state.finished and self._closed_at) or self._state.position
 
     async def propose(self, entry: Entry | None, reached: Point | None = None) -> bool:
         """One attempt. Returns whether the entry has been read back; the state says if it counted.

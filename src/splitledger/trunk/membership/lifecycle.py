@@ -5,7 +5,7 @@ server that is killed on the way simply begins again.
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from splitledger.concurrency import Waits, now_s, race
@@ -28,6 +28,7 @@ class Lifecycle:
     _blobs: Blobs
     _waits: Waits
     _lease_s: float | None  # the job's
+    _until_whole: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
 
     def __post_init__(self) -> None:
         self._name = self._peers.name
@@ -56,6 +57,7 @@ class Lifecycle:
                 await self._replicas.hand_over(blob)
         with self._waits.on("its last steps to end"):
             await self._until_quiet()
+        await self._until_whole()  # a disk that was lost meanwhile may have had what it handed over
         while True:
             await self._reader.propose(Leave(self._name, since))
 

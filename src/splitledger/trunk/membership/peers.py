@@ -95,6 +95,11 @@ class Peers:
             server != self.name and now_s() - self._missed_since_s.get(server, math.inf) > ABSENT_S
         )
 
+    def missed_since_s(self, server: str) -> float:
+        """Since when no heartbeat has named it. Infinity if one does, or none has come lately."""
+        is_fresh = now_s() - self._heard_s < timing().failover_s
+        return self._missed_since_s.get(server, math.inf) if is_fresh else math.inf
+
     def is_suspected(self, server: str) -> bool:
         is_unready = server in self._healths and not self._healths[server].ready
         return is_unready or now_s() < self._suspected_until_s.get(server, -math.inf)

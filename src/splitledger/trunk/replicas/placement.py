@@ -9,7 +9,7 @@ import asyncio
 import contextlib
 import math
 from asyncio import FIRST_COMPLETED
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -60,6 +60,9 @@ class Replicas:
     _waits: Waits
     _largest_bytes: int = 0  # of the blobs that it has fetched, as a name does not tell the size
 
+    def __post_init__(self) -> None:
+        self.placing: list[Blob] = []  # one may be on a disk that is then lost, and on no other yet
+
     async def keep_gradient(self, blob: Blob, data: bytes) -> tuple[str, ...]:
         """Returns its shard: as a rule `first_of_shard`, this server and the next in the ring."""
         peers = self._peers
@@ -88,6 +91,14 @@ class Replicas:
                     if peers.machines.are_enough(holders, REPLICAS, present):
                         return
             await asyncio.sleep(RETRY_S)
+
+    async def add_to(self, blob: Blob, holders: list[str]) -> bool:
+        """Gives a blob to more servers than these. Returns False if it cannot be had just now."""
+        if data := await self.fetch(blob, holders):
+            start = blob.step.sequence if blob.kind == "gradient" else int(blob.label)
+            keepers = self._peers.keepers(start)
+            await self._keep(blob, data, keepers, [each for each in holders if each in keepers])
+        return bool(data)
 
     async def fetch(self, blob: Blob, shard: Iterable[str] = ()) -> bytes | None:
         """None if no server that can be reached has it whole.
@@ -144,17 +155,19 @@ class Replicas:
         else:
             raise DeclinedError("not-durable")
 
-    async def _keep(self, blob: Blob, data: bytes, ring: list[str]) -> tuple[str, ...]:
+    async def _keep(
+        self, blob: Blob, data: bytes, ring: list[str], already: Sequence[str] = ()
+    ) -> tuple[str, ...]:
         """Stores on the first servers of `ring` that will have it, and returns their names.
 
         Three writes run at once. For each that fails or is overdue, the next server is tried.
         An overdue write still counts if it ends, but is waited for only if it is needed.
         """
         peers, machines = self._peers, self._peers.machines
-        tried: list[str] = []
-        holders: list[str] = []
+        tried, holders = list(already), list(already)
         writes: dict[asyncio.Task[bool], str] = {}
         overdue: set[str] = set()
+        self.placing.append(blob)
         try:
             while not machines.are_enough(holders, REPLICAS, ring):
                 on_time = [server for server in writes.values() if server not in overdue]
@@ -177,6 +190,7 @@ class Replicas:
                     for server in on_time:
                         peers.suspect(server, f"it has not stored a replica in {wait_s:g} s")
         finally:
+            self.placing.remove(blob)
             await stop(*writes)
         if not machines.are_enough(holders, FEWEST_REPLICAS, ring):
             raise DeclinedError("not-durable")

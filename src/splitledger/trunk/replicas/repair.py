@@ -2,7 +2,8 @@
 
 Nobody hands out replicas. The log says which blobs matter, the ring says which three servers should
 hold each, on different machines, and every server fetches what it finds itself short of. That one
-rule refills an empty disk, replaces a damaged file, and makes up for a machine that is gone.
+rule refills an empty disk, replaces a damaged file, and makes up for a machine that is gone. It
+does not show that there are enough replicas: `census.py` counts them.
 
 A blob that the log can no longer need is deleted, once that much of the log is on this disk. So a
 log that `splitledger recover` takes from the servers never needs a blob that they have deleted.
@@ -11,12 +12,13 @@ log that `splitledger recover` takes from the servers never needs a blob that th
 import asyncio
 import contextlib
 import logging
+from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from splitledger.concurrency import Waits, race
 from splitledger.config.timing import REPAIR_S, SCRUB_S
-from splitledger.protocol.entries import Save
+from splitledger.protocol.entries import Round, Save
 from splitledger.protocol.ports import Blobs, Parts
 from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.steps import Blob, digest
@@ -35,6 +37,14 @@ class _Outlook(NamedTuple):
     first_kept: int  # the checkpoint before which all is pruned
 
 
+def history_in(entry: Round, first_kept: int) -> Iterator[Blob]:
+    """The blobs of a round that are kept, if all before that checkpoint is pruned."""
+    if entry.version > first_kept:
+        yield entry.sum_blob
+    if entry.version >= first_kept and entry.state_blob:
+        yield entry.state_blob
+
+
 @dataclass
 class Repair:
     _archive: Archive
@@ -43,6 +53,7 @@ class Repair:
     _blobs: Blobs
     _parts: Parts
     _waits: Waits
+    _scrub_parts: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
 
     def __post_init__(self) -> None:
         self._state = self._archive.state
@@ -50,7 +61,7 @@ class Repair:
         self._looked_through = 0  # the last round whose blobs have been shared out
         self._duties: dict[Blob, None] = {}  # sums and checkpoints that belong on this disk
         self._logged: set[Blob] = set()  # every sum and checkpoint, wherever it belongs
-        self._scrubbed = False
+        self.is_scrubbed = False
 
     async def run(self) -> None:
         await race(
@@ -62,9 +73,13 @@ class Repair:
 
     @property
     def settled(self) -> bool:
-        """Whether this disk has been checked for damage, and holds all that it should."""
+        """Whether this disk has been checked for damage, and holds all that it should.
+
+        A machine that is left alone has done all that it can, but that settles nothing.
+        """
         return (
-            self._scrubbed
+            self.is_scrubbed
+            and self._peers.machines.survive_a_loss(self._shared_by.present, self._peers.keepers(0))
             and (self._looked_through, self._shared_by) == (self._state.version, self._outlook())
             and not self._lacking()
             and all(
@@ -126,11 +141,8 @@ class Repair:
             self._duties, self._logged = {}, set()
             self._looked_through = max(0, outlook.first_kept - 1)
         for version in range(self._looked_through + 1, self._state.version + 1):
-            entry = self._archive.closed(version).round
-            if version > outlook.first_kept:
-                self._share_out(entry.sum_blob)
-            if version >= outlook.first_kept and entry.state_blob:
-                self._share_out(entry.state_blob)
+            for blob in history_in(self._archive.closed(version).round, outlook.first_kept):
+                self._share_out(blob)
             self._looked_through = version
             if version % 100 == 0:
                 await asyncio.sleep(0)
@@ -205,4 +217,5 @@ class Repair:
         await self._archive.scrub()
         for blob in self._blobs.held():
             await self._blobs.read(blob)  # if that fails it is in doubt, and so lacking
-        self._scrubbed = True
+        await self._scrub_parts()
+        self.is_scrubbed = True

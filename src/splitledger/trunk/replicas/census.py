@@ -1,0 +1,301 @@
+"""Counts the copies of all that a job needs, and has more made where there are too few.
+
+A job is *whole* when each thing that it needs is known to be on two machines that stay. Only then
+may another machine be lost. No server can tell that from its own disk: its share in `repair.py`
+leaves out what it kept for a server that was full, and the gradients that the log has yet to name.
+So it asks every server what it holds.
+
+A running job always has something on its way to a second disk. So a thing counts as *short* only if
+it is so at two looks. What came after the first look was put on two machines by `placement.py`.
+"""
+
+import asyncio
+import collections
+import contextlib
+import functools
+import logging
+import math
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import msgspec
+
+from splitledger.concurrency import Waits, both, every, now_s
+from splitledger.config.timing import ANSWER_S, CENSUS_S, FLUSH_S, LOOK_S, REPAIR_S
+from splitledger.protocol.entries import Round, encode
+from splitledger.protocol.messages import MAX_WAITING_CHARACTERS, AskHoldings, Content, Holdings
+from splitledger.protocol.ports import Blobs, Channel, DeclinedError, LinkError, Network
+from splitledger.protocol.rounds import checkpoint_of
+from splitledger.protocol.steps import Blob, StepId
+from splitledger.trunk.log.archive import Archive
+from splitledger.trunk.log.reader import LogReader
+from splitledger.trunk.membership.peers import Peers
+from splitledger.trunk.replicas.placement import FEWEST_REPLICAS, Replicas
+from splitledger.trunk.replicas.repair import history_in
+
+log = logging.getLogger(__name__)
+
+Answers = dict[str, Holdings]  # by server
+
+
+class _Short(NamedTuple):
+    """What is on too few machines."""
+
+    blobs: dict[Blob, list[str]]  # each with its holders, the oldest first
+    parts: int  # how many snapshots' parts it takes to make up for that, or 0
+    position: int  # how much of the log does, or 0
+
+
+@dataclass
+class Census:
+    _archive: Archive
+    _reader: LogReader
+    _peers: Peers
+    _replicas: Replicas
+    _blobs: Blobs
+    _network: Network
+    _waits: Waits
+    _is_checked: Callable[[], bool]  # this server has read all its files since it started
+    _parts_held: Callable[[], int]
+    _longest_lease_s: float
+
+    def __post_init__(self) -> None:
+        self._state = self._archive.state
+        self._rounds: dict[int, Round] = {}  # by version, so that each is read only once
+        # By when a server went missing: the last step that each hospital may then have had open.
+        self._left_open: dict[float, list[StepId]] = {}
+
+    async def answer(self, channel: Channel, request: AskHoldings) -> None:
+        if request.generation != self._archive.generation.number:
+            raise DeclinedError("not-ready")
+        await channel.send(Content(), encode(await self._own_holdings()))
+
+    async def shortfall(self) -> str:
+        """Why the job is not whole, in words, or none if it is. It is counted afresh each time."""
+        if not (counted := await self._count(only_checked=True)):
+            return "no count can be made, as the server that was asked is behind the log"
+        short, answers = counted
+        silent = [name for name in self._asked() if name not in answers]
+        hiding = list(filter(self._may_hide_a_step, silent))
+        if not (any(short) or hiding):
+            return ""
+        unchecked = [name for name, holdings in answers.items() if not holdings.is_checked]
+        words = self._describe(short) if any(short) else "an open step may have only one replica"
+        if silent:
+            words += f". No answer from {', '.join(silent)}"
+        if unchecked:
+            words += f". Files are still being checked at {', '.join(unchecked)}"
+        return words[:MAX_WAITING_CHARACTERS]
+
+    async def until_whole(self) -> None:
+        words = ""
+        with self._waits.on(lambda: words and f"the job to be whole ({words})"):
+            for pause_s in _pauses_s():
+                if not (words := await self.shortfall()):
+                    return
+                await self._mend()
+                await asyncio.sleep(pause_s)
+
+    async def run(self) -> None:
+        await both(self._mend_after_a_start(), self._note_open_steps())
+
+    async def _mend_after_a_start(self) -> None:
+        """This server may have lost replicas that are nobody's share."""
+        short = 0
+        with self._waits.on(lambda: f"{short:,} replicas to be made again" if short else ""):
+            while not (self._reader.ready and self._is_checked() and self._peers.ready):
+                await asyncio.sleep(LOOK_S)
+            for pause_s in _pauses_s():
+                if (left := await self._mend()) == 0:
+                    break
+                short = left or 0
+                await asyncio.sleep(pause_s)
+
+    async def keep_mending(self) -> None:
+        """On the coordinator: soon after a server has come or gone, and now and then."""
+        pauses_s = _pauses_s()
+        while True:
+            await asyncio.sleep(4 * REPAIR_S)  # in which a server that restarts may be back
+            ready = self._peers.ready
+            if await self._mend() == 0:
+                due_s, pauses_s = now_s() + CENSUS_S, _pauses_s()
+            else:
+                due_s = now_s() + next(pauses_s)
+            while now_s() < due_s and self._peers.ready == ready:
+                await asyncio.sleep(LOOK_S)
+
+    async def _mend(self) -> int | None:
+        """Returns how many blobs were short, if it could count.
+
+        It takes the newest first, since a server that refills its disk begins with the oldest.
+        """
+        if not (counted := await self._count(only_checked=False)):
+            return None
+        short, answers = counted
+        machines, staying = self._peers.machines, self._state.roster.at("serving")
+        able, until_s, made = answers.keys() & staying, now_s() + CENSUS_S, 0
+        with contextlib.suppress(DeclinedError):  # the others would find no room either
+            for blob, holders in reversed(short.blobs.items()):
+                could_do = machines.are_enough(able | {*holders}, FEWEST_REPLICAS, staying)
+                if could_do and now_s() < until_s:
+                    made += await self._replicas.add_to(blob, holders)
+        if made:
+            log.info("has made %d replicas again that were on too few machines", made)
+        return len(short.blobs)
+
+    # Counting.
+
+    async def _count(self, only_checked: bool) -> tuple[_Short, Answers] | None:
+        """A server's word for a file that it has not read since it started may be mistaken."""
+
+        def trusted(answers: Answers) -> Answers:
+            staying = self._state.roster.at("serving")
+            there = (name for name in staying if name in answers)
+            return {n: answers[n] for n in there if answers[n].is_checked or not only_checked}
+
+        if (answers := await self._look()) is None:
+            return None
+        filed = [number for number, each in enumerate(self._state.snapshots) if each.trunk_blob]
+        parts, position = max(filed, default=-1) + 1, self._reader.needed_position
+        short = await self._short(await self._needed(answers), parts, position, trusted(answers))
+        if not any(short):
+            return short, answers
+        await asyncio.sleep(LOOK_S)
+        if (answers := await self._look()) is None:
+            return None
+        still = filter(short.blobs.__contains__, await self._needed(answers))
+        return await self._short(still, parts, position, trusted(answers)), answers
+
+    async def _look(self) -> Answers | None:
+        """None unless this server has read all that made the others keep or delete a blob."""
+        if not (self._reader.ready and self._state.terms):
+            return None
+        asked = list(filter(self._peers.is_live, self._asked()))
+        said = zip(asked, await every(map(self._holdings_of, asked)), strict=True)
+        answers = {server: holdings for server, holdings in said if holdings}
+        furthest = max((holdings.durable for holdings in answers.values()), default=0)
+        is_current = self._reader.has_closed_log or await self._archive.until(
+            lambda: self._state.position >= furthest, ANSWER_S
+        )
+        return answers if is_current else None
+
+    def _asked(self) -> list[str]:
+        return self._state.roster.at("serving", "draining")
+
+    async def _holdings_of(self, server: str) -> Holdings | None:
+        if server == self._peers.name:
+            return await self._own_holdings()
+        with contextlib.suppress(LinkError, msgspec.DecodeError):
+            async with self._network.dial(server) as channel:
+                await channel.send(AskHoldings(self._archive.generation.number))
+                await channel.receive(Content)
+                return msgspec.msgpack.decode(await channel.receive_payload(), type=Holdings)
+        return None
+
+    async def _own_holdings(self) -> Holdings:
+        await self._archive.until_durable(self._state.position, FLUSH_S)
+        return Holdings(
+            blobs=list(filter(self._blobs.holds, self._blobs.held())),
+            placing=self._replicas.placing,
+            parts=self._parts_held(),
+            durable=self._archive.durable,
+            is_checked=self._is_checked(),
+        )
+
+    async def _needed(self, answers: Answers) -> dict[Blob, None]:
+        """What the log names, and what it may come to name."""
+        state = self._state
+        while unread := [
+            version
+            for version in range(max(1, checkpoint_of(state.pruned)), state.version + 1)
+            if version not in self._rounds
+        ]:
+            self._rounds |= {at: self._archive.closed(at).round for at in unread[:500]}
+            if unread[500:]:
+                await asyncio.sleep(0)
+        first_kept = checkpoint_of(state.pruned)
+        self._rounds = {at: entry for at, entry in self._rounds.items() if at >= first_kept}
+        history = (blob for each in self._rounds.values() for blob in history_in(each, first_kept))
+        trunks = filter(None, (snapshot.trunk_blob for snapshot in state.snapshots))
+        needed = dict.fromkeys([*history, *trunks, *(save.blob for save in state.unsummed())])
+        listed = (blob for each in answers.values() for blob in (*each.blobs, *each.placing))
+        others = (blob for blob in listed if blob not in needed and blob.is_well_named)
+        return needed | dict.fromkeys(filter(self._may_be_named, others))
+
+    def _may_be_named(self, blob: Blob) -> bool:
+        if blob.kind == "gradient":
+            return not self._state.is_over(blob.step)
+        unfiled = (each.version for each in self._state.snapshots if not each.trunk_blob)
+        version = int(blob.label)
+        return version > self._state.version or (blob.kind == "state" and version in unfiled)
+
+    async def _short(
+        self, blobs: Iterable[Blob], parts: int, position: int, answers: Answers
+    ) -> _Short:
+        staying = self._state.roster.at("serving")
+
+        @functools.cache
+        def are_few(*holders: str) -> bool:
+            return not self._peers.machines.are_enough(holders, FEWEST_REPLICAS, staying)
+
+        holders_of = collections.defaultdict(list)
+        for server, holdings in answers.items():
+            for blob in holdings.blobs:
+                holders_of[blob].append(server)
+            await asyncio.sleep(0)
+        with_parts = (server for server, each in answers.items() if each.parts >= parts)
+        with_log = (server for server, each in answers.items() if each.durable >= position)
+        return _Short(
+            {blob: holders_of[blob] for blob in blobs if are_few(*holders_of[blob])},
+            parts if are_few(*with_parts) else 0,
+            position if are_few(*with_log) else 0,
+        )
+
+    def _may_hide_a_step(self, server: str) -> bool:
+        """A silent server may have the last replica of a step that it could still have saved.
+
+        It gets no steps while the coordinator misses it. So that ends when all that may have been
+        open by then are decided, or when their leases have run out.
+        """
+        state, since_s = self._state, self._peers.missed_since_s(server)
+        if state.finished or self._reader.has_closed_log:
+            return False
+        if not self._peers.is_absent(server) or since_s not in self._left_open:
+            return True
+        are_decided = all(
+            state.is_over(step) or not state.accounts[step.hospital].batches.left
+            for step in self._left_open[since_s]
+        )
+        return not are_decided and now_s() - since_s < 2 * self._longest_lease_s  # clocks differ
+
+    async def _note_open_steps(self) -> None:
+        state = self._state
+        while True:
+            await asyncio.sleep(4 * LOOK_S)
+            missed_s = set(map(self._peers.missed_since_s, self._asked())) - {math.inf}
+            if missed_s and self._reader.ready:
+                joined = ((name, of) for name, of in state.accounts.items() if of.incarnation)
+                ahead = state.in_flight - 1
+                last = [StepId(name, of.incarnation, of.sequence + ahead) for name, of in joined]
+                self._left_open = {at_s: self._left_open.get(at_s, last) for at_s in missed_s}
+
+    def _describe(self, short: _Short) -> str:
+        kinds = collections.Counter(blob.kind for blob in short.blobs)
+        names = {"gradient": "gradient", "sum": "sum", "state": "checkpoint"}
+        things = [
+            *(["the log"] if short.position else []),
+            *(f"{count:,} {names[kind]}{'s' * (count > 1)}" for kind, count in kinds.items()),
+            *(["a part of a snapshot"] if short.parts else []),
+        ]
+        has_several = self._peers.machines.count(self._state.roster.at("serving")) > 1
+        places = "machines" if has_several else "disks"
+        return f"two {places} are not known to hold {', '.join(things)}"
+
+
+def _pauses_s() -> Iterator[float]:
+    """A count costs every server some work, so one that keeps failing is made more seldom."""
+    pause_s = REPAIR_S
+    while True:
+        yield pause_s
+        pause_s = min(1.25 * pause_s, CENSUS_S)
