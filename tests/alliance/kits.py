@@ -112,7 +112,8 @@ class Kits(contextlib.ExitStack):
     def enrol(self, name: str, *options: object) -> None:
         """The first time or to renew: only the request and the certificate pass between sites."""
         request, signed = self.home / f"{name}.csr", self.home / f"{name}.pem"
-        asked = splitledger("certificate", "request", self.kit(name), "--out", request)
+        used = ["--used-kit"] if self.credentials(name).key.exists() else []
+        asked = splitledger("certificate", "request", self.kit(name), "--out", request, *used)
         done = splitledger(
             "certificate", "sign", self.root, name, request, "--out", signed, *options
         )

@@ -5,6 +5,7 @@ import contextlib
 import importlib.util
 import py_compile
 import random
+import shutil
 from pathlib import Path
 
 import pytest
@@ -15,6 +16,7 @@ from splitledger.concurrency import Waits, race
 from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
+from splitledger.config.network import NetworkChoice
 from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy
 from splitledger.config.scans import Scans
@@ -22,7 +24,10 @@ from splitledger.data.opening import open_own
 from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.node import Hospital, HospitalPorts
 from splitledger.identity.authorities import Authorities
-from splitledger.learning.network.user_code import code_digest
+from splitledger.identity.credentials import Credentials
+from splitledger.learning import stand_in
+from splitledger.learning.network.approval import require_approved
+from splitledger.learning.network.user_code import code_digest, load_function
 from splitledger.protocol.entries import TRUNK, Begin, Filed, Marked, Part, Score
 from splitledger.protocol.messages import (
     Activations,
@@ -78,15 +83,90 @@ def test_a_hospital_runs_only_the_files_that_the_digest_covers(
         assert "trunk server" in kits.waiting(SITE), kits.said_by(SITE)
 
 
-def test_a_hospital_is_told_of_a_secret_that_it_has_not_just_made(tmp_path: Path) -> None:
-    with Kits(tmp_path, "studies = [64, 64]") as kits:
+@pytest.fixture(scope="module")
+def new_kit(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    home = tmp_path_factory.mktemp("alliance")
+    (home / "code").mkdir()
+    (home / "code/tiny.py").write_text(NETWORK)
+    with Kits(home, "studies = [64]", "trunk_servers = 2", OWN_NETWORK) as kits:
         kits.provision()
-        kits.credentials("hospital-1").secret_file.write_text("ab" * 32)
-        own, planted = (
-            splitledger("certificate", "request", kits.kit(name), "--out", tmp_path / "csr").stderr
-            for name in kits.job.hospitals
-        )
-        assert "already has a secret" in planted and not own
+        return kits.kit(SITE)
+
+
+@pytest.mark.parametrize(
+    "planted",
+    [
+        f"credentials/{SITE}/secret",
+        f"credentials/{SITE}/certificate.pem",  # as though this were a renewal
+        f"credentials/{SITE}/job.json",
+        f"jobs/next/credentials/{SITE}/start.safetensors",
+        "config/.defaults/secret",
+        "network/tiny/__init__.py",
+    ],
+)
+def test_a_new_kit_with_a_planted_file_is_refused(
+    new_kit: Path, tmp_path: Path, planted: str
+) -> None:
+    kit = shutil.copytree(new_kit, tmp_path / "kit")
+    (kit / planted).parent.mkdir(parents=True, exist_ok=True)
+    (kit / planted).write_text("ab" * 32)
+    asked = splitledger("certificate", "request", kit, "--out", tmp_path / "csr", status=2)
+    assert planted in asked.stderr and not (tmp_path / "csr").exists()
+
+
+def test_a_new_kit_may_have_no_link(new_kit: Path, tmp_path: Path) -> None:
+    kit = shutil.copytree(new_kit, tmp_path / "kit")
+    (kit / "nodes").symlink_to(kit / "network")
+    splitledger("certificate", "request", kit, "--out", tmp_path / "csr", status=2)
+    (kit / "nodes").unlink()
+    assert not splitledger("certificate", "request", kit, "--out", tmp_path / "csr").stderr
+    splitledger("certificate", "request", kit, "--out", tmp_path / "csr", "--used-kit")
+
+
+def test_the_first_jobs_credentials_lead_to_no_other_folder(tmp_path: Path) -> None:
+    (tmp_path / "job.json").write_text('{"job": "", "enrolment": "../hidden"}')
+    with pytest.raises(BadInputError, match="damaged"):
+        Credentials(tmp_path).secret()
+
+
+def test_a_hospital_is_told_which_files_a_digest_covers(new_kit: Path, tmp_path: Path) -> None:
+    kit = RunFolder(shutil.copytree(new_kit, tmp_path / "kit"))
+    (kit.code / "tiny").mkdir()
+    for name in "tiny.py", "tiny/__init__.py":
+        (kit.code / name).write_text(NETWORK)
+    with pytest.raises(BadInputError, match=r"tiny/__init__\.py"):
+        require_approved(kit.job(), None)
+
+
+@pytest.mark.parametrize(
+    "words",
+    [
+        "fit KIT KIT --trunk KIT/job.toml",
+        "leakage KIT/job.toml",
+        "leakage KIT",
+        "baseline KIT/job.toml --pooled",
+        "cuts KIT/job.toml",
+        "held-out KIT/job.toml",
+        "run KIT/job.toml --dir KIT/../run",
+        "verify KIT",
+        "replay KIT",
+    ],
+)
+def test_no_command_runs_code_that_the_hospital_has_not_approved(
+    new_kit: Path, tmp_path: Path, words: str
+) -> None:
+    kit = RunFolder(shutil.copytree(new_kit, tmp_path / "kit"))
+    (kit.code / "tiny.py").write_text(NETWORK)
+    operator = replace(read_toml(kit.node_file(SITE), NodeConfig), name="operator")
+    write_toml(kit.node_file("operator"), operator)  # so that it passes for a run's folder
+    said = splitledger(*words.replace("KIT", str(kit.root)).split(), status=2).stderr
+    assert "policy.model_code" in said and not (kit.root / "imported").exists()
+
+
+def test_the_stand_in_is_never_taken_from_a_jobs_folder(tmp_path: Path) -> None:
+    (tmp_path / "splitledger/learning").mkdir(parents=True)
+    (tmp_path / "splitledger/learning/stand_in.py").write_text("build = None")
+    assert load_function(NetworkChoice(path=str(tmp_path))) is stand_in.build
 
 
 def test_a_patients_id_cannot_be_a_finding(tmp_path: Path) -> None:

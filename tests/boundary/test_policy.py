@@ -10,11 +10,13 @@ from splitledger.cluster.launcher import launch
 from splitledger.cluster.processes import node_command
 from splitledger.config.files import write_toml
 from splitledger.config.job import Job, Privacy
+from splitledger.config.network import NetworkChoice
 from splitledger.config.node import NodeConfig, load_node
 from splitledger.config.policy import Policy
 from splitledger.console.terminal.status import describe
 from splitledger.errors import BadInputError
 from splitledger.identity.authorities import Authorities
+from splitledger.learning.network.approval import require_approved
 from tests.clusters import Run, splitledger, write_job
 
 
@@ -22,17 +24,24 @@ from tests.clusters import Run, splitledger, write_job
 def test_weaker_label_protection_is_refused(epsilon: float | None, is_accepted: bool) -> None:
     job = Job(studies=(32,), privacy=Privacy(label_epsilon=epsilon))
     if is_accepted:
-        Policy(max_label_epsilon=2).require(job, "stand-in")
+        Policy(max_label_epsilon=2).require_privacy(job)
     else:
         with pytest.raises(BadInputError, match="max_label_epsilon"):
-            Policy(max_label_epsilon=2).require(job, "stand-in")
+            Policy(max_label_epsilon=2).require_privacy(job)
 
 
 def test_a_common_start_is_refused_unless_the_site_allows_it() -> None:
     job = Job(studies=(32,), privacy=Privacy(common_start=True))
     with pytest.raises(BadInputError, match="allow_common_start"):
-        Policy().require(job, "stand-in")
-    Policy(allow_common_start=True).require(job, "stand-in")
+        Policy().require_privacy(job)
+    Policy(allow_common_start=True).require_privacy(job)
+
+
+def test_pretrained_weights_are_a_common_start() -> None:
+    job = Job(studies=(32,), network=NetworkChoice(weights="start.pt"))
+    with pytest.raises(BadInputError, match=r"network\.weights.*allow_common_start"):
+        require_approved(job, Policy())
+    require_approved(job, Policy(allow_common_start=True))
 
 
 def test_a_run_from_a_common_start_replays_and_is_told_that_it_is_short(tmp_path: Path) -> None:

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 import torch
 
-from splitledger import Findings, loss_of_known_labels
+from splitledger import Classes, Findings, Regression, loss_of_known_labels
 from splitledger.config.job import Job, Privacy
 from splitledger.data.opening import open_studies
 from splitledger.learning.hospital import BottomAndHead
@@ -112,3 +112,15 @@ def test_held_out_scans_get_noise_too() -> None:
         return hospital.held_out_activations(hospital.initial_state(), 0)
 
     assert sent(Privacy(scan_noise=0.5)) != sent(Privacy())
+
+
+@pytest.mark.parametrize(
+    "task",
+    [Findings(), Classes(), Regression(low=0, high=2)],
+    ids=["findings", "classes", "regression"],
+)
+def test_another_spelling_or_order_of_the_findings_draws_the_same_noise(task) -> None:
+    labels = np.eye(2, dtype=np.float32)[np.arange(len(SCANS)) % 2]
+    first = task.answers(Batch(SCANS, labels), ("lung mass", "nodule"), 1.0, b"secret")
+    again = task.answers(Batch(SCANS, labels[:, ::-1]), ("NODULE", "Lung_Mass"), 1.0, b"secret")
+    assert np.array_equal(first, again[:, ::-1])

@@ -17,6 +17,7 @@ from typing import NoReturn
 from splitledger import extras
 from splitledger.cli.shortages import shortages_outlasted
 from splitledger.errors import BadInputError, FatalError
+from splitledger.monitoring import escaping
 
 _NODE_COMMANDS = {"serve", "start", "hospital", "trunk", "ledger"}
 _FAILING_DISK = (errno.ENOSPC, errno.EDQUOT, errno.EIO)
@@ -68,5 +69,5 @@ def _discard_output() -> None:
 
 
 def _fail(status: int, words: str) -> NoReturn:
-    print(f"error: {words}", file=sys.stderr)
+    print(f"error: {escaping.lines(words)}", file=sys.stderr)
     sys.exit(status)

@@ -3,15 +3,14 @@
 import asyncio
 import contextlib
 import json
-import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from splitledger.cli.arguments import AsJson, Kit
-from splitledger.config.folder import OPERATOR, RunFolder, load_kit
-from splitledger.config.node import split_address
+from splitledger.config.folder import OPERATOR, RunFolder, load_kit, node_file_in
+from splitledger.config.node import role_of, split_address
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import numerics
 from splitledger.whole_files import write_whole
@@ -76,20 +75,23 @@ def preflight(kit: Kit, as_json: AsJson = False) -> None:
 
 
 @certificate.command()
-def request(kit: Kit, out: Out = None) -> None:
+def request(
+    kit: Kit,
+    out: Out = None,
+    is_used: Annotated[
+        bool,
+        typer.Option("--used-kit", help="This hospital has used the kit before, as for a renewal."),
+    ] = False,
+) -> None:
     """On the node's machine: create a key and a request for a new or renewed certificate."""
     from splitledger.identity.credentials import Credentials
+    from splitledger.identity.new_kits import require_as_provisioned
 
     config = load_kit(kit)
     out = out or Path(f"{config.name}.csr")
+    if role_of(config.name) == "hospital" and not is_used:
+        require_as_provisioned(RunFolder(node_file_in(kit).absolute().parent.parent), config.name)
     own = Credentials(Path(config.credentials))
-    if own.secret_file.exists() and not own.certificate.exists():
-        print(
-            f"Warning: this kit already has a secret, {own.secret_file}, and keeps it. Whoever "
-            "knows that secret can undo the protection of the labels. Unless this site made it, "
-            "delete the file and run this command again.",
-            file=sys.stderr,
-        )
     content = own.request(config.name)
     write_whole(out, content)
     print(f"Send {out} to the operator. The file contains nothing secret.")
@@ -146,6 +148,7 @@ def revoke(
     ] = False,
 ) -> None:
     """For the operator: revoke a node's certificates and close its connections."""
+    from splitledger.identity.credentials import Credentials
     from splitledger.installation import commands
     from splitledger.operations.operator import Operator
 
@@ -169,11 +172,15 @@ def revoke(
             f"{node} has no such certificate. See `splitledger certificate list {root}`."
         )
     authorities.revoke(node, doomed)
+    for kit in folder.kits():  # from which a lost machine is replaced
+        if (own := Credentials(kit.credentials(kit.root.name))).core_revoked.exists():
+            authorities.introduce(own)
     has_heard = asyncio.run(tell_servers())
     if not any(has_heard.values()):
         raise FatalError(
-            f"The revocation is recorded in {folder.authorities}, but no trunk server answers, so "
-            f"{node} is not shut out yet. Run this command again when a server is running."
+            f"The revocation is recorded in {folder.authorities}, but no trunk server has stored "
+            f"it, so {node} may not be shut out yet. Run this command again when a server is "
+            "running and can write to its disk."
         )
     print(f"Revoked {len(doomed)} certificate(s) of {node}.")
     if absent := [server for server, has in has_heard.items() if not has and server != node]:

@@ -13,7 +13,6 @@ import typer
 
 from splitledger.cli.arguments import AsJson, JobFile
 from splitledger.config.folder import OPERATOR, RunFolder
-from splitledger.config.job import load_job
 from splitledger.errors import BadInputError
 from splitledger.learning import numerics
 
@@ -126,7 +125,9 @@ def baseline(
     as_json: AsJson = False,
 ) -> None:
     """Train the unsplit network in one process, to get a score to compare a run with."""
-    job = load_job(job_file)
+    from splitledger.learning.network.approval import load_approved_job
+
+    job = load_approved_job(job_file)
     if pooled == (alone is not None):
         raise BadInputError("Give either `--pooled` or `--alone HOSPITAL`.")
     numerics.pin()

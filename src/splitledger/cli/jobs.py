@@ -12,6 +12,7 @@ from splitledger import extras
 from splitledger.cli.arguments import AsJson, JobFile, Kit
 from splitledger.errors import BadInputError
 from splitledger.learning import numerics
+from splitledger.monitoring.escaping import one_line
 
 app = typer.Typer()
 Home = Annotated[
@@ -67,7 +68,7 @@ def jobs(
         print(json.dumps([shown.as_json(copy, job, saved) for job in chosen]))
     else:
         lines = shown.in_full(copy, chosen[0], saved) if name else shown.listed(copy, saved)
-        print(*lines, *describe_waiting(waiting), sep="\n")
+        print(*map(one_line, [*lines, *describe_waiting(waiting)]), sep="\n")
 
 
 @app.command(rich_help_panel=_PANEL)
@@ -112,7 +113,7 @@ def spent(kit: Kit, as_json: AsJson = False) -> None:
         totals = consent.spent(begun).items()
         print(json.dumps({name: None if math.isinf(sum_) else sum_ for name, sum_ in totals}))
     else:
-        print(*shown.spending(begun), sep="\n")
+        print(*map(one_line, shown.spending(begun)), sep="\n")
 
 
 @app.command(rich_help_panel=_PANEL)
@@ -146,7 +147,7 @@ def cancel(root: Home, name: Name) -> None:
     if not job.failure:
         raise BadInputError(f"Job {name} has finished, so there is nothing to cancel.")
     kept = " It has a final snapshot." if job.has_final_snapshot else ""
-    print(f"Job {name} has ended, because {job.failure}.{kept}")
+    print(f"Job {name} has ended, because {one_line(job.failure)}.{kept}")
 
 
 @app.command(rich_help_panel=_PANEL)

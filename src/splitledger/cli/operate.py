@@ -12,6 +12,7 @@ import typer
 from splitledger.cli.arguments import AsJson, LiveRun
 from splitledger.concurrency import race
 from splitledger.config.folder import OPERATOR, RunFolder
+from splitledger.monitoring.escaping import one_line
 
 app = typer.Typer()
 _PANEL = "Operate a live run"
@@ -33,7 +34,7 @@ def status(root: LiveRun, as_json: AsJson = False) -> None:
                 return [msgspec.json.encode(plain).decode()]
             return list(describe(folder, statuses, await operator.raft_roles(statuses)))
 
-    print(*asyncio.run(look(folder := RunFolder(root))), sep="\n")
+    print(*map(one_line, asyncio.run(look(folder := RunFolder(root)))), sep="\n")
     if not as_json and any(folder.queue.parent.glob("*/job.toml")):
         print(
             "This is the status of the first job. For a later job: splitledger status "

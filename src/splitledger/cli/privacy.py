@@ -8,7 +8,6 @@ import msgspec
 import typer
 
 from splitledger.cli.arguments import AsJson, JobFile
-from splitledger.config.job import load_job
 from splitledger.errors import BadInputError
 from splitledger.learning import numerics
 
@@ -106,8 +105,9 @@ def cuts(
 
     from splitledger.audit import cuts as weighing
     from splitledger.console.terminal.cuts import describe, show
+    from splitledger.learning.network.approval import load_approved_job
 
-    job, attacks = load_job(job_file), {}
+    job, attacks = load_approved_job(job_file), {}
     with Console(stderr=True).status("tracing the model") as status:
         found = weighing.candidates_of(job, depth)
         for pair in weighing.to_attack(found, attack or []):

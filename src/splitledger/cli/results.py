@@ -14,7 +14,6 @@ import typer
 
 from splitledger.cli.arguments import AsJson
 from splitledger.config.folder import RunFolder
-from splitledger.config.job import load_job
 from splitledger.config.node import NodeConfig, role_of
 from splitledger.errors import BadInputError
 from splitledger.learning import numerics
@@ -226,10 +225,12 @@ def fit(
     numerics.pin()
     from rich.console import Console
 
+    from splitledger.learning.network.approval import load_approved_job, require_code_in
     from splitledger.learning.scores import describe, summarise
     from splitledger.results import fit as fitting
 
-    job = RunFolder(source).job() if source.is_dir() else load_job(source)
+    folder = RunFolder(source)
+    job = require_code_in(folder, folder.job()) if source.is_dir() else load_approved_job(source)
     part = fitting.trunk_in(trunk, job) if trunk else fitting.last_trunk(source)
     with Console(stderr=True).status("reading the scans") as status:
         own = fitting.scans_at(job, scans, labels)

@@ -80,12 +80,15 @@ async def _train(job_file: Path, root: Path, console: str | None) -> None:
     from splitledger.console.terminal.progress import show_progress
     from splitledger.console.web.server import serve
     from splitledger.console.web.watch import keep_watch
+    from splitledger.learning.network.approval import load_approved_job
     from splitledger.operations.estimates import on_one_machine
 
     # Preparing the folder never awaits, and can take minutes, so only an exception can stop it.
     # Once nodes run, a signal cancels this task instead, which stops them in good order.
     for number in _STOPS:
         signal.signal(number, signal.default_int_handler)
+    if not RunFolder(job_file.parent).is_on_one_machine:  # it may be a job offered to a hospital
+        load_approved_job(job_file)
     async with launch(job_file, root) as cluster:
         if task := asyncio.current_task():
             for number in _STOPS:

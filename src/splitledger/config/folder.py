@@ -102,6 +102,9 @@ class RunFolder:
     def kit(self, name: str) -> "RunFolder":
         return RunFolder(self.root / "kits" / name)
 
+    def kits(self) -> list["RunFolder"]:
+        return [RunFolder(path) for path in sorted((self.root / "kits").glob("*"))]
+
     def node_file(self, name: str) -> Path:
         """A folder has one operator at most, whatever that one's name."""
         return self.root / "config" / f"{OPERATOR if role_of(name) == OPERATOR else name}.toml"

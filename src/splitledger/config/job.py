@@ -61,6 +61,8 @@ class Data(Section, frozen=True, kw_only=True):
                 "`npz` and `held_out` cannot be used with `findings`. Remove `npz` and `held_out`."
             )
         # Each spelling would be given noise of its own, and together they would give a label away.
+        if not all(map(str.isprintable, self.findings)):
+            raise ValueError("`findings` has a name with a control character. Remove that.")
         if len({*map(plain, self.findings), "file", "held out"}) < len(self.findings) + 2:
             raise ValueError(
                 "`findings` repeats a name, or uses the reserved name `file` or `held_out`. Rename "
@@ -242,6 +244,11 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
     def batch_studies(self, hospital: str, batch: int) -> int:
         """The size of a batch. Batches are numbered on from one epoch into the next."""
         return studies_in(batch, self.studies_of(hospital), self.batch_size)
+
+    @property
+    def has_known_bottom(self) -> bool:
+        """Whether the servers know the weights from which the bottoms start."""
+        return self.privacy.common_start or self.network.weights is not None
 
     def identity(self) -> str:
         """All that decides what is learned, as JSON. The rest may change when a run resumes."""

@@ -46,7 +46,8 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     threads: Annotated[int, Meta(ge=1)] = 2  # how many passes are computed at once
     credits: Annotated[int, Meta(ge=1)] | None = None  # servers only: steps run at once
     trial: bool = False  # servers only: a run that this one begins may shrink to one machine
-    policy: Policy | None = None  # hospitals only
+    policy: Policy | None = None  # a hospital's, or the code of a later job at a server
+    policy_from: str | None = None  # in a later job's folder: the node file of the hospital's kit
     scans: Scans | None = None  # hospitals only
 
     def __post_init__(self) -> None:
@@ -101,6 +102,8 @@ def load_node(path: Path) -> NodeConfig:
     node = read_toml(path, NodeConfig)
     if not role_of(node.name):
         raise BadInputError(f"{path}: `name`: {name_problem(node.name)}")
+    if node.policy_from:
+        node = _with_policy_of(path.parent / node.policy_from, node)
     paths = {
         field: str((path.parent / value).resolve())
         for field in ("job", "credentials", "state", "history", "egress", "mirror")
@@ -116,6 +119,15 @@ def load_node(path: Path) -> NodeConfig:
             )
     scans = node.scans and node.scans.cached_in(Path("../cache", node.name)).within(path.parent)
     return msgspec.structs.replace(node, scans=scans, **paths)
+
+
+def _with_policy_of(path: Path, node: NodeConfig) -> NodeConfig:
+    """The site's terms as they are now. Its answer to the job has settled which code may run."""
+    if not path.exists():
+        return node
+    kits, approved = read_toml(path, NodeConfig), (node.policy or Policy()).model_code
+    policy = msgspec.structs.replace(kits.policy or Policy(), model_code=approved)
+    return msgspec.structs.replace(node, policy=policy, proxy=kits.proxy)
 
 
 def role_of(name: str) -> str:

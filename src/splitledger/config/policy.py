@@ -3,6 +3,7 @@
 It is read from that file alone. Nothing in a job, in the log or in a message can loosen it.
 """
 
+from collections.abc import Sequence
 from typing import Annotated
 
 from msgspec import Meta
@@ -24,15 +25,16 @@ class Policy(Section, frozen=True, kw_only=True):
     share_evaluation: bool = False  # whether `evaluate` tells it each finding's score and counts
     fewest_shared_patients: Annotated[int, Meta(ge=10)] = 10  # of each kind, for such a finding
 
-    def require(self, job: Job, code: str) -> None:
-        """To be called before any of `code` is imported, and before a study is read."""
+    def require_code(self, job: Job, code: str, covered: Sequence[str] = ()) -> None:
+        """To be called before any of `code` is imported. `covered` names the digest's files."""
         if code not in self.model_code:
+            files = f" The digest covers these files: {', '.join(covered)}." if covered else ""
             raise BadInputError(
                 f"The job's network, {job.network.build}, has the code digest {code}, which is "
-                "not in `policy.model_code` of this hospital's node file. Review the code, and add "
-                f'the digest there, under a line `[policy]`, as `model_code = ["{code}"]`.'
+                f"not in `policy.model_code` of this node's file.{files} Review the code, and add "
+                f'the digest there, under a line `[policy]`, as `model_code = ["{code}"]`. For a '
+                "job that was submitted, run `splitledger approve` instead."
             )
-        self.require_privacy(job)
 
     def require_privacy(self, job: Job) -> None:
         epsilon = job.privacy.label_epsilon
@@ -43,9 +45,10 @@ class Policy(Section, frozen=True, kw_only=True):
                     f"The job {offered}, but `policy.{key}` of this hospital's node file is "
                     f"{most:g}. Ask for a job with `privacy.label_epsilon` of {most:g} or less."
                 )
-        if job.privacy.common_start and not self.allow_common_start:
+        if job.has_known_bottom and not self.allow_common_start:
+            key = "privacy.common_start" if job.privacy.common_start else "network.weights"
             raise BadInputError(
-                "The job has `privacy.common_start`, so a trunk server could reconstruct the scans "
+                f"The job has `{key}`, so a trunk server could reconstruct the scans "
                 "exactly from the activations. Ask for a job without that key, or accept the risk "
                 "under `[policy]` in this hospital's node file, with `allow_common_start = true`."
             )

@@ -3,6 +3,7 @@
     certificates.py  what a certificate says
     credentials.py   a node's own folder of keys, and how it gets a certificate
     authorities.py   the operator's side: signing and revoking
+    new_kits.py      the files that a hospital's new kit may have
     revocations.py   a node's copy of the lists of revoked certificates
 
 Nothing here opens a connection. `transport/` uses these to decide whom to talk to.

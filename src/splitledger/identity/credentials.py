@@ -15,7 +15,7 @@ import secrets
 import ssl
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Annotated, Any
 
 import msgspec
 from cryptography import x509
@@ -33,13 +33,14 @@ from splitledger.storage.files import make_folder, sync_folder, write_durably
 CORE_ROLES = ("trunk", "ledger")  # those that the core authority signs
 SECRET_BYTES = 32
 RENEW = (
-    "To renew it, run `splitledger certificate request KIT`, and install what the operator signs"
+    "To renew it, run `splitledger certificate request KIT --used-kit`, and install what the "
+    "operator signs"
 )
 
 
 class _OfJob(msgspec.Struct):
-    job: str = ""
-    enrolment: str = "."  # relative to the job's own folder of credentials
+    job: Annotated[str, msgspec.Meta(min_length=1)]  # in a file, as the first job has none
+    enrolment: str  # relative to the job's own folder of credentials
 
 
 @dataclass(frozen=True)
@@ -61,7 +62,7 @@ class Credentials:
         try:
             return msgspec.json.decode((self.folder / "job.json").read_bytes(), type=_OfJob)
         except (FileNotFoundError, NotADirectoryError):
-            return _OfJob()
+            return _OfJob("", ".")
         except msgspec.DecodeError:
             raise BadInputError(
                 f"{self.folder / 'job.json'} is damaged. Start `splitledger serve` again, or run "
@@ -206,7 +207,8 @@ class Credentials:
                 return path
         raise BadInputError(
             f"The certificate of {certificate.name} matches no private key in {self.folder}. Run "
-            "`splitledger certificate request KIT`, and have the operator sign the new request."
+            "`splitledger certificate request KIT --used-kit`, and have the operator sign the new "
+            "request."
         )
 
     def client_context(self) -> ssl.SSLContext:
@@ -220,7 +222,7 @@ class Credentials:
 
     def _context(self, side: int, authorities: list[Path]) -> ssl.SSLContext:
         context = _RenewingContext(side)
-        context.minimum_version = ssl.TLSVersion.TLSv1_2  # etcd 3.4 has nothing newer
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
         context.verify_mode = ssl.CERT_REQUIRED
         try:
             context.present(self)

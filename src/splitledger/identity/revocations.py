@@ -32,9 +32,14 @@ from splitledger.config.node import role_of
 from splitledger.config.timing import REVOCATIONS_DELAY_S
 from splitledger.errors import BadInputError
 from splitledger.identity.certificates import Certificate
-from splitledger.identity.credentials import Credentials, peer_certificate, write_private
+from splitledger.identity.credentials import (
+    CORE_ROLES,
+    Credentials,
+    peer_certificate,
+    write_private,
+)
 from splitledger.protocol.generations import FIRST_GENERATION, Generation
-from splitledger.protocol.messages import AskRevoked, Revoked
+from splitledger.protocol.messages import AskRevoked, Revoked, SwapRevoked
 from splitledger.protocol.ports import Channel, DeclinedError
 
 log = logging.getLogger(__name__)
@@ -103,15 +108,6 @@ def sign_generation(generation: Generation, job: str, key: ec.EllipticCurvePriva
     return msgspec.msgpack.encode((signed, key.sign(job.encode() + signed, _ECDSA)))
 
 
-def _save(own: RevokedList | SignedGeneration) -> None:
-    try:
-        write_private(own.path, own.content)
-    except OSError as error:
-        log.warning(
-            "cannot write %s, so a restart will forget the revocations: %s", own.path, error
-        )
-
-
 class Revocations:
     """Both authorities' lists. `on_news` is called whenever one has grown."""
 
@@ -122,6 +118,8 @@ class Revocations:
         self._on_news = on_news
         self._saved = Signal()
         self._saving = asyncio.Lock()
+        self._unsaved: dict[RevokedList | SignedGeneration, int] = {}  # with the failed writes
+        self.told_by: set[str] = set()  # the nodes whose lists this process has taken
 
     @property
     def lists(self) -> Revoked:
@@ -142,12 +140,26 @@ class Revocations:
         offered = (self.core, lists.core), (self.edge, lists.edge), (self._signed, lists.generation)
         for own, content in offered:
             if own.take(content):
+                self._unsaved[own] = 0
                 self._on_news()
+        try:
+            await self.save()
+        finally:
+            self._saved.notify()
+
+    async def save(self) -> None:
+        """What cannot be written now is left for the next call."""
+        async with self._saving:
+            for own in [*self._unsaved]:
                 try:
-                    async with self._saving:
-                        await asyncio.to_thread(_save, own)
-                finally:
-                    self._saved.notify()
+                    await asyncio.to_thread(write_private, own.path, content := own.content)
+                except OSError as error:
+                    if not self._unsaved[own]:
+                        log.warning("cannot write %s, and will keep trying: %s", own.path, error)
+                    self._unsaved[own] += 1
+                    continue
+                if own.content == content:
+                    del self._unsaved[own]
 
     def read_again(self) -> None:
         """Another process of this node may have had news."""
@@ -156,14 +168,21 @@ class Revocations:
                 if own.take(own.path.read_bytes()):
                     self._on_news()
 
-    async def answer(self, channel: Channel, opening: AskRevoked | Revoked) -> None:
-        """Anyone may ask a trunk server for its lists, and an operator may bring new ones."""
-        if isinstance(opening, AskRevoked):
-            await asyncio.sleep(REVOCATIONS_DELAY_S)
-        elif role_of(channel.peer) == "operator":
-            await self.take(opening)
-        else:
-            raise DeclinedError("forbidden")
+    async def answer(self, channel: Channel, opening: AskRevoked | SwapRevoked | Revoked) -> None:
+        """Anyone may ask a trunk server for its lists. An operator is answered once they are
+        on the disk, which is where the node's other processes find them."""
+        match opening:
+            case AskRevoked():
+                await asyncio.sleep(REVOCATIONS_DELAY_S)
+            case SwapRevoked(core, edge) if role_of(channel.peer) in CORE_ROLES:
+                await self.take(Revoked(core, edge))
+                self.told_by.add(channel.peer)
+            case Revoked() if role_of(channel.peer) == "operator":
+                await self.take(opening)
+                if self._unsaved:
+                    raise DeclinedError("not-durable")
+            case _:
+                raise DeclinedError("forbidden")
         await channel.send(self.lists)
 
     def guard(self, context: ssl.SSLContext) -> ssl.SSLContext:

@@ -12,10 +12,11 @@ import tempfile
 from pathlib import Path, PurePosixPath
 
 from blake3 import blake3
+from msgspec.structs import replace
 
 from splitledger.config.network import NetworkChoice
 from splitledger.errors import BadInputError
-from splitledger.learning.network.user_code import digest_of, package_of
+from splitledger.learning.network.user_code import code_digest, digest_of, package_of
 from splitledger.protocol.messages import Content
 from splitledger.protocol.notices import CodeFile, Plan
 from splitledger.protocol.ports import Channel, LinkError
@@ -51,7 +52,7 @@ def require_well_formed(plan: Plan) -> None:
     network = plan.job.network
     for name in plan.files:
         path = PurePosixPath(name)
-        is_within = name == path.as_posix() and not path.is_absolute() and "\0" not in name
+        is_within = name == path.as_posix() and not path.is_absolute() and name.isprintable()
         is_covered = name in network.files or _source_name(network, name)
         if not (is_within and is_covered) or {"..", "__pycache__"} & {*path.parts}:
             raise BadInputError(
@@ -68,7 +69,7 @@ def require_well_formed(plan: Plan) -> None:
 def require_as_offered(plan: Plan, folder: Path) -> None:
     """The folder has the offer's files and no others, and they have the digest that it claims."""
     if not plan.files:
-        return  # the hospital's own process holds installed code to the digest
+        return  # the job's own process holds installed code to the digest
     found, network = listed(folder), plan.job.network
     for name in sorted(found.keys() | plan.files.keys()):
         if found.get(name) != plan.files.get(name):
@@ -85,6 +86,20 @@ def require_as_offered(plan: Plan, folder: Path) -> None:
         raise BadInputError(
             f"Job {plan.name} claims the code digest {plan.code}, but its files have the digest "
             f"{actual}. Decline the job, and tell the operator."
+        )
+
+
+def require_as_claimed(plan: Plan, folder: Path) -> None:
+    """Before a site approves a digest. The code may have come with the job, or be installed."""
+    require_as_offered(plan, folder)
+    if (
+        not plan.files
+        and (actual := code_digest(replace(plan.job.network, path=None))) != plan.code
+    ):
+        raise BadInputError(
+            f"Job {plan.name} claims the code digest {plan.code}, but {plan.job.network.build} has "
+            f"the digest {actual} on this machine. Install the code that the job names, or decline "
+            "the job."
         )
 
 

@@ -162,7 +162,7 @@ async def approve(copy: Copy, name: str, digest: str | None) -> Queued:
                 raise FatalError(f"{doubt} Run the command again when more servers answer.")
             if not await contacts.fetch_code(job.plan, folder := folder_of(copy, job).code):
                 raise FatalError(f"No trunk server that answers has the code of job {name}.")
-            code.require_as_offered(job.plan, folder)
+            code.require_as_claimed(job.plan, folder)
         await _say(copy, contacts, consent.answer(copy, job, "approved"))
         lay_out(copy, job := copy.queue.by_run[job.run])
         return job

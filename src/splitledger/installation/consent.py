@@ -80,7 +80,7 @@ def automatic_answer(copy: Copy, job: Queued, policy: Policy) -> tuple[Answer, s
     folder = folder_of(copy, job).code
     if job.plan.code not in policy.model_code or not code.is_here(job.plan, folder):
         return None
-    code.require_as_offered(job.plan, folder)
+    code.require_as_claimed(job.plan, folder)
     return answer(
         copy, job, "approved"
     ), f"`policy.model_code` lists its code digest, {job.plan.code}."

@@ -74,6 +74,8 @@ class Node:
         contacts = self._contacts
 
         async def once_compared() -> None:
+            if self._role != "hospital":  # it hands on what it hears, so it must know whom to shun
+                await contacts.network.swap_lists_with_all()
             with contextlib.suppress(OSError):
                 await contacts.compare_with_all()  # or it might start a job that is long over
             await race(contacts.keep_comparing(), *map(self._keep_doing, self._chores()))

@@ -79,7 +79,7 @@ def _own_node_file(copy: Copy) -> NodeConfig:
 
 
 def _placed_job(plan: Plan, may_run: bool) -> Job:
-    """A command that is given a bare job file knows no policy, so it must not find the code."""
+    """A job file may be copied away from its policy, so it does not lead to unapproved code."""
     job, npz = plan.job, plan.job.data.npz
     return replace(
         job,
@@ -122,13 +122,16 @@ def _node_file(copy: Copy, job: Queued, plan: Plan, folder: RunFolder) -> NodeCo
         admitted={},
         scans=None,
     )
-    if role_of(name) != "hospital":
-        return config
+    if role_of(name) != "hospital":  # a server runs only the code that the sites were shown
+        return replace(config, policy=Policy(model_code=(plan.code,)))
     if plan.job.data.findings:
         scans = (own.scans or Scans(folder=str(_UP.scans(name)))).cached_in(_UP.cache(name))
         config = replace(config, scans=scans.with_paths(from_here))
     approved = (plan.code,) if job.is_approved_by(name) else ()
-    return replace(config, policy=replace(own.policy or Policy(), model_code=approved))
+    # This copy counts only in a folder that has been taken out of its kit, which shares nothing.
+    policy = replace(own.policy or Policy(), share_scores=False, share_evaluation=False)
+    kits = os.path.relpath(copy.node_file, here)
+    return replace(config, policy=replace(policy, model_code=approved), policy_from=kits)
 
 
 def _write(path: Path, content: bytes) -> None:

@@ -41,7 +41,8 @@ def read_job(copy: Copy, path: Path, name: str, draft: Path) -> tuple[Job, str]:
     if not re.fullmatch(JOB_NAME, name):
         raise BadInputError(
             f"`--name` cannot be {name!r}. Use up to 64 letters, digits, hyphens and underscores, "
-            "and begin with a letter or a digit."
+            "and begin with a letter or a digit. A name may not look like a run ID, which has 8 to "
+            "12 of the characters 0 to 9 and a to f."
         )
     job, config = load_job(path), copy.config
     if "trunk_servers" not in tomllib.loads(path.read_text("utf-8")):

@@ -26,6 +26,7 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from splitledger.config.job import Privacy
+from splitledger.config.names import plain
 from splitledger.learning import draws
 from splitledger.learning.studies import Floats
 
@@ -44,7 +45,7 @@ def randomised(
     """`truth` has a row for each scan and a column for each name, with choices counted from 0."""
     # The label is in the key. Otherwise an answer that changed when it was corrected would be true.
     keys = [
-        ("label noise", secret, study, name, label)
+        ("label noise", secret, study, plain(name), label)
         for study, row in zip(map(digest_of, scans), truth.tolist(), strict=True)
         for name, label in zip(names, row, strict=True)
     ]

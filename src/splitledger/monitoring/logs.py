@@ -6,6 +6,8 @@ import logging
 import sys
 from typing import Literal
 
+from splitledger.monitoring import escaping
+
 LogFormat = Literal["text", "json"]
 
 _EXTRAS = ("step_id", "reason")  # what a call may name in `extra`
@@ -18,9 +20,15 @@ def start_logging(node: str, form: LogFormat) -> None:
     if form == "json":
         handler = logging.StreamHandler(sys.stdout)
         handler.setFormatter(_Json(node))
-        logging.basicConfig(level=logging.INFO, handlers=[handler])
     else:
-        logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {node}: %(message)s")
+        handler = logging.StreamHandler()
+        handler.setFormatter(_Text(f"%(asctime)s {node}: %(message)s"))
+    logging.basicConfig(level=logging.INFO, handlers=[handler])
+
+
+class _Text(logging.Formatter):
+    def format(self, record: logging.LogRecord) -> str:
+        return escaping.lines(super().format(record))
 
 
 class _Json(logging.Formatter):

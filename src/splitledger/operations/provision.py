@@ -118,7 +118,7 @@ def write_node_file(folder: RunFolder, config: NodeConfig, job: Job, is_trial: b
         config = replace(config, **{key: getattr(written, key) for key in kept})
         config = replace(config, scans=config.scans or written.scans)
     elif is_trial and role_of(config.name) == "hospital":
-        code, is_common = code_digest(job.network), job.privacy.common_start
+        code, is_common = code_digest(job.network), job.has_known_bottom
         policy = Policy(model_code=(code,), allow_common_start=is_common)
         config = replace(config, policy=replace(policy, share_scores=job.training.keeps_best))
     if job.data.findings and role_of(config.name) == "hospital" and not config.scans:

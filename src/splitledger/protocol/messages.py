@@ -322,6 +322,13 @@ class AskRevoked(Tagged, frozen=True):
     """Asks for the revocation lists. The answer is `Revoked`."""
 
 
+class SwapRevoked(Tagged, frozen=True):
+    """How a server or a member asks. It brings its own lists, as the server's may be older."""
+
+    core: bytes
+    edge: bytes
+
+
 class Revoked(Tagged, frozen=True):
     """Carries each authority's signed revocation list. A server answers with its own lists."""
 
@@ -516,6 +523,7 @@ Message = (
     | CheckIn
     | Addresses
     | AskRevoked
+    | SwapRevoked
     | Revoked
     | Probe
     | Terms

@@ -14,7 +14,7 @@ from typing import Annotated, Literal
 import msgspec
 from blake3 import blake3
 from cryptography import x509
-from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
+from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import NameOID
@@ -24,7 +24,8 @@ from splitledger.config.node import Address, role_of
 from splitledger.protocol.entries import Tagged, encode
 from splitledger.protocol.steps import Blob, Digest, Number
 
-JOB_NAME = r"^[A-Za-z0-9][A-Za-z0-9_-]{0,63}\Z"
+# Commands take a run ID in place of a name, so no name may look like one.
+JOB_NAME = r"^(?![0-9a-f]{8,12}\Z)[A-Za-z0-9][A-Za-z0-9_-]{0,63}\Z"
 MOST_WORDS = 500  # characters
 
 RunId = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{8,12}\Z", max_length=12)]
@@ -36,12 +37,12 @@ Proof = Annotated[bytes, msgspec.Meta(max_length=139)]
 _NOTICING = b"splitledger: notice "
 
 
-class CodeFile(msgspec.Struct, frozen=True, array_like=True):
+class CodeFile(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     size_bytes: Annotated[int, msgspec.Meta(ge=0)]
     digest: FullDigest
 
 
-class Inheritance(msgspec.Struct, frozen=True):
+class Inheritance(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The snapshot of an earlier job from which a job starts. Each party has its own part."""
 
     run: RunId
@@ -50,7 +51,7 @@ class Inheritance(msgspec.Struct, frozen=True):
     parts: dict[str, Digest]  # of the hospitals, as the earlier log has them
 
 
-class Plan(msgspec.Struct, frozen=True, dict=True):
+class Plan(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=True):
     """All that a site approves. The job's run ID follows from it."""
 
     alliance: RunId
@@ -218,7 +219,9 @@ def holder_of(
         if authorities:
             issuer = authorities[0 if role_of(holder) == "trunk" else 1]
             certificate.verify_directly_issued_by(x509.load_der_x509_certificate(issuer))
-    except (TypeError, InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion) as error:
+    except MemoryError:
+        raise
+    except Exception as error:  # its kind depends on the release of `cryptography`
         raise ValueError(f"not a certificate of this alliance: {error!r}") from None
     if not isinstance(key, ec.EllipticCurvePublicKey):
         raise ValueError("not an elliptic-curve key")

@@ -56,7 +56,7 @@ class Step(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=T
     batch: Number  # numbered on from one epoch into the next
 
 
-class Blob(msgspec.Struct, frozen=True, array_like=True):
+class Blob(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """Names a safetensors file that trunk servers keep replicas of."""
 
     kind: Literal["gradient", "sum", "state"]

@@ -10,12 +10,11 @@ from splitledger.audit.baseline import check_hospital
 from splitledger.audit.findings import Findings
 from splitledger.audit.sources.servers import TrunkServers
 from splitledger.config.folder import RunFolder, load_kit
-from splitledger.config.job import load_job
 from splitledger.config.names import in_order
 from splitledger.config.node import NodeConfig, role_of
 from splitledger.data.opening import open_studies
 from splitledger.errors import BadInputError
-from splitledger.learning.network.approval import require_approved
+from splitledger.learning.network.approval import load_approved_job, require_approved
 from splitledger.learning.studies import Identity
 from splitledger.results.trunks import choose
 from splitledger.storage.files import exclusive
@@ -47,7 +46,7 @@ def hospital_in(place: Path, name: str | None) -> NodeConfig:
 def held_out_in(place: Path, name: str | None) -> list[Identity]:
     """It needs no run, so a hospital can see the list before it joins one."""
     if place.is_file():
-        job = load_job(place)
+        job = load_approved_job(place)
         check_hospital(job, name := name or job.hospitals[0], "--hospital")
     else:
         config = hospital_in(place, name)

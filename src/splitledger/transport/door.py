@@ -26,7 +26,7 @@ class Door(TlsNetwork):
     def __init__(
         self, credentials: Credentials, servers: dict[str, str], listen: str | None
     ) -> None:
-        super().__init__(credentials, servers, listen, job=QUEUE)
+        super().__init__(credentials, servers, listen, job=QUEUE, takes_orders=True)
 
     async def serve_jobs(
         self, handler: Handler, inbox_of: Callable[[str], str], open_job: Callable[[str, str], bool]

@@ -3,18 +3,24 @@
 Either way a connection begins with a handshake, in which both ends show a certificate and name
 their release and job. It then carries one conversation after another. One that ends in an error
 closes the connection, so the next never reads what is left of it.
+
+An *order* is a notice for the queue, or an entry that an operator or a server proposes. It takes
+effect at every node, and for good. So a server that may have missed a revocation, while it was down
+or cut off, asks the other servers for their lists before it takes one.
 """
 
 import asyncio
 import contextlib
 import logging
+import math
 import re
 import socket
 from collections.abc import AsyncIterator, Mapping
 
-from splitledger.concurrency import first_cause, now_s
+from splitledger.concurrency import every, first_cause, now_s
 from splitledger.config.node import role_of
 from splitledger.config.timing import (
+    CORE_REVOCATIONS_EVERY_S,
     LINGER_S,
     LOOK_S,
     OPENING_S,
@@ -25,7 +31,18 @@ from splitledger.config.timing import (
 )
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.credentials import Credentials
-from splitledger.protocol.messages import AskRevoked, Failure, OtherJob, OtherRelease, Revoked
+from splitledger.protocol.machines import Machines
+from splitledger.protocol.messages import (
+    AskRevoked,
+    Failure,
+    Message,
+    OtherJob,
+    OtherRelease,
+    Propose,
+    Revoked,
+    SwapRevoked,
+)
+from splitledger.protocol.notices import Notice, SiteNotice
 from splitledger.protocol.ports import DamagedError, DeclinedError, Handler, LinkError
 from splitledger.protocol.release import RELEASE, job_in, label_of
 from splitledger.transport.channel import TlsChannel
@@ -62,6 +79,7 @@ class TlsNetwork:
         listen: str | None = None,
         proxy: str | None = None,
         job: str | None = None,
+        takes_orders: bool = False,
     ) -> None:
         job = credentials.job if job is None else job
         self._credentials, self._label = credentials, label_of(job)
@@ -74,6 +92,8 @@ class TlsNetwork:
         self._is_of_the_core = role_of(self.trust.own.name) != "hospital"
         # The connections that are kept for reuse, each with the time since when it has been idle.
         self._idle: dict[str, list[tuple[TlsChannel, float]]] = {name: [] for name in servers}
+        self._takes_orders = takes_orders
+        self._swapping, self._swapped_s = asyncio.Lock(), -math.inf
 
     @property
     def servers(self) -> list[str]:
@@ -105,6 +125,31 @@ class TlsNetwork:
             self._idle[peer].append((channel, now_s()))
         else:
             channel.close()
+
+    async def swap_lists(self, server: str) -> Revoked:
+        """Returns a server's revocation lists, and gives it this node's."""
+        own = self.trust.revocations.lists
+        async with self.dial(server) as channel:
+            await channel.send(SwapRevoked(own.core, own.edge))
+            return await channel.receive(Revoked)
+
+    async def swap_lists_with_all(self) -> None:
+        """Takes the lists of every server that answers, unless it has only just done so."""
+        revocations = self.trust.revocations
+
+        async def swap(server: str) -> None:
+            with contextlib.suppress(LinkError, TimeoutError):
+                async with asyncio.timeout(timing().silence_s):
+                    lists = await self.swap_lists(server)
+                await revocations.take(lists)
+                revocations.told_by.add(server)
+
+        async with self._swapping:
+            if now_s() > self._swapped_s + CORE_REVOCATIONS_EVERY_S:
+                others = {*self._servers} - {self.trust.own.name}
+                await every(swap(server) for server in others if not self.trust.has_left(server))
+                self._swapped_s = now_s()
+        revocations.read_again()
 
     def close(self) -> None:
         for peer in self._idle:
@@ -250,13 +295,32 @@ class TlsNetwork:
                 return
             with channel.conversation():
                 try:
-                    if isinstance(opening, AskRevoked | Revoked):
+                    if isinstance(opening, AskRevoked | SwapRevoked | Revoked):
                         await self.trust.revocations.answer(channel, opening)
-                    else:
-                        await handler(channel, opening)
+                        continue
+                    if self._takes_orders and _is_order(channel.peer, opening):
+                        await self._require_unrevoked(channel)
+                    await handler(channel, opening)
                 except DeclinedError as declined:
                     await channel.send(Failure(declined.reason))
                     return
+
+    async def _require_unrevoked(self, channel: TlsChannel) -> None:
+        await self.swap_lists_with_all()
+        if not self.trust.holds(channel):
+            raise DeclinedError("revoked")
+        # One member is not enough, as it may have been away with this server, on its machine.
+        told_by, machines = self.trust.revocations.told_by, Machines.at(self._servers)
+        servers = {self.trust.own.name, *told_by} & {*self._servers}
+        members = [name for name in told_by if role_of(name) == "ledger"]
+        if not (machines.survive_a_loss(servers, among=self._servers) or len(members) > 1):
+            raise DeclinedError("not-ready")
+
+
+def _is_order(caller: str, opening: Message) -> bool:
+    if isinstance(opening, Propose):
+        return role_of(caller) != "hospital"
+    return isinstance(opening, Notice | SiteNotice)
 
 
 def _other_release(peer: str, release: str) -> str:

@@ -135,7 +135,7 @@ async def hand_over(connection: socket.socket, inbox: str) -> bool:
 async def accept(listener: socket.socket) -> tuple[socket.socket, tuple[str, int]]:
     """asyncio's `sock_accept` prints a traceback if it is cancelled just as a caller comes."""
     while True:
-        with contextlib.suppress(BlockingIOError):
+        with contextlib.suppress(BlockingIOError, ConnectionAbortedError):
             is_inbox = listener.family == socket.AF_UNIX
             connection, caller = _taken_from(listener) if is_inbox else listener.accept()
             connection.setblocking(False)
@@ -151,7 +151,10 @@ def _taken_from(inbox: socket.socket) -> tuple[socket.socket, tuple[str, int]]:
         connection.set_inheritable(False)
         if connection.family != socket.AF_INET:
             raise OSError("what was handed over is not a connection")
-        caller = connection.getpeername()
+        try:
+            caller = connection.getpeername()
+        except OSError:  # the caller has gone, which is no shortage and needs no pause
+            raise ConnectionAbortedError from None
         unless_connected.pop_all()
     return connection, caller
 

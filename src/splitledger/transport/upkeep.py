@@ -22,7 +22,7 @@ from splitledger.config.timing import (
     timing,
 )
 from splitledger.identity.credentials import RENEW
-from splitledger.protocol.messages import AskRevoked, Revoked
+from splitledger.protocol.messages import Revoked
 from splitledger.protocol.ports import LinkError
 from splitledger.transport.network import TlsNetwork
 
@@ -34,14 +34,8 @@ Asking = Callable[[str], Awaitable[Revoked]]
 
 async def keep_up(network: TlsNetwork, waits: Waits, through: Asking | None = None) -> None:
     """A hospital asks `through` its boundary."""
-
-    async def ask(server: str) -> Revoked:
-        async with network.dial(server) as channel:
-            await channel.send(AskRevoked())
-            return await channel.receive(Revoked)
-
     every_s = HOSPITAL_REVOCATIONS_EVERY_S if through else CORE_REVOCATIONS_EVERY_S
-    await race(_keep_asking(network, through or ask, every_s), watch(network, waits))
+    await race(_keep_asking(network, through or network.swap_lists, every_s), watch(network, waits))
 
 
 async def _keep_asking(network: TlsNetwork, ask: Asking, every_s: float) -> None:
@@ -63,6 +57,7 @@ async def watch(network: TlsNetwork, waits: Waits) -> None:
     warned_s = -math.inf
     while True:
         network.trust.revocations.read_again()
+        await network.trust.revocations.save()
         own = network.trust.own
         if own.expires_soon and not own.has_expired and now_s() - warned_s > EXPIRY_WARNING_EVERY_S:
             warned_s = now_s()

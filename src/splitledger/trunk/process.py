@@ -17,6 +17,7 @@ from splitledger.config.node import NodeConfig
 from splitledger.errors import BadInputError, DrainedError, FatalError
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials
+from splitledger.learning.network.approval import require_code
 from splitledger.ledger.client import EtcdLedger
 from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in
 from splitledger.protocol.budget import budget_for
@@ -81,6 +82,8 @@ async def run_server(config: NodeConfig, closing: Closing | None = None) -> None
         await _live(config, job, make, run, is_open=not closing)
 
     try:
+        if config.policy:
+            require_code(job, config.policy)
         with contextlib.closing(ForkedTrunk(job, credentials.starting_weights())) as model:
             await compute(model)
     except (BadInputError, FatalError, ModelError, MemoryError) as error:
@@ -144,7 +147,8 @@ async def _live(
                 LogEnd(generation.number, archive.durable, archive.state.saved).write(state)
 
     async def serve(waits: Waits) -> None:
-        with contextlib.closing(TlsNetwork(credentials, config.servers, config.listen)) as network:
+        network = TlsNetwork(credentials, config.servers, config.listen, takes_orders=is_open)
+        with contextlib.closing(network):
             while True:
                 before = network.trust.revocations.generation
                 await serve_a_generation(network, waits)

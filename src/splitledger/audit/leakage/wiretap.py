@@ -20,14 +20,18 @@ from splitledger.audit.baseline import THREADS, central_job, check_hospital, moc
 from splitledger.audit.log import Log, read_facts
 from splitledger.audit.models import open_hospital, open_trunk, train_step
 from splitledger.config.folder import RunFolder, load_kit
-from splitledger.config.job import Job, load_job
+from splitledger.config.job import Job
 from splitledger.config.node import role_of
 from splitledger.data.opening import counted, open_studies
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.credentials import Credentials
 from splitledger.learning import draws
 from splitledger.learning.hospital import BottomAndHead
-from splitledger.learning.network.approval import require_approved
+from splitledger.learning.network.approval import (
+    load_approved_job,
+    require_approved,
+    require_code_in,
+)
 from splitledger.learning.network.parts import Skips
 from splitledger.learning.studies import Studies
 from splitledger.learning.tensors import decode
@@ -89,7 +93,8 @@ class _Tapped:
 def victims_in(source: Path, name: str | None, steps: int) -> tuple[str, list[Victim]]:
     """Overhears a run's folder, or rehearses a job file or a kit. It also says which, in words."""
     if source.is_dir() and len(RunFolder(source).node_files()) != 1:
-        victims = overhear(RunFolder(source), name, steps)
+        require_code_in(folder := RunFolder(source), folder.job())
+        victims = overhear(folder, name, steps)
         names = ", ".join(victim.name for victim in victims)
         return f"{names}, recomputed and checked against the log's digests", victims
     if source.is_dir():
@@ -101,7 +106,7 @@ def victims_in(source: Path, name: str | None, steps: int) -> tuple[str, list[Vi
         job, name = node.own_job(), node.name
         require_approved(job, node.policy)
     else:
-        job = load_job(source)
+        job = load_approved_job(source)
     victim = rehearse(job, name, steps)
     return "a rehearsal on one site's studies, in which nothing left this machine", [victim]
 

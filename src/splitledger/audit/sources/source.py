@@ -18,6 +18,7 @@ from splitledger.audit.sources.servers import TrunkServers
 from splitledger.config.folder import RunFolder
 from splitledger.config.node import role_of
 from splitledger.errors import BadInputError
+from splitledger.learning.network.approval import require_code_in
 from splitledger.protocol.steps import Blob
 
 
@@ -47,6 +48,7 @@ class Source:
 def open_source(folder: RunFolder) -> Iterator[Source]:
     owner, findings = folder.lone_node(), Findings()
     if owner is None:
+        require_code_in(folder, folder.job())
         early = {name: read_hospital(folder, name) for name in hospitals_in(folder)}
         log = read_facts(folder)
         held = {name: early.get(name, HospitalDisk()) for name in log.job.hospitals}

@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator
 from splitledger.cluster.new_nodes import grown
 from splitledger.config.folder import RunFolder
 from splitledger.console.certificates import certificate_warnings
+from splitledger.monitoring.escaping import one_line
 from splitledger.process import waiting_for
 from splitledger.protocol.messages import RaftRole, Status
 from splitledger.protocol.rounds import checkpoint_of
@@ -73,7 +74,7 @@ def describe_waiting(said: dict[str, str]) -> Iterator[str]:
         if words:
             waiting[words].append(name)
     for words, nodes in waiting.items():
-        yield f"{some_of(nodes)}: waiting for {words}"
+        yield f"{some_of(nodes)}: waiting for {one_line(words)}"
 
 
 def describe_snapshot(number: int, snapshot: Snapshot) -> str:

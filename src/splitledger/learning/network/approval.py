@@ -1,4 +1,4 @@
-"""Holds a hospital's process to the code that its policy has approved.
+"""Holds a process to the code that its node's policy has approved.
 
 The code's folder comes from the alliance, and Python would run more of it than the digest covers:
 bytecode in `__pycache__`, a compiled module beside a reviewed one, or a file that is named after
@@ -6,15 +6,19 @@ a library which PyTorch tries to import. So once the digest is approved, this pr
 the digest's own files from that folder, and compiles each from its source.
 """
 
+import contextlib
 import logging
 import os
 import sys
+import tomllib
 from importlib import machinery
 from pathlib import Path
 from types import CodeType, ModuleType
 
-from splitledger.config.job import Job
+from splitledger.config.folder import RunFolder
+from splitledger.config.job import Job, load_job
 from splitledger.config.network import STAND_IN
+from splitledger.config.node import load_node, role_of
 from splitledger.config.policy import Policy
 from splitledger.learning.network.user_code import PIP_FOLDERS, code_digest, sources
 
@@ -23,10 +27,40 @@ log = logging.getLogger(__name__)
 
 def require_approved(job: Job, policy: Policy | None) -> str:
     """Call this before any of the job's code is imported. It returns the code's digest."""
-    (policy or Policy()).require(job, code := code_digest(job.network))
+    code = require_code(job, policy)
+    (policy or Policy()).require_privacy(job)
+    return code
+
+
+def require_code(job: Job, policy: Policy | None) -> str:
+    """The gate itself, for work from which nothing leaves the machine."""
+    network = job.network
+    code = code_digest(network)
+    covered = [] if network.build == STAND_IN else [str(path) for _, path in sources(network)]
+    (policy or Policy()).require_code(job, code, [*covered, *network.files])
     if job.network.path is not None and not _is_installed(folder := _absolute(job.network.path)):
         _import_only(_approved_in(folder, job), folder)
     return code
+
+
+def require_code_in(folder: RunFolder, job: Job) -> Job:
+    """For a command that is given no node. Each hospital in the job's folder has a say."""
+    nodes = map(load_node, filter(_is_node_file, folder.node_files()))
+    for policy in {node.policy for node in nodes if role_of(node.name) == "hospital"}:
+        require_code(job, policy)
+    return job
+
+
+def _is_node_file(path: Path) -> bool:
+    """A user's project may have a folder `config` of its own."""
+    with contextlib.suppress(tomllib.TOMLDecodeError, UnicodeDecodeError):
+        return {"run", "credentials"} <= tomllib.loads(path.read_text("utf-8")).keys()
+    return False
+
+
+def load_approved_job(path: Path) -> Job:
+    """From a job file, which may be that of a hospital's kit."""
+    return require_code_in(RunFolder(path.parent), load_job(path))
 
 
 def _is_installed(folder: Path) -> bool:

@@ -61,8 +61,9 @@ def file_digest(choice: NetworkChoice, name: str) -> str:
 
 def load_function(choice: NetworkChoice) -> Callable[..., object]:
     module, _, name = choice.build.partition(":")
+    folder = None if choice.build == STAND_IN else choice.path  # as its digest covers no file
     try:
-        function: Callable[..., object] = getattr(imported(module, choice.path), name)
+        function: Callable[..., object] = getattr(imported(module, folder), name)
     except (ImportError, AttributeError) as error:
         raise _not_found(choice, str(error)) from None
     return function

@@ -7,6 +7,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from splitledger.config.names import plain
 from splitledger.errors import BadInputError
 from splitledger.learning import privacy
 from splitledger.learning.network.definition import Loss
@@ -125,9 +126,12 @@ class Classes(Task):
         self, batch: Batch, findings: Sequence[str], epsilon: float, secret: bytes
     ) -> Floats:
         """An unknown class stays unknown, and that it is unknown is not hidden."""
-        truth, name = batch.labels.argmax(1)[:, None], "|".join(findings)
-        said = privacy.randomised(batch.scans, truth, [name], len(findings), epsilon, secret)
-        chosen = said == np.arange(len(findings))
+        names = sorted(map(plain, findings))  # so that another order draws the same noise
+        ranks = np.array([names.index(plain(finding)) for finding in findings])
+        truth, name = ranks[batch.labels.argmax(1)][:, None], "|".join(names)
+        chosen = ranks == privacy.randomised(
+            batch.scans, truth, [name], len(names), epsilon, secret
+        )
         return np.where(np.isnan(batch.labels), np.nan, chosen).astype(np.float32)
 
     def loss_of_answers(self, loss: Loss, epsilon: float) -> Loss:

@@ -9,6 +9,7 @@ from collections.abc import Sequence
 import numpy as np
 from torch import Tensor
 
+from splitledger.config.names import plain
 from splitledger.errors import BadInputError
 from splitledger.learning import draws, privacy
 from splitledger.learning.network.definition import Loss
@@ -121,7 +122,7 @@ class Regression(Task):
         That one bit then gets randomised response. A missing label stays missing.
         """
         keys = [
-            ("label rounding", secret, study, finding)
+            ("label rounding", secret, study, plain(finding))
             for study in map(privacy.digest_of, batch.scans)
             for finding in findings
         ]

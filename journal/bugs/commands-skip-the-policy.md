@@ -1,0 +1,16 @@
+# Several commands ran code that the hospital had not approved
+
+**How it showed.** `fit`, `leakage`, `baseline` and `cuts` ran the code of an offered job. `verify` and `replay` ran a
+package called `splitledger` from a kit that had a second node file.
+
+**Cause.** A command that was given a job file, or a folder with several node files, read no policy. The stand-in could
+be loaded from the job's own folder, although its digest covers no file.
+
+**Fix.** Those commands, `held-out` and `run` hold the job to the policy of every hospital whose node file lies beside
+it. The stand-in always comes from the installed package.
+
+**Test.** `tests/boundary/test_hostile_operator.py`: `test_no_command_runs_code_that_the_hospital_has_not_approved` and
+`test_the_stand_in_is_never_taken_from_a_jobs_folder`.
+
+**Cost.** To try an offered job's code before approving the job, a hospital must copy the job file and the code
+elsewhere.

@@ -1,0 +1,15 @@
+# A kit could hide a secret, or code that replaced the reviewed code
+
+**How it showed.** A kit's `job.json` led to a hidden folder with a secret that the operator knew. In another kit, a
+package took the place of the module that the hospital had reviewed. Nothing named either file.
+
+**Cause.** The guide listed a few bad files, and the only check was a warning that a planted certificate silenced.
+
+**Fix.** `certificate request` refuses a hospital's kit that has any file or link which `provision` does not write. No
+file can prove that a kit has been used before, so a renewal needs `--used-kit`. A `job.json` must name a job. The
+message that asks for a digest to be approved lists the files that the digest covers.
+
+**Test.** `tests/boundary/test_hostile_operator.py`: `test_a_new_kit_with_a_planted_file_is_refused` and the three tests
+that follow it.
+
+**Cost.** A hospital requests its certificate before it puts scans and code into its kit, and adds an option to renew.

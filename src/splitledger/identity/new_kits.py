@@ -1,0 +1,45 @@
+"""Holds a hospital's new kit to the files that `provision` writes.
+
+The kit comes from the operator. Any other file in it could be a secret or weights that the operator
+knows, or code that takes the place of what the hospital reviews. No file can show that the hospital
+itself has used a kit, as the operator could have put that file there too. A person must say so.
+"""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+from splitledger.config.folder import RunFolder
+from splitledger.errors import BadInputError
+from splitledger.identity.credentials import Credentials
+
+_MOST_NAMED = 8
+
+
+def require_as_provisioned(kit: RunFolder, name: str) -> None:
+    own = Credentials(kit.credentials(name))
+    public = own.core_authority, own.edge_authority, own.core_revoked, own.edge_revoked
+    written = {kit.job_file, kit.node_file(name), own.generation}
+    written.add(kit.state(name) / "lock")  # which `preflight` leaves, and which nothing reads
+    written |= {own.folder / path.name for path in public}
+    if others := sorted(path for path in _files_in(kit.root) if not _is_one_of(path, written)):
+        named = ", ".join(repr(str(path.relative_to(kit.root))) for path in others[:_MOST_NAMED])
+        more = f" and {len(others) - _MOST_NAMED:,} more" if others[_MOST_NAMED:] else ""
+        raise BadInputError(
+            f"{kit.root} has files or links that a hospital's new kit does not have: "
+            f"{named}{more}. If they came with the kit, do not use the kit, and ask the operator "
+            "for another. If this hospital has used the kit before, as for a renewal, add "
+            "`--used-kit`."
+        )
+
+
+def _is_one_of(path: Path, written: set[Path]) -> bool:
+    return path in written and not path.is_symlink()
+
+
+def _files_in(folder: Path) -> Iterator[Path]:
+    """A link is not followed, and a folder that cannot be read is an error."""
+    for path in folder.iterdir():
+        if path.is_dir() and not path.is_symlink():
+            yield from _files_in(path)
+        else:
+            yield path

@@ -1,0 +1,14 @@
+"""Makes what another party wrote safe to print.
+
+A control character can move a terminal's cursor, or hide the text that follows it.
+"""
+
+
+def one_line(text: str) -> str:
+    """Each character that is not printable is spelt out, as Python would write it."""
+    return "".join(each if each.isprintable() else ascii(each)[1:-1] for each in text)
+
+
+def lines(text: str) -> str:
+    """For a message that may have line breaks of its own."""
+    return "\n".join(map(one_line, text.split("\n")))

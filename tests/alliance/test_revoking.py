@@ -1,0 +1,128 @@
+"""A revocation holds at a server that has missed it, or that cannot store it at once."""
+
+import asyncio
+import contextlib
+import errno
+import secrets
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+from splitledger.concurrency import Waits, race, stop
+from splitledger.config.folder import RunFolder
+from splitledger.identity import revocations
+from splitledger.identity.authorities import Authorities
+from splitledger.identity.credentials import Credentials
+from splitledger.protocol.entries import Stop
+from splitledger.protocol.messages import Done, Message, Propose, Revoked
+from splitledger.protocol.ports import Channel, LinkError
+from splitledger.protocol.release import QUEUE
+from splitledger.transport.door import Door
+from splitledger.transport.network import TlsNetwork
+from splitledger.transport.upkeep import keep_up, watch
+from tests.alliance.kits import Kits
+from tests.clusters import splitledger
+
+THIEF, SERVERS = "operator-two", ("trunk-0", "trunk-1")
+
+
+class Alliance:
+    """Its servers are on two machines, and only note the orders that reach them."""
+
+    def __init__(self, home: Path) -> None:
+        self.authorities = Authorities.found(home / "authorities")
+        names = *SERVERS, "ledger-0", "ledger-1", "operator", THIEF
+        self.own = {name: self.authorities.issue(name, home / name) for name in names}
+        subnet = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(250)}"
+        self.servers = {name: f"{subnet}.{n + 1}:7443" for n, name in enumerate(SERVERS)}
+        self.orders: list[str] = []
+
+    def revoke(self, *informed: str) -> Revoked:
+        self.authorities.revoke(THIEF, self.authorities.issued(THIEF))
+        for name in informed:
+            self.authorities.introduce(self.own[name])
+        return self.authorities.revoked()
+
+    @contextlib.asynccontextmanager
+    async def running(self, server: str) -> AsyncIterator[Door]:
+        async def note(channel: Channel, _: Message) -> None:
+            self.orders.append(channel.peer)
+            await channel.send(Done())
+
+        with contextlib.closing(Door(self.own[server], self.servers, self.servers[server])) as door:
+            serving = asyncio.create_task(door.serve_jobs(note, str, lambda *_: False))
+            await asyncio.sleep(0)  # in which it opens its port
+            yield door
+            await stop(serving)
+
+    def network_of(self, name: str) -> contextlib.closing[TlsNetwork]:
+        return contextlib.closing(TlsNetwork(self.own[name], self.servers, job=QUEUE))
+
+    async def takes(self, caller: str, message: Message) -> bool:
+        with self.network_of(caller) as network, contextlib.suppress(LinkError):
+            async with network.dial("trunk-0") as channel:
+                await channel.send(message)
+                return bool(
+                    await channel.receive(Revoked if isinstance(message, Revoked) else Done)
+                )
+        return False
+
+    async def until_taken(self, caller: str, message: Message) -> None:
+        while not await self.takes(caller, message):
+            await asyncio.sleep(0.05)
+
+
+def test_a_server_that_missed_a_revocation_takes_no_order_from_the_thief(tmp_path: Path) -> None:
+    (alliance := Alliance(tmp_path)).revoke("trunk-1")
+
+    async def play() -> None:
+        async with alliance.running("trunk-0"), alliance.running("trunk-1"):
+            assert not await alliance.takes(THIEF, Propose(Stop()))
+            await alliance.until_taken("operator", Propose(Stop()))
+
+    asyncio.run(play())
+    assert set(alliance.orders) == {"operator"}
+
+
+def test_a_lone_server_takes_orders_once_it_has_had_the_members_lists(tmp_path: Path) -> None:
+    (alliance := Alliance(tmp_path)).revoke("ledger-1")
+
+    async def play() -> None:
+        async with alliance.running("trunk-0"):
+            assert not await alliance.takes(THIEF, Propose(Stop()))
+            with alliance.network_of("ledger-0") as one, alliance.network_of("ledger-1") as other:
+                members = keep_up(one, Waits()), keep_up(other, Waits())
+                await race(alliance.until_taken("operator", Propose(Stop())), *members)
+            assert not await alliance.takes(THIEF, Propose(Stop()))
+
+    asyncio.run(play())
+    assert set(alliance.orders) == {"operator"}
+
+
+def test_a_revocation_is_confirmed_only_once_it_is_stored(tmp_path: Path, monkeypatch) -> None:
+    lists = (alliance := Alliance(tmp_path)).revoke()
+
+    def fail(*_: object) -> None:
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    async def until_stored() -> None:
+        while alliance.own["trunk-0"].edge_revoked.read_bytes() != lists.edge:
+            await asyncio.sleep(0.05)
+
+    async def play() -> None:
+        async with alliance.running("trunk-0") as door:
+            with monkeypatch.context() as full_disk:
+                full_disk.setattr(revocations, "write_private", fail)
+                assert not await alliance.takes("operator", lists)
+                assert not await alliance.takes("operator", lists)
+            await race(until_stored(), watch(door, Waits()))
+            await alliance.until_taken("operator", lists)
+
+    asyncio.run(play())
+
+
+def test_the_kits_from_which_machines_are_replaced_get_the_revocation(tmp_path: Path) -> None:
+    with Kits(tmp_path, "studies = [64]", "trunk_servers = 2") as kits:
+        kits.provision("--trial")
+        splitledger("certificate", "revoke", kits.root, "hospital-0", status=1)  # no server runs
+    spare = Credentials(RunFolder(kits.root).kit("trunk-0").credentials("trunk-0"))
+    assert spare.edge_revoked.read_bytes() == Authorities(kits.root / "authorities").revoked().edge
