@@ -27,7 +27,7 @@ squatting, and for 1,540 seeds that stall one node and time all others. The scen
 | but always 8 | A job with a tight bound makes 10 steps a second, and not 35. | kept |
 | no site runs more than `in_flight` | No scene changes, as it is there for [a hostile site](scheduler.md#a-site-that-hoards-credits). | kept |
 | that cap leaves out servers that offer nothing | No scene changes, but seeds 4678 and 5696 hold a healthy site up for 8 s. | kept |
-| none start while group commits are backed up | Nothing changes, also in 20 seeds with 59 nodes. | **deleted** |
+| none start while group commits are backed up | Nothing changes, also in 20 seeds with 59 nodes. | deleted, and [restored](bugs/group-commits-fill-with-dead-steps.md) |
 | **What a server offers** | | |
 | one more than fits its memory | With memory for one pass, 18 steps a second, and not 21. | kept |
 | fewer while its computing threatens a lease | Under overload with `lease_s = 10`, a hospital stops. | kept |

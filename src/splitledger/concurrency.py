@@ -93,11 +93,12 @@ async def stop(*tasks: asyncio.Future[Any]) -> None:
             task.exception()  # marks it as seen
 
 
-async def to_the_end(work: Future[T]) -> T:
+async def to_the_end(work: Future[T], give_up: Callable[[], None] = lambda: None) -> T:
     """Waits for a thread's work. Cancelled, it returns only once that has let go of everything."""
     try:
         return await asyncio.wrap_future(work)
     except asyncio.CancelledError:
+        give_up()
         while not work.cancel() and not work.done():
             with contextlib.suppress(asyncio.CancelledError):
                 await asyncio.sleep(0.005)

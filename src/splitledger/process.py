@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import contextvars
 import ctypes
 import logging
 import os
@@ -26,13 +27,21 @@ log = logging.getLogger(__name__)
 PASS_NICENESS = 10
 _PR_SET_PDEATHSIG = 1
 
+# On a worker's thread: an event that is set once nobody wants the result of its work.
+given_up = contextvars.ContextVar[threading.Event | None]("given_up", default=None)
+
 
 class ThreadWorkers:
     def __init__(self, threads: int, name: str, niceness: int = 0) -> None:
         self._pool = ThreadPoolExecutor(threads, name, _yield_by, (niceness,))
 
     async def run(self, function: Callable[[*Args], R], *args: *Args) -> R:
-        return await to_the_end(self._pool.submit(function, *args))
+        def call() -> R:
+            given_up.set(event)
+            return function(*args)
+
+        event = threading.Event()
+        return await to_the_end(self._pool.submit(call), event.set)
 
 
 def _yield_by(niceness: int) -> None:

@@ -1,16 +1,20 @@
 """A server's trunk, which other processes compute."""
 
+import asyncio
 import contextlib
 from collections.abc import Iterator
+from pathlib import Path
 
 import numpy as np
 import psutil
 import pytest
 
+from splitledger.concurrency import race
 from splitledger.config.job import Job
 from splitledger.config.network import NetworkChoice
 from splitledger.learning.network.building import network_of
 from splitledger.learning.trunk import Trunk
+from splitledger.process import ThreadWorkers
 from splitledger.protocol.models import ModelError, NonFiniteError, RoundFacts, TrunkModel
 from splitledger.trunk.forks import ForkedTrunk
 
@@ -103,3 +107,48 @@ def test_a_killed_fork_fails_only_its_own_pass_and_its_successor_has_the_same_bi
     assert (
         len(fork_server.children()) == 7
     )  # one for each of those, and one for the pass after them
+
+
+HANGING = """
+import os, time
+from torch import nn
+from splitledger import SplitNetwork
+
+
+class Trunk(nn.Linear):
+    def forward(self, x):
+        if os.path.exists(__file__ + ".hang"):
+            os.rename(__file__ + ".hang", __file__ + ".hung")
+            time.sleep(3600)
+        return super().forward(x)
+
+
+def build(setting):
+    bottom = nn.Sequential(nn.Flatten(), nn.Linear(16, 4))
+    head = nn.Linear(4, setting.findings)
+    return SplitNetwork(bottom=bottom, trunk=Trunk(4, 4), head=head, input_shape=(1, 4, 4))
+"""
+
+
+def test_a_fork_that_hangs_is_ended_once_its_pass_is_given_up(tmp_path: Path) -> None:
+    (tmp_path / "hanging.py").write_text(HANGING)
+    job = Job(studies=(2,), network=NetworkChoice(build="hanging:build", path=str(tmp_path)))
+
+    async def give_up(trunk: ForkedTrunk, fork_server: psutil.Process) -> None:
+        served, size_bytes = trunk.served(trunk.initial_state()), trunk.cut.activation_bytes
+        workers, activations = ThreadWorkers(1, "passes"), floats(size_bytes, 0)
+        (tmp_path / "hanging.py.hang").touch()
+        hung = asyncio.create_task(workers.run(trunk.infer, served, activations))
+        while not (tmp_path / "hanging.py.hung").exists():
+            await asyncio.sleep(0.05)
+        [fork] = fork_server.children()
+        hung.cancel()
+        if not (await asyncio.wait([hung], timeout=60))[0]:
+            fork.kill()
+            pytest.fail("the pass keeps its thread")
+        assert await workers.run(trunk.infer, served, activations)
+        while fork.is_running():
+            await asyncio.sleep(0.05)
+
+    with forked(job) as (trunk, fork_server):
+        asyncio.run(race(give_up(trunk, fork_server), trunk.keep_ending_the_stopped()))

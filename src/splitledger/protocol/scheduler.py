@@ -24,10 +24,11 @@ What is *usual* is what the median site does. Each site has one voice in that, h
 runs, so no site can lengthen the time for which it may hold a credit, or the others' spacings.
 
 Each server runs `offer`. `Scheduler` keeps the books for `schedule`, from what the servers report.
-journal/fewer-rules.md says what each rule is worth. Outside this file, a step can wait for two more
-things:
+journal/fewer-rules.md says what each rule is worth. Outside this file, a step can wait for three
+more things:
 
 - before it asks, for its hospital to have fewer than `in_flight` open (`hospital/node.py`);
+- for the ledger, as the coordinator hands out no credit while its group commits are backed up;
 - once it has a credit, for memory at its server (`budget.py`). Its lease begins with that.
 """
 

@@ -57,6 +57,12 @@ class Built(msgspec.Struct, tag=True):
     terms: Begin | None  # if its numerics are the hospitals'
 
 
+class Forked(msgspec.Struct):
+    """The first message on a fork's socket. The fork server sends it, as the fork may hang."""
+
+    pid: int
+
+
 class Order(msgspec.Struct):
     verb: str
     size_bytes: int = 0  # of the activations in the shared memory
@@ -120,12 +126,14 @@ def _serve_forks(server: socket.socket) -> None:
             return None
         die_with_us = dying_with_us()
         with contextlib.suppress(OSError):  # the server will find its socket closed, and ask anew
-            if not os.fork():
+            if not (pid := os.fork()):
                 with contextlib.suppress(BaseException):
                     die_with_us()
                     server.close()
                     _Computer(setup.job, trunk, *files).serve(work.decode())
                 os._exit(1)
+            with socket.socket(fileno=files.pop(0)) as forks:  # which is silent until asked
+                send(forks, Forked(pid))
         for file in files:
             os.close(file)
 

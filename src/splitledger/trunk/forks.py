@@ -21,6 +21,7 @@ import signal
 import socket
 import subprocess
 import sys
+import threading
 import weakref
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -35,7 +36,7 @@ from splitledger.config.timing import LOOK_S
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning.adding import Adding
 from splitledger.monitoring.logs import started_as
-from splitledger.process import dying_with_us
+from splitledger.process import dying_with_us, given_up
 from splitledger.protocol.entries import Begin
 from splitledger.protocol.models import (
     Buffer,
@@ -46,12 +47,13 @@ from splitledger.protocol.models import (
     TrunkPass,
 )
 from splitledger.protocol.steps import digest
-from splitledger.trunk.fork_server import Answer, Built, Order, Setup, receive, send
+from splitledger.trunk.fork_server import Answer, Built, Forked, Order, Setup, receive, send
 
 log = logging.getLogger(__name__)
 
 FORK_BYTES = 12 << 20  # that a fork takes, whatever it computes
 ROUNDS_FORK_BYTES = 48 << 20  # that the fork for rounds takes, with its sockets' buffers
+_LOOKS_OF_GRACE = 4  # for which a fork may go on with work that nobody wants any more
 _ERRORS = {each.__name__: each for each in (ModelError, NonFiniteError, BadInputError, FatalError)}
 
 
@@ -62,6 +64,7 @@ class ForkedTrunk(Adding):
         """The calling thread must outlive it."""
         self._job = job
         self._idle: dict[str, list[_Fork]] = collections.defaultdict(list)
+        self._asked: dict[_Fork, threading.Event] = {}  # with the event of `given_up`
         self._fork_server, theirs = socket.socketpair()
         with theirs:
             process = subprocess.Popen(
@@ -128,11 +131,12 @@ class ForkedTrunk(Adding):
             self._idle["rounds"].append(fork)
 
     async def keep_ending_the_stopped(self) -> NoReturn:
-        """A call cannot be cancelled, so a paused fork would keep its step's credit for good.
+        """A call cannot be cancelled, so a paused or hung fork would keep its credit for good.
 
         One that is seen stopped only once may be waking from a pause of the whole server.
         """
         before: set[int] = set()
+        looks: dict[threading.Event, int] = {}
         while True:
             await asyncio.sleep(LOOK_S)
             if self._fork_server_status() is not None:
@@ -142,6 +146,11 @@ class ForkedTrunk(Adding):
                 with contextlib.suppress(OSError):
                     os.kill(pid, signal.SIGKILL)
             before = stopped
+            unwanted = {event: fork for fork, event in self._asked.copy().items() if event.is_set()}
+            looks = {event: looks.get(event, 0) + 1 for event in unwanted}
+            for event in (event for event in unwanted if looks[event] == _LOOKS_OF_GRACE):
+                log.warning("kills a worker process, which has not ended work that was given up")
+                unwanted[event].kill()
 
     @functools.cached_property
     def _built(self) -> tuple[Built, bytes]:
@@ -184,7 +193,8 @@ class ForkedTrunk(Adding):
 
     def _fork(self, work: str) -> "_Fork":
         try:
-            return _Fork(self._fork_server, work, self._job.batch_size * self.cut.activation_bytes)
+            shared_bytes = self._job.batch_size * self.cut.activation_bytes
+            return _Fork(self._fork_server, work, shared_bytes, self._asked)
         except ConnectionError:
             _end_without_fork_server()
             raise
@@ -196,7 +206,13 @@ def _end_without_fork_server() -> None:
 
 
 class _Fork:
-    def __init__(self, fork_server: socket.socket, work: str, shared_bytes: int) -> None:
+    def __init__(
+        self,
+        fork_server: socket.socket,
+        work: str,
+        shared_bytes: int,
+        asked: dict["_Fork", threading.Event],
+    ) -> None:
         """Its memory is new, since a fork that was given up may still be writing to its own."""
         self._socket, theirs = socket.socketpair()
         self.close: Callable[[], object] = weakref.finalize(self, self._socket.close)
@@ -204,7 +220,15 @@ class _Fork:
             file.truncate(shared_bytes)
             self.memory = memoryview(mmap.mmap(file.fileno(), shared_bytes))
             socket.send_fds(fork_server, [work.encode()], [theirs.fileno(), file.fileno()])
-        self._served = b""
+        self._served, self._pid, self._asked = b"", 0, asked
+
+    def kill(self) -> None:
+        """Whoever waits for its answer is let go, even if the kernel cannot end it yet."""
+        if self._pid and not self.has_ended():
+            with contextlib.suppress(OSError):
+                os.kill(self._pid, signal.SIGKILL)
+        with contextlib.suppress(OSError):
+            self._socket.shutdown(socket.SHUT_RDWR)
 
     def has_ended(self) -> bool:
         if self._socket.fileno() < 0:
@@ -219,11 +243,16 @@ class _Fork:
 
     def ask(self, order: Order, *blobs: Buffer) -> tuple[Answer, bytes]:
         try:
+            if event := given_up.get():
+                self._asked[self] = event
+            self._pid = self._pid or receive(self._socket, Forked)[0].pid
             send(self._socket, order, *blobs)
             answer, [result] = receive(self._socket, Answer)
         except (OSError, MemoryError) as error:
             self.close()  # or the next pass could be given this one's answer
             raise ModelError(f"the worker process was lost: {error!r}") from error
+        finally:
+            self._asked.pop(self, None)
         if answer.is_passing:  # oneDNN never makes a kernel again, once it has lacked the memory
             self.close()
         if answer.error:

@@ -140,7 +140,9 @@ class Coordinator:
 
     async def _schedule(self) -> None:
         while True:
-            starts = self._scheduler.decide(self._state, now_s())
+            # A step that started now would spend its lease queueing for a group commit.
+            is_backed_up = len(self._entries) > MOST_ENTRIES
+            starts = {} if is_backed_up else self._scheduler.decide(self._state, now_s())
             answers: dict[str, dict[int, str]] = collections.defaultdict(dict)
             for (asked_at, request), server in starts.items():
                 answers[asked_at][request.ticket] = server
@@ -161,6 +163,7 @@ class Coordinator:
         while True:
             await self._reported.until(lambda: self._entries or self._committing_since_s < math.inf)
             next_s = now_s() + min(LONGEST_COMMIT_S, COMMIT_S_A_SERVER * len(self._heard))
+            self._entries = dict.fromkeys(filter(self._could_count, self._entries))
             entries = tuple(self._entries)[:MOST_ENTRIES]
             for entry in entries:
                 del self._entries[entry]
@@ -168,6 +171,12 @@ class Coordinator:
             if await self._reader.propose(GroupCommit(entries)):  # or they are handed in again
                 self._committing_since_s = math.inf
             await asyncio.sleep(next_s - now_s())
+
+    def _could_count(self, entry: Save | Seal) -> bool:
+        """One that cannot would only keep the others waiting, until their leases had expired."""
+        if isinstance(entry, Seal):
+            return not self._state.is_over(entry.step)
+        return not (self._state.is_over(entry.step.id) or self._state.prepared(entry.step.id))
 
     # Heartbeats.
 

@@ -18,7 +18,7 @@ from typing import Any, NamedTuple, NoReturn
 
 from splitledger.concurrency import both, now_s, race
 from splitledger.config.job import studies_in
-from splitledger.config.timing import ANSWER_S, KEEPALIVE_S, LONGEST_ASK_S
+from splitledger.config.timing import ANSWER_S, KEEPALIVE_S, LONGEST_ASK_S, USUAL_LEASE_S
 from splitledger.protocol.entries import Save
 from splitledger.protocol.lease import Lease
 from splitledger.protocol.messages import (
@@ -52,6 +52,8 @@ from splitledger.trunk.passes.shares import Shares
 from splitledger.trunk.replicas.placement import Replicas
 
 log = logging.getLogger(__name__)
+
+HUNG_TIMES = 20  # as long as going forward or backward has lately taken
 
 
 class _Kept(NamedTuple):
@@ -255,10 +257,15 @@ class Passes:
         return gradients
 
     async def _compute(self, function: Callable[[*Args], R], *args: *Args) -> R:
-        began_s = now_s()
+        """Work that hangs is given up without waiting for the lease, which may be minutes."""
+        began_s, longest_s = now_s(), max(USUAL_LEASE_S, HUNG_TIMES * self.computing_s)
         try:
             with declined_if_non_finite():
-                return await self._workers.run(function, *args)
+                async with asyncio.timeout(longest_s if self.computing_s else None):
+                    return await self._workers.run(function, *args)
+        except TimeoutError:
+            log.warning("gives up a pass, which has been computing for %.0f s", longest_s)
+            raise DeclinedError("not-ready") from None
         except ModelError as error:
             log.warning("the trunk fails in a pass (%s)", error)
             raise DeclinedError("model-failed") from None

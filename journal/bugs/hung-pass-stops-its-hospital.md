@@ -1,0 +1,18 @@
+# One pass that never returned stopped its hospital for good
+
+**How it showed.** The trunk's `forward` blocked once, on one of three servers. The step was refused, but its hospital
+saved nothing more, beside two idle servers. With measured leases, the step itself would have waited for up to 300 s.
+
+**Cause.** A cancelled pass waited for its thread, and the thread for its fork. So the step kept its credit, which
+counts against the hospital's `in_flight`. Only a fork that a signal had stopped was ever killed.
+
+**Fix.** A server kills a fork that is still working 2 s after its work was given up. That frees the thread, the memory
+and the credit. A server also gives a pass up once it has computed for 20 times as long as passes lately have, and for
+at least 10 s.
+
+**Test.** `tests/learning/test_forks.py`: `test_a_fork_that_hangs_is_ended_once_its_pass_is_given_up`.
+`tests/simulation/test_crowding.py`: `test_a_hung_pass_does_not_wait_for_a_long_lease`.
+
+**Cost.** After a slow pass is refused, the next may need a new fork. A step is refused once if a server suddenly
+becomes 20 times slower. The very first computation of a server has nothing to be compared with, and is bounded by its
+lease alone.
