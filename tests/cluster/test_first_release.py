@@ -45,12 +45,12 @@ def make(root: Path, job: str, nodes: list[str], is_started: bool) -> Path:
     return root
 
 
-def assert_refused(folder: Path, *command: object) -> None:
+def assert_refused(folder: Path, *command: object, by: str = "splitledger 0.1") -> None:
     def contents() -> dict[Path, object]:
         return {path: path.is_file() and path.read_bytes() for path in folder.rglob("*")}
 
     before = contents()
-    assert "written by splitledger 0.1" in splitledger(*command, status=2).stderr
+    assert f"written by {by}" in splitledger(*command, status=2).stderr
     assert contents() == before
 
 
@@ -78,6 +78,13 @@ def test_a_state_folder_is_refused_in_a_kit_of_this_release(tmp_path: Path, node
     assert_refused(kit, "start", kit)
     with pytest.raises(BadInputError, match="an empty state folder"):
         RunFolder(kit).job()
+
+
+@pytest.mark.parametrize("words", ["verify DIR", "start NODE", "run DIR/job.toml --dir DIR"])
+def test_a_folder_of_a_development_version_is_refused(tmp_path: Path, words: str) -> None:
+    run = make(tmp_path, f"{WRITTEN_JOB}[timing]\n", [*STATES, "operator"], is_started=False)
+    words = words.replace("NODE", "DIR/config/trunk-0.toml").replace("DIR", str(run))
+    assert_refused(run, *words.split(), by="another version")
 
 
 def test_a_key_that_has_gone_gets_its_new_name(tmp_path: Path) -> None:

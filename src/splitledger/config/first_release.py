@@ -1,7 +1,8 @@
 """Recognises what release 0.1 has left on a disk, so that no command reads or changes it.
 
 That release wrote its name nowhere but in its log. Its other files look enough like ours that a
-node would train on from them, or set them aside as damaged.
+node would train on from them, or set them aside as damaged. The same goes for the development
+versions since then, whose job files lack `folder_format`.
 """
 
 import contextlib
@@ -10,6 +11,7 @@ from pathlib import Path
 
 from splitledger.errors import BadInputError
 
+FOLDER_FORMAT = 2  # raised with every change to what a run or a kit keeps on its disks
 RENAMED_KEYS = {
     f"training.{part}_rate": f"{part}_learning_rate" for part in ("bottom", "trunk", "head")
 }
@@ -22,6 +24,13 @@ def refuse_its_run(job_file: Path) -> None:
         keys = tomllib.loads(job_file.read_text("utf-8"))
         if "added_servers" in keys and "timing" not in keys:
             raise _refusal(job_file.parent, "Make a new folder with `run` or `provision`")
+        if "added_servers" in keys and keys.get("folder_format") != FOLDER_FORMAT:
+            raise BadInputError(
+                f"{job_file.parent} was written by another version of splitledger, as {job_file} "
+                f"lacks `folder_format = {FOLDER_FORMAT}`. This release cannot continue, check or "
+                "use that run, and nothing in the folder was changed. Use the version that wrote "
+                "the folder, or make a new folder with `run` or `provision`."
+            )
 
 
 def refuse_its_state(state: Path) -> None:

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from splitledger.config import training
 from splitledger.config.files import Section, read_toml
+from splitledger.config.first_release import FOLDER_FORMAT
 from splitledger.config.names import (
     EVERY_HOSPITAL,
     Sites,
@@ -134,6 +135,7 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
     # Who has come since the run began. The log says so, and never a job file: see `grown`.
     admitted: Sites = {}  # the studies of each later hospital, in the order in which they came
     added_servers: int = 0
+    folder_format: int = FOLDER_FORMAT  # by which a run's own copy of the job file dates its folder
     counted: dict[str, int] = {}  # the studies of hospitals that have counted them: see `counting`
 
     def __post_init__(self) -> None:
