@@ -16,3 +16,6 @@ at least 10 s.
 **Cost.** After a slow pass is refused, the next may need a new fork. A step is refused once if a server suddenly
 becomes 20 times slower. The very first computation of a server has nothing to be compared with, and is bounded by its
 lease alone.
+
+**Tried and failed.** One usual time for going forward and backward refused the steps of a trunk whose backward pass
+alone is slow. Each kind of work now has its own.

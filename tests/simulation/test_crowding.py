@@ -39,17 +39,24 @@ def longest_gap_s(alliance: Alliance, hospital: str, from_s: float, until_s: flo
 
 
 def test_a_hung_pass_does_not_wait_for_a_long_lease(monkeypatch) -> None:
-    run, passes = FakeWorkers.run, itertools.count()
+    """The first step after a hospital's start has a lease of minutes."""
+    run, is_to_hang = FakeWorkers.run, []
 
     async def hanging_once(self: FakeWorkers, function, *args):
-        if function.__name__ == "backward" and not next(passes):
+        if function.__name__ == "backward" and is_to_hang and is_to_hang.pop():
             await asyncio.Future()  # until it is given up, and its fork is ended
         return await run(self, function, *args)
 
     monkeypatch.setattr(FakeWorkers, "run", hanging_once)
-    with running(Job(studies=(320,), trunk_servers=1, in_flight=1)) as alliance:
-        assert finishes(alliance, within_s=FIRST_LEASE_S / 10)
-        assert outcomes(alliance)["refused"] == 1
+    with running(Job(studies=(640,), trunk_servers=1, in_flight=1)) as alliance:
+        world, [hospital] = alliance.world, alliance.hospitals
+        world.run(lambda: len(alliance.oracle.replay.steps) >= 4)
+        hospital.go_down(power=False)
+        up_s = world.now_s + 5
+        world.run(lambda: world.now_s > up_s)
+        is_to_hang.append(True)
+        hospital.come_up()
+        assert finishes(alliance, within_s=FIRST_LEASE_S / 10) and not is_to_hang
 
 
 def test_steps_are_saved_when_the_ledger_is_what_limits_their_rate(monkeypatch) -> None:

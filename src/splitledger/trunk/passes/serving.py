@@ -13,7 +13,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Callable, Coroutine
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, NamedTuple, NoReturn
 
 from splitledger.concurrency import both, now_s, race
@@ -53,7 +53,7 @@ from splitledger.trunk.replicas.placement import Replicas
 
 log = logging.getLogger(__name__)
 
-HUNG_TIMES = 20  # as long as going forward or backward has lately taken
+HUNG_TIMES = 20  # as long as such work has lately taken
 
 
 class _Kept(NamedTuple):
@@ -81,6 +81,7 @@ class Passes:
     _workers: Workers
     _lease_s: float | None  # the job's
     computing_s: float = 0.0  # what going forward or backward has lately taken, queueing included
+    _usual_s: dict[str, float] = field(default_factory=dict)  # the longest of late, by kind of work
 
     async def train(self, channel: Channel, ask: Ask) -> None:
         reach("trunk.asked")
@@ -258,10 +259,12 @@ class Passes:
 
     async def _compute(self, function: Callable[[*Args], R], *args: *Args) -> R:
         """Work that hangs is given up without waiting for the lease, which may be minutes."""
-        began_s, longest_s = now_s(), max(USUAL_LEASE_S, HUNG_TIMES * self.computing_s)
+        began_s, kind = now_s(), function.__name__
+        usual_s = self._usual_s.get(kind)
+        longest_s = None if usual_s is None else max(USUAL_LEASE_S, HUNG_TIMES * usual_s)
         try:
             with declined_if_non_finite():
-                async with asyncio.timeout(longest_s if self.computing_s else None):
+                async with asyncio.timeout(longest_s):
                     return await self._workers.run(function, *args)
         except TimeoutError:
             log.warning("gives up a pass, which has been computing for %.0f s", longest_s)
@@ -270,7 +273,9 @@ class Passes:
             log.warning("the trunk fails in a pass (%s)", error)
             raise DeclinedError("model-failed") from None
         finally:
-            self.computing_s += (now_s() - began_s - self.computing_s) / 4
+            took_s = now_s() - began_s
+            self.computing_s += (took_s - self.computing_s) / 4
+            self._usual_s[kind] = max(took_s, 0.9 * self._usual_s.get(kind, 0.0))
 
     async def _require_caught_up(self, has_read_enough: Callable[[], bool]) -> None:
         """The hospital may have heard from a server that has read more of the log than this one."""
