@@ -6,10 +6,12 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import MEMBERS
 from splitledger.config.policy import Policy
+from splitledger.config.scans import Scans
 from splitledger.errors import BadInputError
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials, read_key
@@ -107,6 +109,22 @@ def test_each_finding_has_its_own_total_however_it_is_spelt(site: Site) -> None:
         consent.require_within_total(site.copy, job, Policy(max_total_label_epsilon=0.3))
 
 
+def test_the_labels_of_a_dataset_have_one_total_whatever_they_are_called(site: Site) -> None:
+    site.copy.config = replace(site.copy.config, scans=Scans(dataset="ours:studies"))
+    site.says(site.is_offered(2, "mass"), "approved")
+    job = site.is_offered(4, "lump")
+    assert site.accepts(job, 7) and not site.accepts(job, 6)
+
+
+def test_a_policy_leaves_a_job_to_a_person_once_many_scores_would_be_shared(site: Site) -> None:
+    policy = Policy(answer_automatically=True, share_scores=True)
+    answers = []
+    for _ in range(50):  # with two scores each, as has the first job
+        answers.append(bool(consent.automatic_answer(site.copy, job := site.is_offered(1), policy)))
+        site.says(job, "approved")
+    assert answers == [True] * 49 + [False]
+
+
 def test_a_job_that_protects_no_label_spends_everything(site: Site) -> None:
     bare = site.says(site.is_offered(None), "approved")
     assert site.accepts(bare, None)
@@ -136,7 +154,8 @@ def test_the_first_job_counts_unless_it_ended_before_the_site_came(
     if has_history:
         (history := site.copy.config.history_path).parent.mkdir(exist_ok=True)
         history.touch()
-    assert consent.spent(consent.approved_jobs(site.copy)) == ({"all labels": 1} if counts else {})
+    spent = consent.spent(site.copy, consent.approved_jobs(site.copy))
+    assert spent == ({"all labels": 1} if counts else {})
 
 
 @pytest.mark.parametrize(

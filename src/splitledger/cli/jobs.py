@@ -110,10 +110,10 @@ def spent(kit: Kit, as_json: AsJson = False) -> None:
     asyncio.run(commands.look(copy))
     begun = [job for job in consent.approved_jobs(copy) if consent.may_have_run(copy, job)]
     if as_json:
-        totals = consent.spent(begun).items()
+        totals = consent.spent(copy, begun).items()
         print(json.dumps({name: None if math.isinf(sum_) else sum_ for name, sum_ in totals}))
     else:
-        print(*map(one_line, shown.spending(begun)), sep="\n")
+        print(*map(one_line, shown.spending(copy, begun)), sep="\n")
 
 
 @app.command(rich_help_panel=_PANEL)

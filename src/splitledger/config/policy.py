@@ -22,6 +22,8 @@ class Policy(Section, frozen=True, kw_only=True):
     findings: tuple[str, ...] = ()  # a job that names any other is not approved automatically
     allow_common_start: bool = False  # whether the bottom may start from weights that servers know
     share_scores: bool = False  # whether the alliance is told the mean held-out score
+    # How many such scores its jobs may ask for in all, before a person must approve each job.
+    max_automatic_scores: Annotated[int, Meta(ge=0)] = 100
     share_evaluation: bool = False  # whether `evaluate` tells it each finding's score and counts
     fewest_shared_patients: Annotated[int, Meta(ge=10)] = 10  # of each kind, for such a finding
 

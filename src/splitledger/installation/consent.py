@@ -43,8 +43,9 @@ def require_within_total(copy: Copy, job: Queued, policy: Policy) -> None:
         return
     own = copy.config.name
     others = (each for each in approved_jobs(copy) if each.run != job.run)
-    totals = spent([job, *(e for e in others if own not in e.declined or may_have_run(copy, e))])
-    for finding in _findings(job.job):
+    counted = [job, *(e for e in others if own not in e.declined or may_have_run(copy, e))]
+    totals = spent(copy, counted)
+    for finding in _findings(copy, job.job):
         if totals[finding] > most * (1 + 1e-9):
             raise BadInputError(
                 f"With job {job.name}, the jobs that this site has approved would spend "
@@ -77,6 +78,8 @@ def automatic_answer(copy: Copy, job: Queued, policy: Policy) -> tuple[Answer, s
         return answer(copy, job, "declined"), str(error)
     if not set(job.job.data.findings) <= set(policy.findings):
         return None
+    if policy.share_scores and _scores_with(copy, job) > policy.max_automatic_scores:
+        return None
     folder = folder_of(copy, job).code
     if job.plan.code not in policy.model_code or not code.is_here(job.plan, folder):
         return None
@@ -84,6 +87,12 @@ def automatic_answer(copy: Copy, job: Queued, policy: Policy) -> tuple[Answer, s
     return answer(
         copy, job, "approved"
     ), f"`policy.model_code` lists its code digest, {job.plan.code}."
+
+
+def _scores_with(copy: Copy, job: Queued) -> int:
+    """How many the site may share in all. Each could tell a lying server one held-out label."""
+    others = (each for each in approved_jobs(copy) if each.run != job.run)
+    return sum(each.job.epochs + 1 for each in (job, *others))
 
 
 def approved_jobs(copy: Copy) -> list[Queued]:
@@ -104,11 +113,11 @@ def may_have_run(copy: Copy, job: Queued) -> bool:
     return job.has_begun or lay_out(copy, job).history_path.exists()
 
 
-def spent(jobs: Iterable[Queued]) -> dict[str, float]:
+def spent(copy: Copy, jobs: Iterable[Queued]) -> dict[str, float]:
     """ε for each finding. It is infinite if a job did not protect the labels."""
     totals = collections.defaultdict[str, float](float)
     for job in jobs:
-        for finding in _findings(job.job):
+        for finding in _findings(copy, job.job):
             totals[finding] += job.job.privacy.label_epsilon or math.inf
     return dict(totals)
 
@@ -117,5 +126,8 @@ def _in_words(epsilon: float) -> str:
     return "all its label privacy" if math.isinf(epsilon) else f"epsilon {epsilon:g}"
 
 
-def _findings(job: Job) -> tuple[str, ...]:
+def _findings(copy: Copy, job: Job) -> tuple[str, ...]:
+    """A job can give any names to the labels of a `Dataset`, so there the names prove nothing."""
+    if copy.config.scans and copy.config.scans.dataset:
+        return (ALL_LABELS,)
     return tuple(map(plain, job.data.findings)) or (ALL_LABELS,)

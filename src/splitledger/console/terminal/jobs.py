@@ -58,17 +58,17 @@ def in_full(copy: Copy, job: Queued, saved: dict[str, int]) -> Iterator[str]:
     if role_of(name) == "hospital" and name in job.unanswered and not job.is_over:
         others = [each for each in consent.approved_jobs(copy) if consent.may_have_run(copy, each)]
         yield from ("", "Label privacy spent by this job and this site's earlier jobs together:")
-        yield from spending([*others, job])
+        yield from spending(copy, [*others, job])
         yield ""
         yield f"To take part: splitledger approve {copy.kit.root} {job.name}"
         yield f"To stay out:  splitledger decline {copy.kit.root} {job.name}"
 
 
-def spending(jobs: list[Queued]) -> Iterator[str]:
+def spending(copy: Copy, jobs: list[Queued]) -> Iterator[str]:
     if not jobs:
         yield "No job has read this site's labels."
-    for finding, epsilon in consent.spent(jobs).items():
-        each = {job.name: consent.spent([job]).get(finding) for job in jobs}
+    for finding, epsilon in consent.spent(copy, jobs).items():
+        each = {job.name: consent.spent(copy, [job]).get(finding) for job in jobs}
         if math.isinf(epsilon):
             bare = [name for name, its in each.items() if its == math.inf]
             yield (
