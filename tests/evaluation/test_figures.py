@@ -1,5 +1,7 @@
 """The figures agree with scikit-learn's, and their intervals cover the truth as they claim."""
 
+import re
+
 import numpy as np
 import pytest
 from sklearn import metrics
@@ -8,6 +10,7 @@ from sklearn.linear_model import LogisticRegression
 
 from splitledger import Classes, Findings, Regression, Segmentation, Task
 from splitledger.learning.intervals import Estimate, Result, estimate
+from splitledger.results.evaluation import page
 from splitledger.results.evaluation.alliance import mean_of
 from tests.evaluation.cohorts import Cohort, coverage
 
@@ -44,6 +47,28 @@ def test_a_finding_agrees_with_scikit_learn(decimals: int) -> None:
     )
     assert result.counts == {"positives": true.sum(), "negatives": len(true) - true.sum()}
     assert result.patients["positives"] == len(set(groups[labels[:, 0] == 1]))
+
+
+def test_the_page_gives_a_threshold_in_full() -> None:
+    predictions, labels, groups = Cohort(200, 3).findings(seed=1)
+    result = results(Findings(), 1 - (1 - predictions.astype(float)) * 1e-5, labels, groups)["it"]
+    text = "".join(page._finding(Findings(), "it", result, []))
+    [shown] = re.findall(r"Threshold at 95% specificity</td><td>([^ <]+)", text)
+    assert float(shown) == result.figures["threshold_at_95"].value
+
+
+def test_the_calibration_slope_is_that_of_very_sure_probabilities_too() -> None:
+    chance = np.random.default_rng(0)
+    odds = chance.uniform(-60, 30, (400, 1))
+    labels = np.float32(chance.random((400, 1)) < 1 / (1 + np.exp(-odds / 20)))
+
+    def slope(odds: np.ndarray) -> float | None:
+        measure = Findings().figures(1 / (1 + np.exp(-odds)), labels, ["it"], [])["it"]
+        return measure.others["calibration_slope"]
+
+    line = LogisticRegression(C=1e12, tol=1e-10).fit(odds, labels[:, 0])
+    assert slope(odds) == pytest.approx(line.coef_.item(), rel=1e-3)
+    assert slope(odds * 3) is None  # many probabilities are then exactly 1
 
 
 def test_the_plots_are_scikit_learns_curves() -> None:

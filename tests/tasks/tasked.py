@@ -38,6 +38,15 @@ def monai_transforms():
     )
 
 
+def hidden_noise(how):
+    """Its generator is out of the outer `Compose`'s reach, and it seldom changes a study."""
+    from monai.transforms import Compose, Lambdad, RandGaussianNoise
+
+    noise = RandGaussianNoise(prob=1e-9 if how == "closure" else 0.3)
+    inner = {"nested": Compose([noise]), "closure": lambda image: noise(image)}
+    return Compose([Lambdad("image", RandGaussianNoise(0.3) if how == "bare" else inner[how])])
+
+
 TASKS = {
     "findings": Findings(),
     "classes": Classes(),
@@ -52,6 +61,9 @@ TASKS = {
 CHANGES = {
     "": dict,
     "monai": lambda: {"augment": monai_transforms()},
+    "nested": lambda: {"augment": hidden_noise("nested")},
+    "bare": lambda: {"augment": hidden_noise("bare")},
+    "closure": lambda: {"augment": hidden_noise("closure")},
     "torch": lambda: {"augment": lambda study: study | {"image": study["image"] + torch.rand(1)}},
     "numpy": lambda: {
         "augment": lambda study: study | {"image": study["image"] * np.random.rand()}

@@ -4,17 +4,22 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
+import torch
 from msgspec.structs import replace
 
+from splitledger import Setting
 from splitledger.audit.models import train_step
 from splitledger.config.job import Job, Privacy
 from splitledger.config.training import Training
+from splitledger.errors import BadInputError
+from splitledger.learning.augmentation import augmented
 from splitledger.learning.hospital import BottomAndHead
+from splitledger.learning.network.check import check_network
 from splitledger.learning.studies import Batch, Studies
 from splitledger.learning.tensors import decode
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.models import RoundFacts
-from tests.tasks.tasked import NAME, job_of
+from tests.tasks.tasked import NAME, build, job_of
 
 SCANS = np.random.default_rng(0).normal(size=(8, 1, 8, 8)).astype(np.float32)
 
@@ -40,6 +45,21 @@ def test_a_batch_is_augmented_alike_in_any_order_and_thread(change: str) -> None
     assert [batch.scans.tobytes() for batch in at_once] == in_turn
     elsewhere = hospital_of(job, b"another secret").read(0)
     assert len({scan.tobytes() for batch in [*at_once, elsewhere] for scan in batch.scans}) == 104
+
+
+@pytest.mark.parametrize("change", ["nested", "bare"])
+def test_a_transform_inside_another_is_seeded_too(change: str) -> None:
+    def drawn(key: int) -> bytes:
+        augment = build(Setting(2), change=change).augment  # anew, as in another process
+        return augmented(augment, torch.zeros(32, 1, 8, 8), np.zeros((32, 2)), key).scans.tobytes()
+
+    assert drawn(0) == drawn(0) != drawn(1)
+    check_network(job_of(change=change))
+
+
+def test_a_generator_that_cannot_be_seeded_is_refused_however_seldom_it_matters() -> None:
+    with pytest.raises(BadInputError, match="`augment` is not deterministic"):
+        check_network(job_of(change="closure"))
 
 
 def test_a_mask_moves_with_its_scan() -> None:

@@ -43,7 +43,8 @@ def trunk_rule(job: Job, facts: RoundFacts, own: Schedule | None = None) -> Rule
     )
     decay = _chosen(training.weight_decay, usual_decay)
     momentum = _momentum(job, math.sqrt(rounds) / 2)
-    return Rule(training.optimiser, learning_rate, momentum, share, decay, _damping(job))
+    is_frozen = training.trunk_learning_rate == 0
+    return Rule(training.optimiser, learning_rate, momentum, share, decay, _damping(job), is_frozen)
 
 
 def hospital_rules(
@@ -72,8 +73,15 @@ def hospital_rules(
             momentum,
             bottom_share,
             damping=_damping(job),
+            is_frozen=bottom_learning_rate == 0,
         ),
-        "head": Rule(head_optimiser, head_learning_rate * head_share, momentum, head_share),
+        "head": Rule(
+            head_optimiser,
+            head_learning_rate * head_share,
+            momentum,
+            head_share,
+            is_frozen=head_learning_rate == 0,
+        ),
     }
 
 

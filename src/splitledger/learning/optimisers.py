@@ -43,6 +43,7 @@ class Rule(NamedTuple):
     share: float  # of its peak, which the schedule allows now; `learning_rate` includes it
     weight_decay: float = 0.0  # of matrices, decoupled from the gradient as in AdamW
     damping: float = 0.0  # the share of Muon's step that is left out along the strong directions
+    is_frozen: bool = False  # by a learning rate of 0 in the job, whatever the part's optimiser
 
 
 def update(
@@ -57,11 +58,11 @@ def update(
     state[_UPDATES] = torch.tensor([number])
     for part in parts:
         rule, own = rules[part.name], {name: gradients[name] for name in part.trained}
-        if own and part.name in factories:
-            step_with(factories[part.name], state, own, rule.share)
-        else:
+        if part.name not in factories:
             for name, gradient in own.items():
                 _step(state, name, gradient, rule, number)
+        elif own and not rule.is_frozen:
+            step_with(factories[part.name], state, own, rule.share)
 
 
 def skip(state: Tensors) -> None:

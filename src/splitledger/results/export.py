@@ -4,6 +4,9 @@ A `torch.export` program holds its operations as well as its weights, so neither
 the network's own code is needed to load it. Not every network can be made one, but any can be
 written as weights, for `splitledger.load_model` and its own code. Each form is read back and
 compared with the model before it is handed out.
+
+The trained model is the three parts: the bottom of the hospital's secret build, and the trunk and
+the head of the public one. A whole model that is given their tensors may still differ from them.
 """
 
 import contextlib
@@ -22,7 +25,9 @@ from torch import Tensor, nn
 from splitledger.config.job import Job
 from splitledger.config.network import STAND_IN
 from splitledger.errors import BadInputError
+from splitledger.learning.network.agreement import DrawsInAnyLayout
 from splitledger.learning.network.building import BuiltNetwork, blamed, build_network, network_of
+from splitledger.learning.network.cutting import InParts
 from splitledger.learning.network.definition import Setting, SplitNetwork
 from splitledger.learning.network.joined import fill, joined, restored, tensors_of
 from splitledger.learning.network.user_code import load_function
@@ -43,21 +48,26 @@ def export_warning(job: Job) -> str | None:
         return None
     network = network_of(job)
     try:
-        _program(joined(_untrained(network, b"made up")), network, {})
+        _program(_of_the_parts(_untrained(network, b"made up")), job, network, {})
     except UnexportableError as error:
         return f"{error} It can be trained and used with `predict` all the same, and {WAY_OUT}"
     return None
 
 
 def as_program(model: OwnModel, trunk_part: bytes) -> bytes:
-    return _program(joined(_trained(model, trunk_part)), model.network, _about(model))
+    whole = _of_the_parts(_trained(model, trunk_part))
+    return _program(whole, model.job, model.network, _about(model))
 
 
 def as_weights(model: OwnModel, trunk_part: bytes) -> bytes:
     """Of a model that was given whole, they are its `state_dict`."""
     choice, trained = model.job.network, _trained(model, trunk_part)
-    whole = joined(trained)
-    held = tensors_of(whole) if trained.model is None else trained.model.state_dict()
+    held = tensors_of(nn.ModuleDict(trained.parts))
+    if trained.model is not None:
+        common = build_network(choice, model.network.setting)
+        fill(nn.ModuleDict(common.parts), held)  # which are the model's own
+        assert common.model is not None
+        held = common.model.state_dict()
     recipe = {"build": choice.build, "options": choice.options, "seed": model.job.seed}
     about = msgspec.json.encode(_about(model) | recipe).decode()
     tensors = {name: each.detach().contiguous().clone() for name, each in held.items()}
@@ -65,7 +75,7 @@ def as_weights(model: OwnModel, trunk_part: bytes) -> bytes:
     with blamed(choice, "its tensors alone do not give the trained model", fix):
         build = cast(Callable[..., SplitNetwork], load_function(choice))
         again = restored(build, json.loads(about), tensors)
-        _require_alike(again, whole, model.network.made_up_scans(3))
+        _require_same_logits(again, _of_the_parts(trained), model.network.made_up_scans(3))
     return safetensors.torch.save(tensors, {"about.json": about})
 
 
@@ -74,10 +84,7 @@ def _untrained(network: BuiltNetwork, secret: bytes | None) -> SplitNetwork:
     if secret is None:
         return common
     own = build_network(network.choice, Setting(network.setting.findings, (network.seed, secret)))
-    if common.model is None:
-        return dataclasses.replace(common, bottom=own.bottom)
-    fill(common.parts["bottom"], tensors_of(own.parts["bottom"]))  # which are the model's own
-    return common
+    return dataclasses.replace(common, bottom=own.bottom)
 
 
 def _trained(model: OwnModel, trunk_part: bytes) -> SplitNetwork:
@@ -89,19 +96,26 @@ def _trained(model: OwnModel, trunk_part: bytes) -> SplitNetwork:
     return network
 
 
-def _program(whole: nn.Module, network: BuiltNetwork, about: dict[str, Any]) -> bytes:
+def _of_the_parts(network: SplitNetwork) -> nn.Sequential:
+    if network.model is not None:
+        network = dataclasses.replace(network, model=InParts(**network.parts))
+    return joined(network)
+
+
+def _program(whole: nn.Module, job: Job, network: BuiltNetwork, about: dict[str, Any]) -> bytes:
     file = io.BytesIO()
     try:
         with _quietly():
-            program = torch.export.export(
-                whole,
-                (torch.zeros(2, *network.input_shape),),
-                dynamic_shapes=({0: torch.export.Dim.DYNAMIC},),
-            )
+            with _lengths_left_open(whole):
+                program = torch.export.export(
+                    whole,
+                    (torch.zeros(2, *network.input_shape),),
+                    dynamic_shapes=({0: torch.export.Dim.DYNAMIC},),
+                )
             program.example_inputs = None  # which would be pickled
             torch.export.save(program, file, extra_files={"about.json": json.dumps(about)})
             loaded = torch.export.load(io.BytesIO(file.getvalue())).module()
-            for studies in (1, 3):
+            for studies in sorted({1, 3, job.batch_size}):
                 _require_alike(loaded, whole, network.made_up_scans(studies))
     except Exception as error:
         cause = f"{type(error).__name__}: {str(error).strip().partition(chr(10))[0][:200]}"
@@ -121,6 +135,38 @@ def _require_alike(copy: nn.Module, original: nn.Module, scans: Tensor) -> None:
 
     words = f"the copy gives other scores for a batch of {len(scans)}"
     torch.testing.assert_close(scored(copy), scored(original), atol=1e-4, rtol=0, msg=words)
+
+
+def _require_same_logits(copy: nn.Sequential, original: nn.Sequential, scans: Tensor) -> None:
+    """Predictions would hide a difference wherever they are sure."""
+
+    def logits(model: nn.Sequential) -> Any:
+        with torch.no_grad(), DrawsInAnyLayout("export"):
+            return model[:-1](scans.clone(memory_format=torch.contiguous_format))
+
+    wanted = logits(original)
+    if not (logits(copy) - wanted).norm() <= 1e-4 * wanted.norm() + 1e-6:
+        raise ValueError("the copy gives other logits")
+
+
+@contextlib.contextmanager
+def _lengths_left_open(model: nn.Module) -> Iterator[None]:
+    """Python's `len` must give a plain number, which would fix the size of the program's batch.
+
+    So meanwhile the modules in which the layers are defined get one that asks for the shape.
+    """
+
+    def length(sized: Any) -> Any:
+        return sized.shape[0] if isinstance(sized, Tensor) else len(sized)
+
+    kinds = {kind for layer in model.modules() for kind in type(layer).__mro__}
+    with contextlib.ExitStack() as stack:
+        for kind in kinds:
+            names = getattr(vars(kind).get("forward"), "__globals__", {"len": len})
+            if "len" not in names and not kind.__module__.startswith(("torch.", "splitledger.")):
+                names["len"] = length
+                stack.callback(names.pop, "len")
+        yield
 
 
 @contextlib.contextmanager

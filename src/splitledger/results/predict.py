@@ -71,8 +71,9 @@ def columns(model: TrainedModel) -> list[str]:
 
 
 def cells(model: TrainedModel, prediction: Floats) -> list[str]:
+    """In full, since a threshold may lie very near 1."""
     row = model.network.task.row(prediction, model.findings)
-    return [cell if isinstance(cell, str) else f"{cell:.6g}" for cell in row.values()]
+    return [cell if isinstance(cell, str) else repr(float(cell)) for cell in row.values()]
 
 
 def write_mask(folder: Path, name: str, is_file: bool, chances: Floats, shape: Shape) -> Path:
@@ -104,4 +105,4 @@ async def _score(model: TrainedModel, scans: Floats) -> Floats:
             "`--snapshot`."
         ) from None
     logits = network.head.infer(weights, features, model.bottom.skips(weights, given))
-    return network.task.predict(logits).numpy()
+    return network.task.predict(logits.double()).numpy()  # as for `evaluate`, and its thresholds

@@ -1,7 +1,8 @@
 """Shows that the three parts which were cut from a model compute what the whole model does.
 
 A recording can miss things: a gradient that `forward` defines by hand, a branch for one size of
-batch, a draw from `random`. So both are run on the same scans, with the same dropout.
+batch, a draw from `random`. So both are run on the same scans, with the same dropout. The weights
+are moved before the trials in `eval`, as training moves them, to show up anything that is stale.
 """
 
 import random
@@ -11,63 +12,69 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
-from splitledger.learning.network.cutting import CutError, Logits
+from splitledger.learning.network.cutting import CutError, InParts, Logits
 from splitledger.learning.network.definition import SplitNetwork
-from splitledger.learning.network.recording import tensors_in
 from splitledger.learning.network.torch_draws import KeyedDraws
 
 _TRAINED_STUDIES = 4  # more than either recording had
+_MOVED_BY = 0.02
 
 
 def check_agreement(network: SplitNetwork, batches: tuple[int, int]) -> None:
     """Raises `CutError`. `batches` are the sizes of the shortest batch and of a full one."""
     assert network.model is not None
-    whole, (bottom, trunk, head) = Logits(network.model), network.parts.values()
+    for studies in sorted({*batches, _TRAINED_STUDIES}):
+        require_agreement(network, studies, training=True)
+    with KeyedDraws("moved weights"), torch.no_grad():
+        for weight in network.model.parameters():
+            if weight.requires_grad:
+                weight.add_(torch.rand(weight.shape) - 0.5, alpha=_MOVED_BY)
+    for studies in sorted({1, batches[1]}):
+        require_agreement(network, studies, training=False)
 
-    def in_parts(scans: Tensor) -> Any:
-        activations, *skips = tensors_in(bottom(scans))
-        return head(trunk(activations), *skips)
 
-    trials = {(True, min(batches[0], _TRAINED_STUDIES)), (True, _TRAINED_STUDIES)}
-    for training, studies in sorted({*trials, (False, 1), (False, batches[1])}):
-        generators = random.getstate(), repr(np.random.get_state())
-        expected = _results(whole.train(training), whole.model, network, studies, training)
-        for part in network.parts.values():
-            part.train(training)
-        found = _results(in_parts, whole.model, network, studies, training)
-        if generators != (random.getstate(), repr(np.random.get_state())):
+def require_agreement(network: SplitNetwork, studies: int, training: bool) -> None:
+    assert network.model is not None
+    whole, in_parts = Logits(network.model), InParts(**network.parts)
+    generators = random.getstate(), repr(np.random.get_state())
+    # A large batch's gradients would take more memory than any node has been promised.
+    with_gradients = training and studies <= _TRAINED_STUDIES
+    expected = _results(whole.train(training), network, studies, with_gradients)
+    found = _results(in_parts.train(training), network, studies, with_gradients)
+    if generators != (random.getstate(), repr(np.random.get_state())):
+        raise CutError(
+            "`forward` draws from `random` or NumPy", "Use torch's random functions instead."
+        )
+    scale = max([1e-30, *(float(each.norm()) for each in [*expected.values()][1:])])
+    for name, wanted in expected.items():
+        # Of a weight that has no effect, as a bias before a norm has none, it is all rounding.
+        allowed = 1e-3 * wanted.norm() + (1e-4 * scale if name != "logits" else 0)
+        if found[name].shape != wanted.shape or (found[name] - wanted).norm() > allowed:
             raise CutError(
-                "`forward` draws from `random` or NumPy", "Use torch's random functions instead."
+                f"the three parts give other {name} than the whole model does, in "
+                f"{'training' if training else '`eval`'} on a batch of {studies}",
+                "Move whatever `forward` does besides calling layers into a layer of its own, "
+                "or give `SplitNetwork` a bottom, a trunk and a head in place of `model`.",
             )
-        scale = max([1e-30, *(float(each.norm()) for each in [*expected.values()][1:])])
-        for name, wanted in expected.items():
-            # Of a weight that has no effect, as a bias before a norm has none, it is all rounding.
-            allowed = 1e-3 * wanted.norm() + (1e-4 * scale if name != "logits" else 0)
-            if found[name].shape != wanted.shape or (found[name] - wanted).norm() > allowed:
-                raise CutError(
-                    f"the three parts give other {name} than the whole model does, in "
-                    f"{'training' if training else '`eval`'} on a batch of {studies}",
-                    "Move whatever `forward` does besides calling layers into a layer of its own, "
-                    "or give `SplitNetwork` a bottom, a trunk and a head in place of `model`.",
-                )
 
 
 def _results(
-    forward: Any, model: nn.Module, network: SplitNetwork, studies: int, training: bool
+    forward: nn.Module, network: SplitNetwork, studies: int, with_gradients: bool
 ) -> dict[str, Tensor]:
-    with _DrawsInAnyLayout("agreement"), torch.set_grad_enabled(training):
+    assert network.model is not None
+    with DrawsInAnyLayout("agreement"), torch.set_grad_enabled(with_gradients):
         logits = forward(torch.rand(studies, *network.input_shape) - 0.5)
         pull = (logits * torch.rand(logits.shape)).sum()
     results = {"logits": logits.detach()}
-    weights = {name: each for name, each in model.named_parameters() if each.requires_grad}
-    if training and weights:
+    weights = {name: each for name, each in network.model.named_parameters() if each.requires_grad}
+    if with_gradients and weights:
         pull = pull.requires_grad_()  # it needs none if the parts have lost every gradient
         gradients = torch.autograd.grad(pull, [*weights.values()], materialize_grads=True)
         results |= {f"gradients of `{n}`": g for n, g in zip(weights, gradients, strict=True)}
     return results
 
 
-class _DrawsInAnyLayout(KeyedDraws):  # type: ignore[no-untyped-call]
+class DrawsInAnyLayout(KeyedDraws):  # type: ignore[no-untyped-call]
     """Dropout fills its mask in the order of memory, which a tensor loses as it crosses a cut."""
 
     def __torch_dispatch__(

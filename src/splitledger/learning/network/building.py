@@ -25,6 +25,8 @@ from splitledger.errors import BadInputError, is_passing
 from splitledger.learning import draws
 from splitledger.learning.network.cutting import CutError, cut
 from splitledger.learning.network.definition import Setting, SplitNetwork
+from splitledger.learning.network.frozen import WithoutGradient
+from splitledger.learning.network.joined import start_in_training
 from splitledger.learning.network.own_files import watched, with_files
 from splitledger.learning.network.parts import Part, Skips
 from splitledger.learning.network.pretrained import load_weights
@@ -83,6 +85,7 @@ def as_defined(choice: NetworkChoice, setting: Setting) -> SplitNetwork:
         wanted = "`SplitNetwork(model=..., input_shape=...)`"
         raise fault(choice, f"it returns a {type(network).__name__}. Return {wanted}.")
     _check_modules(choice, network)
+    start_in_training(network)
     if unknown := set(network.optimisers) - {"bottom", "trunk", "head"}:
         raise fault(choice, f"`optimisers` names {min(unknown)!r}. Use bottom, trunk or head.")
     if not isinstance(network.task, Task):
@@ -169,7 +172,8 @@ class BuiltNetwork:
     def secret_bottom(self, secret: bytes) -> Part:
         network = build_network(self.choice, Setting(self.setting.findings, (self.seed, secret)))
         bottom = Part("bottom", network.parts["bottom"])
-        bottom.is_random = self.bottom.is_random
+        bottom.trained, bottom.is_random = self.bottom.trained, self.bottom.is_random
+        bottom.overwrites_input = self.bottom.overwrites_input
         bottom.takes_channels_last = self.bottom.takes_channels_last
         return bottom
 
@@ -240,9 +244,12 @@ class BuiltNetwork:
             blamed(self.choice, problem, fix),
             torch.autograd.graph.saved_tensors_hooks(keep, lambda tensor: tensor),
             KeyedDraws() as chance,
+            WithoutGradient() as without_gradient,
         ):
-            output = part.train(part.initial, given, skips=skips).output
-        part.is_random, part.overwrites_input = chance.has_drawn, given._version > 0
+            forward = part.train(part.initial, given, skips=skips)
+        output, part.is_random = forward.output, chance.has_drawn
+        # A write through `data` leaves the version as it was.
+        part.overwrites_input = given._version > 0 or not given.equal(inputs)
         is_batch = isinstance(output, Tensor) and output.dim() > 1 and len(output) == len(inputs)
         if not is_batch or output.dtype != torch.float32:
             raise fault(
@@ -250,6 +257,8 @@ class BuiltNetwork:
                 f"the {part.name}'s output is not one float32 tensor with a row for each study. "
                 "Return one whose first dimension is the batch.",
             )
+        frozen = without_gradient.frozen_among(forward.trained, [output, *forward.skips])
+        part.trained = [name for name in part.trained if name not in frozen]
         for counted in (inputs if part.overwrites_input else given, *part.initial.values()):
             kept.pop(counted.untyped_storage().data_ptr(), None)
         return output.detach(), list(kept.values())

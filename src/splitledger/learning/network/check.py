@@ -15,9 +15,10 @@ from torch import Tensor
 from splitledger.config.job import Job
 from splitledger.config.network import STAND_IN, NetworkChoice
 from splitledger.learning import draws, optimisers
-from splitledger.learning.network.agreement import check_agreement
+from splitledger.learning.network.agreement import check_agreement, require_agreement
 from splitledger.learning.network.building import (
     BuiltNetwork,
+    as_defined,
     as_received,
     blamed,
     build_network,
@@ -27,6 +28,7 @@ from splitledger.learning.network.building import (
 from splitledger.learning.network.check_task import check_task
 from splitledger.learning.network.own_files import files_read
 from splitledger.learning.network.parts import Part
+from splitledger.learning.network.stateless import kept_by_forward
 from splitledger.learning.studies import Floats
 from splitledger.learning.tensors import Tensors, decode, encode
 
@@ -64,6 +66,8 @@ def check_network(job: Job, findings: int | None = None, node: str = "") -> None
     if job.network.cut_after:
         with blamed(job.network, "the model fails on a batch", "Fix its `forward`."):
             check_agreement(build_network(job.network, network.setting), (fewest, job.batch_size))
+    _check_scores_one_study(network)
+    _check_keeps_nothing(network)
     _check_loss(network, inputs)
     check_task(job, network, inputs)
     if job.data.findings and network.task.label_kind != "mask":
@@ -80,6 +84,8 @@ def check_lone_study(network: BuiltNetwork, hospital: str) -> None:
         for part in network.parts:
             skips = network.made_up_skips(part, 1)
             values = as_received(part.train(part.initial, values, skips=skips).output)
+        if network.choice.cut_after:
+            require_agreement(build_network(network.choice, network.setting), 1, training=True)
 
 
 def _check_files(choice: NetworkChoice) -> None:
@@ -129,7 +135,7 @@ def _check_pure(network: BuiltNetwork, part: Part, inputs: Tensor) -> Tensor:
         return gradients | {"output": forward.output, "scored": scored}
 
     def surroundings() -> object:
-        buffers = {name: b.tolist() for name, b in part.own_module(training=True).named_buffers()}
+        buffers = {name: b.tolist() for name, b in part.own_module().named_buffers()}
         generators = random.getstate(), repr(np.random.get_state()), torch.get_rng_state().tolist()
         return generators, encode(part.initial), buffers
 
@@ -141,6 +147,33 @@ def _check_pure(network: BuiltNetwork, part: Part, inputs: Tensor) -> Tensor:
         statistics = "Of running statistics, only those of torch's own norm layers are supported."
         raise fault(network.choice, f"{problem} {_PURE} {statistics}")
     return as_received(first["output"])
+
+
+def _check_scores_one_study(network: BuiltNetwork) -> None:
+    """As `predict` does for one file, and a hospital for a last batch of held-out studies."""
+    values = network.made_up_scans(1)
+    shapes = network.activation_shape, network.feature_shape, network.logit_shape
+    fix = "Keep the batch's dimension: write `flatten(1)` in place of `squeeze()`, for example."
+    for part, shape in zip(network.parts, shapes, strict=True):
+        with blamed(network.choice, f"the {part.name} cannot score a batch of one study", fix):
+            values = part.infer(part.initial, values, network.made_up_skips(part, 1))
+        if values.shape != (1, *shape):
+            given, wanted = ("×".join(map(str, each)) or 1 for each in (values.shape, (1, *shape)))
+            problem = f"the {part.name} gives {given} values for a batch of one study"
+            raise fault(network.choice, f"{problem}, and not {wanted}. {fix}")
+        values = as_received(values).detach()
+
+
+def _check_keeps_nothing(network: BuiltNetwork) -> None:
+    with blamed(network.choice, "the model fails on a batch", "Fix its `forward`."):
+        plain = as_defined(network.choice, network.setting)
+        kept = kept_by_forward(plain, network.made_up_scans(2))
+    if kept:
+        raise fault(
+            network.choice,
+            f"`forward` changes {kept}, which would not be saved with a step. Let `forward` change "
+            "nothing. Of running statistics, only those of torch's own norm layers are supported.",
+        )
 
 
 def _check_optimiser(network: BuiltNetwork, part: Part) -> None:

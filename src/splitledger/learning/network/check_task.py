@@ -1,5 +1,6 @@
 """Tries a user's task, augmentation and schedule, which would otherwise fail late in a run."""
 
+import gc
 import math
 import random
 from collections.abc import Sequence
@@ -61,12 +62,17 @@ def _check_answers(
 
 
 def _check_augment(network: BuiltNetwork, augment: Augment) -> None:
+    """A transform that seldom acts still draws each time, so every generator is watched."""
+    kinds = np.random.RandomState, np.random.Generator
+    generators = [each for each in gc.get_objects() if issubclass(type(each), kinds)]
+
     def results() -> tuple[object, ...]:
         scans, labels = network.made_up_scans(4), _labels(network, 4)
         keys = range(_AUGMENTED_STUDIES // len(scans))
         batches = (augmented(augment, scans, labels, "check", key) for key in keys)
         digests = [digest(b"".join(each.tobytes() for each in batch)) for batch in batches]
-        return digests, random.getstate(), repr(np.random.get_state())
+        states = random.getstate(), repr(np.random.get_state()), [*map(_state_of, generators)]
+        return digests, states
 
     fix = (
         "It takes and returns a dictionary with one study's `image` and `label`, and keeps their "
@@ -80,6 +86,12 @@ def _check_augment(network: BuiltNetwork, augment: Augment) -> None:
             "`augment` is not deterministic, so a run could not be replayed. Give MONAI's "
             "`Compose` itself, or draw from torch's default generator and not from NumPy's.",
         )
+
+
+def _state_of(generator: np.random.RandomState | np.random.Generator) -> str:
+    if isinstance(generator, np.random.RandomState):
+        return repr(generator.get_state())
+    return repr(generator.bit_generator.state)
 
 
 def _check_schedule(network: BuiltNetwork, schedule: Schedule) -> None:

@@ -114,6 +114,8 @@ class Piece(nn.Module):
             _borrow(self, model, name)
 
     def train(self, mode: bool = True) -> "Piece":
+        if not mode:
+            super().train(False)  # for which a layer may have code of its own
         modes = self._programs[mode].recording.training
         for name, module in self.named_modules():
             module.training = modes.get(name, mode) if name else mode
@@ -137,6 +139,18 @@ class Logits(nn.Module):
 
     def forward(self, scans: Tensor) -> Tensor:
         return tensors_in(self.model(scans))[0]
+
+
+class InParts(nn.Module):
+    """The three pieces of a cut model, from scans to logits."""
+
+    def __init__(self, bottom: nn.Module, trunk: nn.Module, head: nn.Module) -> None:
+        super().__init__()
+        self.bottom, self.trunk, self.head = bottom, trunk, head
+
+    def forward(self, scans: Tensor) -> Any:
+        activations, *skips = tensors_in(self.bottom(scans))
+        return self.head(self.trunk(activations), *skips)
 
 
 def cut(model: nn.Module, input_shape: tuple[int, ...], after: tuple[str, str]) -> list[Piece]:

@@ -39,34 +39,50 @@ def load_model(path: str | os.PathLike[str], build: str | Callable[..., SplitNet
 
 def restored(
     build: Callable[..., SplitNetwork], about: Mapping[str, Any], tensors: Mapping[str, Tensor]
-) -> nn.Module:
+) -> nn.Sequential:
+    from torch import nn
+
     from splitledger.learning.network.torch_draws import KeyedDraws
 
     setting = Setting(len(about["findings"]), (about["seed"],))
     with KeyedDraws("initial weights", *setting.key):
         network = build(setting, **about["options"])
-    model = joined(network)
+    start_in_training(network)
     if network.model is not None:
         network.model.load_state_dict(tensors)
-        return model
-    if differing := tensors_of(model).keys() ^ tensors.keys():
+        return joined(network)
+    parts = nn.ModuleDict(network.parts)
+    if differing := tensors_of(parts).keys() ^ tensors.keys():
         raise ValueError(
             f"Only one of them has {min(differing)}. Use the version of {about['build']} that was "
             "trained."
         )
-    fill(model, tensors)
-    return model
+    fill(parts, tensors)
+    return joined(network)
 
 
-def joined(network: SplitNetwork) -> nn.Module:
-    """From scans to predictions. A model that was given whole is run as it was written."""
+def start_in_training(network: SplitNetwork) -> None:
+    """Weights are put in only then, as in `eval` a layer may keep what it made of the old ones."""
+    for layer in layers_of(network).values():
+        layer.train()
+
+
+def layers_of(network: SplitNetwork) -> OrderedDict[str, nn.Module]:
+    """From scans to logits. A model that was given whole is run as it was written."""
+    from splitledger.learning.network.cutting import Logits
+
+    return OrderedDict(
+        network.parts if network.model is None else {"logits": Logits(network.model)}
+    )
+
+
+def joined(network: SplitNetwork) -> nn.Sequential:
+    """From scans to predictions, with the weights that it has now."""
     from torch import nn
 
-    from splitledger.learning.network.cutting import Logits
     from splitledger.learning.tasks.task import Predicting
 
-    layers = network.parts if network.model is None else {"logits": Logits(network.model)}
-    in_order = OrderedDict(**layers, task=Predicting(network.task))
+    in_order = OrderedDict(**layers_of(network), task=Predicting(network.task))
     return nn.Sequential(in_order).eval().requires_grad_(False)
 
 

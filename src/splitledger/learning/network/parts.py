@@ -91,28 +91,43 @@ class Part:
         for name, momentum in self.momenta.items():
             state[name].lerp_(measured[name], 1 - (1 - momentum) ** steps)
 
-    def own_module(self, training: bool) -> nn.Module:
-        """The calling thread's hollow copy."""
-        modules: dict[bool, nn.Module] = vars(self._threads).setdefault("modules", {})
-        if training not in modules:
-            modules[training] = copy.deepcopy(self._hollow)
-            modules[training].train(training)
-        return modules[training]
+    def own_module(self) -> nn.Module:
+        """The calling thread's hollow copy, for training."""
+        if not hasattr(self._threads, "module"):
+            self._threads.module = copy.deepcopy(self._hollow)
+            self._threads.module.train()
+        module: nn.Module = self._threads.module
+        return module
 
     def _call(self, weights: Tensors, inputs: Tensor, skips: Skips, training: bool) -> list[Tensor]:
         """Returns the output, and after it any skips."""
         if not self.takes_channels_last:
             inputs = inputs.clone(memory_format=torch.contiguous_format)
-        elif self.overwrites_input:
+        elif self.overwrites_input or not training:
             inputs = inputs.clone()
         layout = torch.preserve_format if self.takes_channels_last else torch.contiguous_format
         given = (inputs, *(skip.clone(memory_format=layout) for skip in skips))  # to be written to
         lent = {each.partition(".")[2]: weights[each] for each in self.initial}
-        output = torch.func.functional_call(self.own_module(training), lent, given)
+        module = self.own_module() if training else _Scoring(copy.deepcopy(self._hollow))
+        if not training:
+            lent = {f"module.{name}": weight.clone() for name, weight in lent.items()}
+        output = torch.func.functional_call(module, lent, given)
         return list(output) if self.has_skips else [output]
 
     def _chance(self, key: tuple[draws.Key, ...]) -> contextlib.AbstractContextManager[object]:
         return KeyedDraws(self.name, *key) if self.is_random else contextlib.nullcontext()
+
+
+class _Scoring(nn.Module):
+    """For one pass, since a layer may work something out from its weights in `eval` and keep it."""
+
+    def __init__(self, module: nn.Module) -> None:
+        super().__init__()
+        self.module = module
+
+    def forward(self, *given: Tensor) -> object:
+        self.module.train(False)  # only now that it has weights
+        return self.module(*given)
 
 
 class PartPass:
@@ -122,7 +137,7 @@ class PartPass:
         self.output, *self.skips = outputs
         self.skip_gradients: dict[int, Tensor] = {}  # of those that it took, by their places
         self._taken = {str(place): skip for place, skip in enumerate(taken) if skip.requires_grad}
-        self._trained = trained
+        self.trained = trained
         self._statistics = statistics
 
     def gradients(
@@ -131,7 +146,7 @@ class PartPass:
         """Those of the weights and `inputs`, given that `of` the output or of what follows it."""
         of_skips = head.skip_gradients.items() if head else ()
         seeds = [(of, gradient), *((self.skips[place], each) for place, each in of_skips)]
-        found = pull_back(seeds, self._trained | inputs | self._taken)
+        found = pull_back(seeds, self.trained | inputs | self._taken)
         self.skip_gradients = {int(place): found.pop(place) for place in self._taken}
         return found | self._statistics
 

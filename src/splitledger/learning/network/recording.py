@@ -110,7 +110,7 @@ class _Recorder(TorchFunctionMode):
 
     def __init__(self, model: nn.Module, opened: Collection[str], training: bool) -> None:
         super().__init__()
-        self.model = copy.deepcopy(model, {id(weight): weight for weight in model.parameters()})
+        self.model = copy.deepcopy(model)  # weights too, which `train` or `forward` may write to
         self.model.train(training)
         self.graph = fx.Graph()
         self.returns: dict[str, list[int]] = collections.defaultdict(list)
@@ -121,7 +121,7 @@ class _Recorder(TorchFunctionMode):
         self._names = {id(each): name for name, each in tensors_of(self.model).items()}
         self._nodes: dict[int, tuple[Tensor, fx.Node]] = {}  # held, so that no ID is used again
         self._sources = {_memory(t): Source.CONSTANTS for t in tensors_of(self.model).values()}
-        self._sources |= {_memory(weight): Source.WEIGHTS for weight in model.parameters()}
+        self._sources |= {_memory(weight): Source.WEIGHTS for weight in self.model.parameters()}
         self._from_outside = Source.CONSTANTS  # until a layer hands the scans to NumPy or Python
         self._results: list[tuple[Tensor, fx.Node]] = []
         self.scans, self.studies = (self._add("placeholder", name) for name in ("scans", "studies"))

@@ -15,7 +15,7 @@ from splitledger.protocol.models import Measure
 
 _GROUPS, _FEWEST_IN_A_GROUP = 10, 20  # of studies, in the plot of calibration
 _NEWTON_STEPS = 30
-_SUREST = 1e-9  # a probability is kept this far from 0 and 1, so that it has finite odds
+_TINY = 1e-9  # keeps a division finite
 
 _GLOSSARY = {
     "auroc": Figure(
@@ -88,7 +88,8 @@ def explain(figure: str) -> Figure | None:
     kind, _, percent = figure.partition("_at_")
     if kind in _AT_A_SPECIFICITY:
         title = f"{kind.capitalize()} at {percent}% specificity"
-        return Figure(title, _AT_A_SPECIFICITY[kind], is_share=kind == "sensitivity")
+        meaning = _AT_A_SPECIFICITY[kind]
+        return Figure(title, meaning, is_share=kind == "sensitivity", in_full=kind == "threshold")
     return _GLOSSARY.get(figure)
 
 
@@ -143,23 +144,27 @@ def _figures(
         figures[f"threshold_{name}"] = float(curve.thresholds[at]) if at >= 0 else None
     return figures | {
         "prevalence": float(has.mean()),
-        "observed_to_expected": float(has.sum() / max(_SUREST, values.sum())),
+        "observed_to_expected": float(has.sum() / max(_TINY, values.sum())),
         "calibration_slope": _slope(values, has),
         "brier": float(np.square(values - has).mean()),
     }
 
 
 def _slope(values: Floats, has: np.ndarray) -> float | None:
-    """Of a logistic regression of the labels on the log odds. It has none if those never err."""
-    within = values.clip(_SUREST, 1 - _SUREST)
+    """Of a logistic regression of the labels on the log odds. It has none if those never err.
+
+    Nor has it one if it would depend on the odds of a probability of 0 or 1, which are not known.
+    """
+    within = values.astype(np.float64).clip(np.nextafter(0, 1), np.nextafter(1, 0))
     odds = np.log(within / (1 - within))
     if odds[has].min() >= odds[~has].max() or odds[has].max() <= odds[~has].min():
         return None
     inputs, fitted = np.stack([np.ones_like(odds), odds - odds.mean()]), np.zeros(2)
     for _ in range(_NEWTON_STEPS):
         chances = (1 + np.tanh(fitted @ inputs / 2)) / 2
-        curvature = (inputs * (chances * (1 - chances))) @ inputs.T + _SUREST * np.eye(2)
+        curvature = (inputs * (chances * (1 - chances))) @ inputs.T + _TINY * np.eye(2)
         fitted += (step := np.linalg.solve(curvature, inputs @ (has - chances)))
         if np.abs(step).max() < 1e-3:  # so that the next would be about a millionth
-            return float(fitted[1])
+            is_known = (np.abs(has - chances)[within != values] < 1e-3).all()
+            return float(fitted[1]) if is_known else None
     return None

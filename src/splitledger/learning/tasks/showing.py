@@ -16,6 +16,7 @@ class Figure(NamedTuple):
     is_share: bool = False  # it lies from 0 to 1, and so gets an interval that does too
     # On which its estimates vary as a bell curve does, if it is known. See `learning/intervals.py`.
     scale: Literal["linear", "log"] | None = None
+    in_full: bool = False  # it is never rounded, as a threshold would then be another
 
 
 class Plot(NamedTuple):

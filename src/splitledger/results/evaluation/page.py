@@ -109,7 +109,8 @@ def _finding(task: Task, finding: str, result: Result, plots: list[Plot]) -> Ite
             yield _paragraph("That is too few patients to rely on these figures.", "warning")
         if plots:
             yield _picture(finding, plots)
-        rows = ([task.explain(name).title, tables.spelt(e)] for name, e in result.figures.items())
+        explained = ((task.explain(name), each) for name, each in result.figures.items())
+        rows = ([figure.title, tables.spelt(each, figure.in_full)] for figure, each in explained)
         yield _table([["Figure", "Value (95% interval)"], *rows])
     yield "</section>"
 

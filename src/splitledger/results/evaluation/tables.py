@@ -18,11 +18,11 @@ THIN_MEANS = (
 _MISSING = "–"
 
 
-def spelt(estimate: Estimate) -> str:
+def spelt(estimate: Estimate, in_full: bool = False) -> str:
     value, low, high = estimate
     if value is None:
         return _MISSING
-    form = ",.3f" if abs(value) < 10 else ",.1f"
+    form = "" if in_full else ",.3f" if abs(value) < 10 else ",.1f"
     return f"{value:{form}}" + ("" if low is None else f" ({low:{form}} to {high:{form}})")
 
 

@@ -1,0 +1,65 @@
+"""Shows that a model's `forward` keeps nothing that a later pass would use.
+
+A pass sees only the weights and the norm layers' statistics, because nothing else is saved with a
+step. So a running mean, a counter or a weight that `forward` writes would be lost without a word.
+The model is run here as it was written: it scores, trains on some batches, and scores again.
+"""
+
+import copy
+
+import torch
+from torch import Tensor, nn
+from torch.nn.modules.batchnorm import _NormBase
+
+from splitledger.learning.network.definition import SplitNetwork
+from splitledger.learning.network.joined import layers_of, tensors_of
+from splitledger.learning.network.torch_draws import KeyedDraws
+from splitledger.protocol.steps import digest
+
+
+def kept_by_forward(network: SplitNetwork, scans: Tensor) -> str | None:
+    """Names it, if there is anything. The network is of no use afterwards."""
+    forward = nn.Sequential(layers_of(network))
+    model = forward if network.model is None else network.model
+    for layer in model.modules():
+        if isinstance(layer, _NormBase):
+            layer.momentum = 0.0
+
+    def logits(of: nn.Module, scale: float = 1) -> Tensor:
+        with KeyedDraws("stateless"), torch.set_grad_enabled(of.training):
+            result: Tensor = of((scans * scale).clone(memory_format=torch.contiguous_format))
+        return result.detach()
+
+    scored = logits(copy.deepcopy(forward).eval())
+    at_first, trained, after_one = _state(model), logits(forward), _state(model)
+    logits(forward, scale=0.5)
+    trained_again, after_three = logits(forward), _state(model)
+    # Whatever is only the last batch's, as a map that is kept for a picture is, may do no harm.
+    is_harmless = _is_close(trained, trained_again) and _is_close(scored, logits(forward.eval()))
+    weights = dict(model.named_parameters())
+    for name, value in after_three.items():
+        was = after_one if is_harmless and name not in weights else at_first
+        if was.get(name) != value:
+            return f"`{name}`"
+    return None if is_harmless else "something that the model keeps"
+
+
+def _state(model: nn.Module) -> dict[str, object]:
+    """Its tensors and numbers, but for the statistics, which are saved."""
+    state: dict[str, object] = {name: _digest(each) for name, each in tensors_of(model).items()}
+    for place, layer in model.named_modules():
+        prefix = f"{place}." if place else ""
+        state |= {prefix + n: repr(v) for n, v in vars(layer).items() if isinstance(v, int | float)}
+        if isinstance(layer, _NormBase):
+            for name in ("running_mean", "running_var", "num_batches_tracked"):
+                state.pop(prefix + name, None)
+    return state
+
+
+def _digest(tensor: Tensor) -> bytes:
+    flat = tensor.detach().to_dense().reshape(-1).clone(memory_format=torch.contiguous_format)
+    return digest(flat.view(torch.uint8).numpy().tobytes() if len(flat) else b"")
+
+
+def _is_close(first: Tensor, second: Tensor) -> bool:
+    return not (first - second).norm() > 1e-4 * first.norm()

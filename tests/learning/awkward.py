@@ -1,0 +1,116 @@
+"""A whole model for any task, with one habit that is easy to get wrong when it is cut in three."""
+
+from functools import partial
+
+import torch
+from torch import nn
+
+from splitledger import Classes, Findings, Regression, Segmentation, SplitNetwork
+
+SIDE = 8
+TASKS = {
+    "findings": Findings(),
+    "classes": Classes(),
+    "regression": Regression(low=0, high=1),
+    "segmentation": Segmentation(),
+}
+OPTIMISER = partial(torch.optim.SGD, lr=0.2, weight_decay=0.1)
+
+
+class Gain(nn.Module):
+    """Scales each channel, in a way that depends on the `habit`."""
+
+    def __init__(self, habit):
+        super().__init__()
+        self.habit, self.cache, self.calls, self.is_merged = habit, {}, 0, False
+        self.gains, self.more = (nn.Parameter(torch.rand(4, 1, 1) / 2) for _ in range(2))
+        self.mean = torch.zeros(())
+
+    def train(self, mode=True):
+        self.cache = {}
+        if self.habit == "merges in eval" and self.is_merged == mode:
+            self.gains.data += -self.more.data if mode else self.more.data
+            self.is_merged = not mode
+        return super().train(mode)
+
+    def forward(self, maps):
+        gains = self.gains if self.is_merged else self.gains + self.more
+        match self.habit:
+            case "caches in eval" if not self.training:
+                gains = self.cache.setdefault("gains", gains)
+            case "len in a layer":
+                maps = maps.reshape(len(maps), 4, SIDE, SIDE)
+            case "counts its calls":
+                self.calls += 1
+                gains = gains * (1 if self.calls < 1000 else 2)
+            case "remembers a batch" if self.training:
+                self.mean = maps.detach().mean()
+            case "remembers a batch":
+                maps = maps - self.mean
+            case "keeps its maps":
+                self.maps = maps
+        return maps * gains
+
+
+class Awkward(nn.Module):
+    def __init__(self, findings, task, habit):
+        super().__init__()
+        self.task, self.habit = task, habit
+        self.rows, self.channels = torch.randperm(SIDE).tolist(), torch.randperm(4).tolist()
+        self.register_buffer("centre", torch.zeros(()))
+        self.stem = nn.Sequential(nn.Conv2d(1, 4, 3, padding=1), nn.ReLU())
+        self.side, self.gain = nn.Conv2d(4, 4, 1), Gain(habit)
+        self.deep = nn.Sequential(nn.Conv2d(4, 4, 3, padding=1), nn.Tanh())
+        self.norm = nn.BatchNorm2d(8) if habit == "batch norm" else nn.Identity()
+        self.out = nn.Conv2d(8, findings, 1)
+
+    def forward(self, scans):
+        habit = self.habit
+        match habit:
+            case "scales in place":
+                scans -= 0.5
+                scans /= 0.3
+            case "scales in place in eval" if not self.training:
+                scans /= 0.3
+            case "draws lists":
+                scans = scans[:, :, self.rows]
+            case "len":
+                scans = scans.reshape(len(scans), 1, SIDE, SIDE)
+        with torch.set_grad_enabled(torch.is_grad_enabled() and habit != "frozen bottom"):
+            skip = self.stem(scans)
+        with torch.set_grad_enabled(torch.is_grad_enabled() and habit != "frozen branch"):
+            side = self.side(skip)
+        maps = self.deep(self.gain(skip + side))
+        match habit:
+            case "draws lists":
+                maps = maps[:, self.channels]
+            case "running mean" if self.training:
+                self.centre.lerp_(maps.detach().mean(), 0.1)
+            case "running mean":
+                maps = maps - self.centre
+            case "running mean for training" if self.training:
+                self.centre = 0.9 * self.centre + 0.1 * maps.detach().mean()
+            case "clips a weight":
+                self.out.bias.data.clamp_(-0.01, 0.01)
+            case "large batches" if self.training and len(maps) > 4:
+                maps = -maps
+            case "lone study" if self.training and len(maps) == 1:
+                maps = -maps
+        logits = self.out(self.norm(torch.cat([maps, skip], 1)))
+        if habit == "squeezes":
+            return logits.mean((2, 3), keepdim=True).squeeze()
+        return logits if self.task == "segmentation" else logits.mean((2, 3))
+
+
+def build(setting, task, habit, is_whole=True):
+    if is_whole:
+        modules = {"model": Awkward(setting.findings, task, habit)}
+    else:
+        modules = {
+            "bottom": nn.Sequential(nn.Conv2d(1, 4, 3, padding=1), nn.ReLU()),
+            "trunk": Gain(habit),
+            "head": nn.Sequential(nn.Flatten(), nn.Linear(4 * SIDE * SIDE, setting.findings)),
+        }
+    optimisers = dict.fromkeys(("bottom", "trunk", "head"), OPTIMISER)
+    shape = (1, SIDE, SIDE)
+    return SplitNetwork(**modules, input_shape=shape, task=TASKS[task], optimisers=optimisers)

@@ -1,0 +1,201 @@
+"""`evaluate`, `predict` and `export` agree with each other and with plain PyTorch, or the model is
+refused before it is trained."""
+
+import asyncio
+import io
+from pathlib import Path
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+import torch
+from msgspec.structs import replace
+from torch import nn
+
+from splitledger import Setting, load_model
+from splitledger.audit.models import held_out_results, train_step
+from splitledger.config.job import Data, Job
+from splitledger.config.network import NetworkChoice
+from splitledger.config.training import Training
+from splitledger.errors import BadInputError
+from splitledger.learning.hospital import BottomAndHead
+from splitledger.learning.network.building import network_of
+from splitledger.learning.network.check import check_lone_study, check_network
+from splitledger.learning.network.torch_draws import KeyedDraws
+from splitledger.learning.studies import Batch, Studies
+from splitledger.learning.trunk import Trunk
+from splitledger.protocol.models import RoundFacts
+from splitledger.results import predict
+from splitledger.results.export import as_program, as_weights, export_warning
+from tests.learning import awkward
+from tests.learning.plain import weights_in
+
+FINDINGS, SECRET, STEPS = ("a", "b", "c"), b"secret", 3
+SCANS = np.random.default_rng(0).normal(size=(9, 1, awkward.SIDE, awkward.SIDE)).astype("f")
+IN_A_LAYER = ["caches in eval", "merges in eval", "len in a layer", "keeps its maps"]
+HABITS = [
+    *("scales in place", "scales in place in eval", "draws lists", "len", "batch norm"),
+    *("frozen bottom", "frozen branch", *IN_A_LAYER),
+]
+
+
+def job_of(habit: str, task: str = "findings", is_whole: bool = True) -> Job:
+    network = NetworkChoice(
+        build="tests.learning.awkward:build",
+        options={"task": task, "habit": habit, "is_whole": is_whole},
+        cut_after=("stem", "deep") if is_whole else None,
+    )
+    training = Training(round_steps=1, staleness_steps=0, schedule="constant")
+    sizes = {"studies": (8,), "batch_size": 8, "epochs": STEPS}
+    return Job(**sizes, network=network, training=training, data=Data(findings=FINDINGS))
+
+
+class Trained:
+    """A few steps in this process. Nine studies are held out, so the last batch has only one."""
+
+    def __init__(self, job: Job) -> None:
+        task = job.network.options["task"]
+        labels = (
+            np.float32(SCANS > 0) if task == "segmentation" else np.eye(3, dtype="f")[[0, 1, 2] * 3]
+        )
+
+        def read(rows: np.ndarray) -> Batch:
+            return Batch(SCANS[rows], labels[rows])
+
+        self.job, self.labels = job, torch.tensor(labels)
+        self.site = site = BottomAndHead(
+            job, "hospital-0", SECRET, Studies(FINDINGS, read, read, 9)
+        )
+        self.trunk = trunk = Trunk(job)
+        self.first = own, shared = site.initial_state(), trunk.initial_state()
+        for step in range(STEPS):
+            gradient, of_trunk = train_step(site, own, step, trunk, trunk.served(shared))
+            own = site.apply(own, gradient, 0.5)
+            shared = trunk.advance(shared, of_trunk, RoundFacts(step + 1, 1, 1.0, 0.0, 0.5))
+        self.own, self.shared = own, shared
+
+    def model(self) -> SimpleNamespace:
+        async def features(_: object, activations: memoryview) -> bytes:
+            return self.trunk.infer(self.trunk.served(self.shared), activations)
+
+        network = network_of(self.job)
+        return SimpleNamespace(
+            job=self.job,
+            secret=SECRET,
+            findings=FINDINGS,
+            network=network,
+            own_part=self.own,
+            origin={},
+            bottom=network.bottom_of(self.job, SECRET),
+            chosen=None,
+            trunk=SimpleNamespace(features=features),
+        )
+
+    def evaluated(self) -> np.ndarray:
+        results = held_out_results(self.site, self.own, self.trunk, self.trunk.served(self.shared))
+        return self.site.held_out(results).predictions
+
+    def predicted(self) -> np.ndarray:
+        async def rows() -> list[object]:
+            scans = {str(n): scan.copy for n, scan in enumerate(SCANS)}
+            return [row async for _, row in predict.predict(self.model(), scans, False)]
+
+        return np.stack(asyncio.run(rows()))
+
+    def in_plain_pytorch(self) -> torch.Tensor:
+        """Takes only the first weights and the batches from our code."""
+
+        def built(*key: object) -> object:
+            with KeyedDraws("initial weights", *key):
+                return awkward.build(Setting(3), **self.job.network.options)
+
+        network, first = built(self.job.seed), weights_in(*self.first)
+        if model := network.model:
+            model.rows = built(self.job.seed, SECRET).model.rows  # which the bottom uses
+            first = {name.partition(".")[2]: weight for name, weight in first.items()}
+        else:
+            model = nn.Sequential()
+            for name, part in network.parts.items():
+                model.add_module(name, part)
+        model.load_state_dict(first, strict=False)
+        optimiser = awkward.OPTIMISER(model.parameters())
+        for scans, labels in map(self.site.read, range(STEPS)):
+            optimiser.zero_grad()
+            network.task.loss(model(torch.tensor(scans)), torch.tensor(labels)).backward()
+            optimiser.step()
+        return network.task.predict(model.eval()(torch.tensor(SCANS))).detach()
+
+
+@pytest.mark.filterwarnings("ignore:The tensor attribute")
+@pytest.mark.parametrize(
+    ("habit", "task", "is_whole"),
+    [
+        *(("scales in place", task, True) for task in awkward.TASKS if task != "findings"),
+        *((habit, "findings", True) for habit in HABITS),
+        *((habit, "classes", False) for habit in IN_A_LAYER),
+    ],
+)
+def test_every_way_to_a_prediction_gives_the_same(
+    habit: str, task: str, is_whole: bool, tmp_path: Path
+) -> None:
+    check_network(job := job_of(habit, task, is_whole))
+    trained = Trained(job)
+    wanted, model = trained.in_plain_pytorch(), trained.model()
+
+    def require(found: object, wanted: object = wanted) -> None:
+        np.testing.assert_allclose(found, wanted, atol=2e-5)
+
+    require(trained.evaluated(), trained.site.task.condense(wanted, trained.labels)[0])
+    require(trained.predicted())
+    assert export_warning(job) is None
+    program = torch.export.load(io.BytesIO(as_program(model, trained.shared))).module()
+    require(program(torch.tensor(SCANS)))
+    require(program(torch.tensor(SCANS[:1])), wanted[:1])
+    if habit == "draws lists":  # a `state_dict` has no place for them
+        with pytest.raises(BadInputError, match="its tensors alone do not give the trained model"):
+            as_weights(model, trained.shared)
+    else:
+        (path := tmp_path / "model.safetensors").write_bytes(as_weights(model, trained.shared))
+        require(load_model(path, awkward.build)(torch.tensor(SCANS)))
+
+
+@pytest.mark.parametrize(
+    ("habit", "is_whole", "complaint"),
+    [
+        ("squeezes", True, r"the head gives 3 values for a batch of one study, and not 1×3"),
+        ("running mean", True, "`forward` changes `centre`"),
+        ("running mean for training", True, "`forward` changes `centre`"),
+        ("clips a weight", True, "`forward` changes `out.bias`"),
+        ("counts its calls", True, "`forward` changes `gain.calls`"),
+        ("remembers a batch", True, "`forward` changes `gain.mean`"),
+        ("remembers a batch", False, "`forward` changes `trunk.mean`"),
+        ("large batches", True, "other logits .* in training on a batch of 8"),
+    ],
+)
+def test_a_model_that_cannot_be_trained_rightly_is_refused(
+    habit: str, is_whole: bool, complaint: str
+) -> None:
+    with pytest.raises(BadInputError, match=complaint):
+        check_network(job_of(habit, is_whole=is_whole))
+
+
+def test_a_branch_for_one_study_is_refused_where_a_last_batch_has_one() -> None:
+    check_network(job := job_of("lone study"))
+    with pytest.raises(BadInputError, match=r"other logits .* in training on a batch of 1"):
+        check_lone_study(network_of(job), "hospital-0")
+
+
+@pytest.mark.parametrize("part", ["bottom", "trunk", "head"])
+def test_a_learning_rate_of_0_freezes_a_part_that_has_its_own_optimiser(part: str) -> None:
+    job = job_of("none")
+    trained = Trained(replace(job, training=replace(job.training, **{f"{part}_learning_rate": 0})))
+    first, last = weights_in(*trained.first), weights_in(trained.own, trained.shared)
+    moved = {name.partition(".")[0] for name in first if not first[name].equal(last[name])}
+    assert moved == {"bottom", "trunk", "head"} - {part}
+
+
+def test_predict_prints_enough_digits_to_compare_with_a_threshold() -> None:
+    trained = Trained(job_of("none"))
+    assert trained.predicted().dtype == trained.evaluated().dtype
+    sure = np.array([1 - 3e-9, 1 - 2e-9, 1e-12])
+    assert [*map(float, predict.cells(trained.model(), sure))] == [*sure]
