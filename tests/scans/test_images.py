@@ -1,5 +1,7 @@
 """Every kind of file gives the picture that a viewer would show."""
 
+import struct
+import zlib
 from importlib.resources import files
 from pathlib import Path
 
@@ -8,7 +10,12 @@ import pydicom
 import pytest
 from PIL import Image
 
+from splitledger.config.job import Data, Job
 from splitledger.data.images import read_scan
+from splitledger.data.opening import open_studies
+from splitledger.errors import BadInputError
+from splitledger.learning.network.building import network_of
+from tests.tasks.tasked import NAME, job_of
 
 GREY = (1, 32, 32)
 # Brighter to the right, and more so further down, so that no turn or flip looks the same.
@@ -96,3 +103,94 @@ def test_dicom(tmp_path: Path, stored: np.ndarray, kind: str, tags: dict[str, ob
     study.update(tags)
     study.save_as(tmp_path / "IM0001", enforce_file_format=True)
     assert_is_picture(tmp_path / "IM0001")
+
+
+def write_deep_png(path: Path, *planes: np.ndarray) -> Path:
+    """Of 16 bits, and with more than the one channel that Pillow can write."""
+
+    def chunk(content: bytes) -> bytes:
+        return (len(content) - 4).to_bytes(4) + content + zlib.crc32(content).to_bytes(4)
+
+    rows, kind = np.stack(planes, -1).astype(">u2"), {2: 4, 3: 2, 4: 6}[len(planes)]
+    header = b"IHDR" + struct.pack(">IIBBBBB", rows.shape[1], len(rows), 16, kind, 0, 0, 0)
+    data = b"IDAT" + zlib.compress(b"".join(b"\0" + row.tobytes() for row in rows))
+    path.write_bytes(b"\x89PNG\r\n\x1a\n" + b"".join(map(chunk, (header, data, b"IEND"))))
+    return path
+
+
+@pytest.mark.parametrize(("colours", "alphas"), [(3, 0), (3, 1), (1, 1)])
+def test_twelve_bits_in_a_png_with_several_channels(tmp_path, colours: int, alphas: int) -> None:
+    planes = [4095 * PICTURE] * colours + [np.full(PICTURE.shape, 65535)] * alphas
+    assert_is_picture(write_deep_png(tmp_path / "scan.png", *planes))
+
+
+def test_a_tiff_of_which_only_a_part_would_be_read_is_refused(tmp_path: Path) -> None:
+    page = Image.fromarray(BYTES)
+    page.save(tmp_path / "stack.tif", save_all=True, append_images=[page])
+    with pytest.raises(BadInputError, match="it has 2 pages"):
+        read_scan(tmp_path / "stack.tif", GREY)
+
+    page.convert("RGB").save(path := tmp_path / "deep.tif")
+    path.write_bytes(path.read_bytes().replace(b"\x08\0" * 3, b"\x10\0" * 3, 1) + bytes(20_000))
+    with pytest.raises(BadInputError, match="more than 8 bits"):
+        read_scan(path, GREY)
+
+
+def write_dicom(path: Path, pixels: np.ndarray, **tags: object) -> Path:
+    study = pydicom.Dataset()
+    study.SOPClassUID = pydicom.uid.ComputedRadiographyImageStorage
+    study.set_pixel_data(pixels, "RGB" if pixels.ndim == 3 else "MONOCHROME2", 8 * pixels.itemsize)
+    study.update(tags)
+    study.save_as(path, enforce_file_format=True)
+    return path
+
+
+DIM = 100 + BYTES // 5
+
+
+@pytest.mark.parametrize("rescale", [{"RescaleSlope": 1, "RescaleIntercept": 0}, RESCALED])
+def test_eight_bits_are_not_stretched_because_they_are_rescaled(tmp_path: Path, rescale) -> None:
+    scan = read_scan(write_dicom(tmp_path / "scan.dcm", DIM, **rescale), (1, *DIM.shape))
+    np.testing.assert_allclose(scan[0], DIM / 255 * 4 - 2, atol=1e-5)
+
+
+@pytest.mark.parametrize("name", ["L.png", "RGB.png", "L.dcm", "RGB.dcm"])
+def test_the_hospitals_window_applies_to_eight_bits_too(tmp_path: Path, name: str) -> None:
+    picture = Image.fromarray(DIM).convert(name[:-4])
+    if name.endswith("png"):
+        picture.save(tmp_path / name)
+    else:
+        write_dicom(tmp_path / name, np.asarray(picture))
+    scan = read_scan(tmp_path / name, (1, *DIM.shape), (100.0, 151.0))
+    np.testing.assert_allclose(scan[0], (DIM - 100) / 51 * 4 - 2, atol=1e-5)
+
+
+def test_twelve_bits_in_a_dicom_file_in_colour(tmp_path: Path) -> None:
+    pixels = np.stack([4095 * PICTURE] * 3, -1).astype(np.uint16)
+    assert_is_picture(write_dicom(tmp_path / "scan.dcm", pixels))
+
+
+@pytest.mark.parametrize("group", ["Shared", "PerFrame"])
+def test_an_enhanced_file_of_one_frame_has_its_rescale_and_window(tmp_path, group: str) -> None:
+    rescale, window, groups = pydicom.Dataset(), pydicom.Dataset(), pydicom.Dataset()
+    rescale.update(RESCALED)
+    window.update({"WindowCenter": 200, "WindowWidth": 400})
+    groups.PixelValueTransformationSequence, groups.FrameVOILUTSequence = [rescale], [window]
+    pixels = np.rint(500 + 200 * PICTURE).astype(np.uint16)
+    pixels[-1, -1] = 4095
+    path = write_dicom(tmp_path / "a.dcm", pixels, **{f"{group}FunctionalGroupsSequence": [groups]})
+    assert_is_picture(path)
+    np.testing.assert_allclose(read_scan(path, GREY, (0, 400)), read_scan(path, GREY), atol=0.02)
+
+
+@pytest.mark.parametrize("side", [8, 28])
+def test_a_picture_in_an_npz_file_is_prepared_as_predict_prepares_it(tmp_path, side: int) -> None:
+    pictures = np.random.default_rng(0).integers(0, 256, (2, side, side), np.uint8)
+    arrays = {"images": pictures, "labels": np.array([[0], [1]])}
+    splits = {f"{split}_{key}": arrays[key] for split in ("train", "test") for key in arrays}
+    np.savez(tmp_path / "set.npz", **splits)
+    Image.fromarray(pictures[1]).save(tmp_path / "1.png")
+    job = Job(studies=(2,), data=Data(npz=str(tmp_path / "set.npz")), network=job_of().network)
+    network = network_of(job, 1)
+    given = network.images(open_studies(job, NAME).held_out(np.arange(2)).scans)
+    np.testing.assert_array_equal(given[1], read_scan(tmp_path / "1.png", network.input_shape))

@@ -136,11 +136,11 @@ def test_the_fingerprint_names_each_change_and_no_other(tmp_path: Path) -> None:
     was = (folder / "1.png").stat()
     Image.new("L", (20, 30), 11).save(folder / "1.png", compress_level=0)
     os.utime(folder / "1.png", ns=(was.st_atime_ns, was.st_mtime_ns))
-    edit(folder / "labels.csv", "4.png,0", "4.png,1")
+    edit(folder / "labels.csv", "2.png,0", "2.png,1")
     with pytest.raises(BadInputError, match="Put them back") as raised:
         start(job, kept, Batches(1, below=1))
     picture, labels = str(raised.value).splitlines()[1:]
-    assert "1.png: has another picture" in picture and "4.png: has other labels" in labels
+    assert "1.png: has another picture" in picture and "2.png: has other labels" in labels
 
 
 def start(job: Job, kept: Path, saved: Batches) -> None:

@@ -13,6 +13,7 @@ from splitledger.config.job import Data, Job
 from splitledger.config.scans import Scans
 from splitledger.data.opening import open_studies
 from splitledger.errors import BadInputError
+from splitledger.learning.studies import Studies
 from tests.scans.sites import dataset, numbers, small_site
 
 NAME = "hospital-0"
@@ -42,6 +43,13 @@ def site(home: Path, known_by: str, held_out: range | None = None, studies: int 
     return Job(studies=(studies,), data=Data(findings=("mass",)), scans=scans)
 
 
+def both_sides(studies: Studies) -> tuple[list[int], list[int]]:
+    trained = studies.training(np.arange(studies.training_count))
+    return numbers(trained.scans), numbers(
+        studies.held_out(np.arange(studies.held_out_count)).scans
+    )
+
+
 each_way = pytest.mark.parametrize("known_by", ["header", "column", "path", "overruled"])
 
 
@@ -50,9 +58,9 @@ def test_a_share_is_drawn_in_whole_patients(tmp_path: Path, known_by: str) -> No
     job = site(tmp_path, known_by)
     for _ in ("decoded", "from the cache"):
         studies = open_studies(job, NAME)
-        trained = {number % 7 for number in numbers(studies.training(np.arange(15)).scans)}
-        held_out = {number % 7 for number in numbers(studies.held_out(np.arange(6)).scans)}
-        assert len(held_out) == 2 and not trained & held_out
+        trained, held_out = both_sides(studies)
+        assert sorted(trained + held_out) == list(range(21)) and trained and held_out
+        assert not {number % 7 for number in trained} & {number % 7 for number in held_out}
 
 
 @each_way
@@ -76,7 +84,19 @@ def test_copies_are_drawn_together(tmp_path: Path) -> None:
     job = small_site(tmp_path, studies=6, held_out_share=0.4)
     for number in range(5):
         shutil.copy(tmp_path / f"scans/{number}.png", tmp_path / f"scans/{number + 5}.png")
-    assert len(set(numbers(open_studies(job, NAME).held_out(np.arange(4)).scans))) == 2
+    trained, held_out = both_sides(open_studies(job, NAME))
+    assert held_out and len(held_out) == 2 * len(set(held_out)) and not {*trained} & {*held_out}
+
+
+@pytest.mark.parametrize("share", [0.1, 0.5])
+def test_about_the_share_is_held_out(tmp_path: Path, share: float) -> None:
+    scans = Scans(dataset=f"{__name__}:many", held_out_share=share)
+    studies = open_studies(replace(small_site(tmp_path, 1000), scans=scans), NAME)
+    assert abs(studies.held_out_count / 1000 - share) < 3 * (share * (1 - share) / 1000) ** 0.5
+
+
+def many(hospital: str) -> list[dict[str, object]]:
+    return [{"image": np.full((2, 2), n), "label": [0, 1], "patient": n} for n in range(1000)]
 
 
 def twice(hospital: str) -> tuple[object, object]:

@@ -246,3 +246,35 @@ def test_a_dataset_of_volumes_is_divided_by_patient() -> None:
 def test_a_bad_item_is_given_its_fix(task: str, fields: dict, words: str) -> None:
     with pytest.raises(BadInputError, match=f"item 0: .*{words}"):
         open_studies(dataset_job(task, fields), NAME)
+
+
+def test_an_empty_list_of_findings_means_what_the_hospital_says(tmp_path: Path) -> None:
+    table = "file,findings\n0.png,Mass\n1.png,\n2.png,NA"
+    for blank, meaning in (("unknown", NAN), ("absent", 0)):
+        labels = labels_of(site(tmp_path, table, ("mass",), blank=blank))
+        np.testing.assert_array_equal(labels, [[1], [meaning], [meaning]])
+
+
+@pytest.mark.parametrize(
+    ("rows", "words"),
+    [
+        ("0.png,cough, fever,1,0\n1.png,,1,0\n2.png,a,b,1,", r"line 2: it has 5 .*\n  line 4: it"),
+        ('0.png,,1,0\n1.png,,1,"0\n2.png,,1,0', "line 3 is not well-formed CSV"),
+        ('0.png,"see,1,0\n1.png,,1,0\n2.png,2",1,0', "line 2: a quotation mark"),
+    ],
+)
+def test_a_row_whose_cells_have_slipped_is_refused(tmp_path: Path, rows: str, words: str) -> None:
+    with pytest.raises(BadInputError, match=words):
+        labels_of(site(tmp_path, f"file,history,effusion,mass\n{rows}", ("effusion", "mass")))
+
+
+def test_quoted_cells_and_a_separator_at_the_end_of_every_row_are_read(tmp_path: Path) -> None:
+    job = site(tmp_path, "file\n0.png\n1.png", ("mass",))
+    rows = '0.png,"cough, fever\nand, at night, ""pain""",1,\n1.png,,0,'
+    (tmp_path / "labels.csv").write_text(f"file,history,mass\n{rows}")
+    assert labels_of(job).tolist() == [[1], [0]]
+
+
+def test_a_finding_with_two_columns_is_refused(tmp_path: Path) -> None:
+    with pytest.raises(BadInputError, match="has 2 columns called `mass`"):
+        labels_of(site(tmp_path, "file,mass,mass\n0.png,1,0\n1.png,0,1", ("mass",)))

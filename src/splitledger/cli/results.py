@@ -234,7 +234,9 @@ def fit(
     part = fitting.trunk_in(trunk, job) if trunk else fitting.last_trunk(source)
     with Console(stderr=True).status("reading the scans") as status:
         own = fitting.scans_at(job, scans, labels)
-        model, scores = fitting.fit(job, own, part, epochs, status.update)
+        model, scores = fitting.fit(
+            job, own, part, fitting.trained_in(source), epochs, status.update
+        )
     summary = summarise({"this hospital": scores})
     if as_json:
         print(json.dumps({scores.metric.lower(): summary}))

@@ -10,6 +10,7 @@ import msgspec
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Event
 from splitledger.config.names import Sites
+from splitledger.config.scans import Scans
 from splitledger.errors import BadInputError
 from splitledger.storage.files import write_durably
 
@@ -54,6 +55,8 @@ class Logbook(msgspec.Struct):
     run: str
     job: str  # its identity
     code: str  # the digest of its network
+    scans: Scans | None = None  # the job's, as the node files were last given it
+    start: str | None = None  # the ID of the run whose weights it began with
     stretches: list[Stretch] = []
     fired: list[Fired] = []
     usage: dict[str, Usage] = {}

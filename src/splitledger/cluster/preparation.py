@@ -17,6 +17,7 @@ from splitledger.cluster.from_snapshot import inherited_files
 from splitledger.cluster.links import Links
 from splitledger.cluster.logbook import Logbook, logbook_path
 from splitledger.cluster.machine import HOST, usable_cores
+from splitledger.cluster.resuming import check_npz, follow_scans, other_source, starting_run
 from splitledger.cluster.scans import check_scans
 from splitledger.config.files import write_toml
 from splitledger.config.folder import OPERATOR, RunFolder
@@ -54,6 +55,9 @@ def prepared(job_file: Path, folder: RunFolder) -> Iterator[tuple[Job, Logbook]]
             if not logbook_path(folder).exists():
                 check_scans(job, folder)
                 _warn(job)
+            else:
+                check_npz(job, folder)
+                follow_scans(job, folder, Logbook.load(folder))
             if not _is_the_folders(job_file, folder):
                 _write_job(job, folder)
             if not logbook_path(folder).exists():
@@ -149,10 +153,13 @@ def _check_folder(job: Job, job_file: Path, folder: RunFolder) -> None:
     root = folder.root
     if logbook_path(folder).exists():
         logbook = Logbook.load(folder)
+        differs = other_source(job, logbook, _is_the_folders(job_file, folder))
         if logbook.job != job.identity():
+            differs = difference(logbook.job, job.identity())
+        if differs:
             raise BadInputError(
                 f"{root} contains a run whose job differs from {job_file}: "
-                f"{difference(logbook.job, job.identity())}. Give `--dir` a new folder, or resume "
+                f"{differs}. Give `--dir` a new folder, or resume "
                 f"that run with {folder.job_file}. To continue training from its weights, give the "
                 f'new job `start.run = "{root}"`.'
             )
@@ -190,7 +197,8 @@ def _create(job: Job, folder: RunFolder, inherited: dict[Path, bytes]) -> None:
         authorities.issue(name, folder.credentials(name), [HOST] if name in job.members else [])
     for path, content in inherited.items():
         write_private(path, content)
-    Logbook(run=authorities.run, job=job.identity(), code=code_digest(job.network)).save(folder)
+    code, start = code_digest(job.network), starting_run(job)
+    Logbook(authorities.run, job.identity(), code, job.scans, start).save(folder)
 
 
 def write_node_files(job: Job, run: str, folder: RunFolder, links: Links) -> None:

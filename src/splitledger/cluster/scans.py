@@ -12,7 +12,8 @@ from msgspec.structs import replace
 
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
-from splitledger.data.opening import open_own, warnings_of
+from splitledger.data.opening import inherited_sides, open_own, open_studies, warnings_of
+from splitledger.data.sides import Past, Sides
 from splitledger.errors import BadInputError
 
 log = logging.getLogger(__name__)
@@ -23,10 +24,14 @@ _FEW = 10  # when more studies than this have a problem, it seldom lies in the s
 def check_scans(job: Job, folder: RunFolder) -> None:
     """Fills the hospitals' caches too. The job may still be fixed, as the run has not begun."""
     problems, warnings, nowhere = [], [], list(job.data.findings)
+    inherited = inherited_sides(job)
+    for name in inherited.keys() & job.hospitals if job.data.npz else ():
+        open_studies(job, name, Past(inherited=inherited[name]))
     for name in job.hospitals if job.data.findings else ():
         try:
             scans = job.scans and job.scans.cached_in(folder.cache(name))
-            own = open_own(replace(job, scans=scans), name)
+            past = Past(inherited=inherited.get(name, Sides()))
+            own = open_own(replace(job, scans=scans), name, past)
         except BadInputError as error:
             problems.append((name, str(error)))
         else:

@@ -33,6 +33,7 @@ from splitledger.config.node import NodeConfig, load_node, role_of
 from splitledger.errors import BadInputError
 
 OPERATOR = "operator"
+STARTING_WEIGHTS = "start.safetensors"  # with the credentials of a node whose job has `[start]`
 
 
 @dataclass(frozen=True)

@@ -70,6 +70,11 @@ class Data(Section, frozen=True, kw_only=True):
                 "that finding."
             )
 
+    @property
+    def is_real(self) -> bool:
+        """Whether the studies are read from files, and not made up."""
+        return bool(self.findings or self.npz)
+
 
 class Privacy(Section, frozen=True, kw_only=True):
     label_epsilon: Annotated[float, Meta(ge=0.01, le=1e9)] | None = None  # for each finding
@@ -269,13 +274,24 @@ class Job(Section, frozen=True, kw_only=True, dict=True):  # `dict` holds the ca
         return msgspec.json.encode(spelt).decode()
 
     def followed(self, folder: Path, path: str) -> str:
-        """Where a path has gone, if it was moved along with the run that now lies in `folder`."""
+        """Where a path has gone, if it was moved or copied with the run that is now in `folder`."""
         if self.written_in is None:
             return path
         moved = os.path.normpath(folder.resolve() / os.path.relpath(path, self.written_in))
         first = self.hospitals[0]
-        there = (p for p in (path, moved) if Path(p.replace("{hospital}", first)).exists())
+        there = (p for p in (moved, path) if Path(p.replace("{hospital}", first)).exists())
         return next(there, path)
+
+
+def require_same_outputs(job: Job, earlier: Job, job_file: Path) -> None:
+    """A head's outputs are told apart by their places alone."""
+    then, now = ([*map(plain, each.data.findings)] for each in (earlier, job))
+    if any(name in then and then.index(name) != place for place, name in enumerate(now)):
+        raise BadInputError(
+            f"{job_file}: `data.findings` has another order than in `start.run`, so a finding "
+            "would start from another's weights. Use that order: "
+            f"{', '.join(earlier.data.findings)}."
+        )
 
 
 def difference(run: str, own: str) -> str:

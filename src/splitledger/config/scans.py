@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from splitledger.config.files import Section
 
-_PATHS = ("folder", "labels", "path", "cache")
+PATHS = ("folder", "labels", "path", "cache")
 
 
 class Scans(Section, frozen=True, kw_only=True):
@@ -55,5 +55,5 @@ class Scans(Section, frozen=True, kw_only=True):
         return replace(self, cache=self.cache or str(folder))
 
     def with_paths(self, change: Callable[[str], str]) -> "Scans":
-        given = {field: getattr(self, field) for field in _PATHS}
+        given = {field: getattr(self, field) for field in PATHS}
         return replace(self, **{field: change(path) for field, path in given.items() if path})

@@ -5,7 +5,7 @@ Start with `opening.py`, which gives a hospital whichever of three kinds its job
     made up         synthetic.py, from the shapes in chest.py
     a public set    medmnist.py
     its own         own_studies.py. sources.py lists them, with tables.py for their labels.
-                    images.py decodes one, with dicom.py, nifti.py and pictures.py, and decoders.py
-                    many at once. cache.py keeps the results, split.py holds some out, and
-                    fingerprint.py notices a later change.
+                    images.py decodes one, with dicom.py, nifti.py, flat.py and pictures.py, and
+                    decoders.py many at once. cache.py keeps the results, split.py holds some out,
+                    sides.py remembers which, and fingerprint.py notices a later change.
 """

@@ -1,9 +1,9 @@
 """Decoded scans, a file for each, so that a step decodes nothing and memory holds one batch.
 
-A file is a stamp of what it was made from, the digests of the scan and of its patient's ID, and the
-scan with any mask. Nothing is synced and nothing is trusted: a scan is handed out only if it has
-the digest that is asked for. So any number of processes may share the cache, and to lose or damage
-it costs only time.
+A file is a stamp of what it was made from, the digests of the scan, its file and its patient's ID,
+and the scan with any mask. Nothing is synced and nothing is trusted: a scan is handed out only if
+it has the digest that is asked for. So any number of processes may share the cache, and to lose or
+damage it costs only time.
 """
 
 import atexit
@@ -21,7 +21,7 @@ from splitledger.learning.studies import Floats
 from splitledger.protocol.steps import digest
 
 _DIGEST_BYTES = 16
-_HEADER_BYTES = 4 * _DIGEST_BYTES
+_HEADER_BYTES = 5 * _DIGEST_BYTES
 _NOBODY = bytes(_DIGEST_BYTES)
 
 
@@ -29,6 +29,7 @@ class Known(NamedTuple):
     digest: bytes  # of the decoded scan, with any mask
     pixels: bytes  # of the scan alone
     patient: bytes | None  # the digest of the ID in its file's header
+    file: bytes | None  # of the scan as it is stored, unless it is a `Dataset`'s
 
 
 class Cache:
@@ -43,8 +44,8 @@ class Cache:
         """Of the scan that was made from the source with this stamp."""
         header = self._content(name, _HEADER_BYTES)
         starts = range(_DIGEST_BYTES, _HEADER_BYTES, _DIGEST_BYTES)
-        content, pixels, patient = (header[start:][:_DIGEST_BYTES] for start in starts)
-        known = Known(content, pixels, None if patient == _NOBODY else patient)
+        content, pixels, *others = (header[start:][:_DIGEST_BYTES] for start in starts)
+        known = Known(content, pixels, *(None if each == _NOBODY else each for each in others))
         return known if header == _header(stamp, known) else None
 
     def read(self, name: str, expected: bytes) -> Floats | None:
@@ -82,5 +83,5 @@ class Cache:
 
 def _header(stamp: bytes, known: Known) -> bytes:
     """The stamp is digested with the rest, so that a damaged header matches no source."""
-    rest = known.digest + known.pixels + (known.patient or _NOBODY)
+    rest = known.digest + known.pixels + (known.patient or _NOBODY) + (known.file or _NOBODY)
     return digest(stamp + rest) + rest

@@ -10,7 +10,7 @@ from concurrent.futures.process import BrokenProcessPool
 
 import numpy as np
 
-from splitledger.errors import BadInputError
+from splitledger.errors import BadInputError, is_passing
 from splitledger.learning.studies import Floats
 
 Decode = Callable[[], Floats]
@@ -45,13 +45,20 @@ def why(error: Exception) -> str:
     return " ".join(str(error).split()).rstrip(".") or type(error).__name__
 
 
+def raise_if_passing(error: BaseException | None) -> None:
+    """It says nothing of the file. Libraries wrap such an error in their own, so look beneath."""
+    while error:
+        if is_passing(error) and not isinstance(error, BadInputError):
+            raise error from None
+        error = error.__cause__ or error.__context__
+
+
 def _attempt(decode: Decode) -> Floats | str:
     try:
         scan = decode()
-    except BadInputError as error:
-        return str(error)
     except Exception as error:
-        return _unreadable(why(error))
+        raise_if_passing(error)
+        return str(error) if isinstance(error, BadInputError) else _unreadable(why(error))
     return (
         scan if np.isfinite(scan).all() else _unreadable("it has pixels that are NaN or infinite")
     )

@@ -10,11 +10,16 @@ from numpy.typing import NDArray
 from pydicom.pixels import processing
 from pydicom.pixels.utils import pixel_array
 
-from splitledger.data.pictures import Picture, Window, evenly, windowed
+from splitledger.data.pictures import Picture, Window, evenly, placed, shades, windowed
 from splitledger.errors import BadInputError
 
 _SAME_PLACE_MM = 0.01
 _WIDEST_GAP = 1.5  # times the narrowest, between the slices of a series that lacks none
+
+_GROUPS = (  # in which an enhanced file keeps what any other has at its top level
+    *("PixelValueTransformationSequence", "FrameVOILUTSequence", "PixelMeasuresSequence"),
+    *("PlanePositionSequence", "PlaneOrientationSequence"),
+)
 
 # Real files break the standard in small ways, and each would be remarked on.
 warnings.filterwarnings("ignore", module="pydicom")
@@ -52,7 +57,8 @@ def read_file(path: Path, frames: int, window: Window) -> Picture:
         )
     stored = study.pixel_array[None] if _frames(study) == 1 else _some_frames(study, frames)
     values = _shown(_rescaled(stored, study), study, window)
-    return Picture(values, (_frames(study), *values.shape[2:]))
+    plane = _affine(study, np.zeros(3)) if _frames(study) == 1 and _is_placed(study) else None
+    return Picture(values, (_frames(study), *values.shape[2:]), plane=plane)
 
 
 def read_series(folder: Path, frames: int, window: Window) -> Picture:
@@ -77,7 +83,16 @@ def _read(path: Path) -> pydicom.FileDataset:
     # Files from before the standard had a header are of this syntax.
     if "TransferSyntaxUID" not in study.file_meta:
         study.file_meta.TransferSyntaxUID = pydicom.uid.ImplicitVRLittleEndian
+    if _frames(study) == 1:
+        _lift_groups(study)
     return study
+
+
+def _lift_groups(study: pydicom.Dataset) -> None:
+    for name in ("SharedFunctionalGroupsSequence", "PerFrameFunctionalGroupsSequence"):
+        for groups in study.get(name) or ():
+            for group in filter(None, map(groups.get, _GROUPS)):
+                study.update(group[0])
 
 
 def _header(path: Path, tag: str) -> pydicom.Dataset:
@@ -120,8 +135,7 @@ def _require_one_series(slices: list[pydicom.FileDataset]) -> None:
 
 def _sort_by_position(slices: list[pydicom.FileDataset]) -> NDArray[Any] | None:
     """Returns where the volume lies, or None if the files do not make one."""
-    tags = ("ImagePositionPatient", "ImageOrientationPatient")
-    if not all(each.get(tag) for each in slices for tag in tags):
+    if not all(map(_is_placed, slices)):
         return None
     across, down = np.array(slices[0].ImageOrientationPatient, float).reshape(2, 3)
     normal = np.cross(across, down)
@@ -141,10 +155,19 @@ def _sort_by_position(slices: list[pydicom.FileDataset]) -> NDArray[Any] | None:
             f"{gaps_mm.max():.3g} mm apart where others are {gaps_mm.min():.3g} mm. Export the "
             "whole series again, or leave the study out."
         )
-    row_mm, column_mm = map(float, slices[0].get("PixelSpacing") or (1, 1))
-    step = (corners[-1] - corners[0]) / len(gaps_mm)
-    columns = np.stack([step, down * row_mm, across * column_mm, corners[0]], 1)
-    return np.concatenate([columns, [[0, 0, 0, 1]]])
+    return _affine(slices[0], (corners[-1] - corners[0]) / len(gaps_mm))
+
+
+def _is_placed(study: pydicom.Dataset) -> bool:
+    tags = {"ImagePositionPatient": 3, "ImageOrientationPatient": 6}
+    return all(tag in study and count == study[tag].VM for tag, count in tags.items())
+
+
+def _affine(first: pydicom.Dataset, step: NDArray[Any]) -> NDArray[Any]:
+    across, down = np.array(first.ImageOrientationPatient, float).reshape(2, 3)
+    row_mm, column_mm = np.broadcast_to(np.array(first.get("PixelSpacing") or 1, float), 2)
+    corner = np.array(first.ImagePositionPatient, float)
+    return placed(step, down * row_mm, across * column_mm, corner)
 
 
 def _sort_by_number(slices: list[pydicom.FileDataset]) -> None:
@@ -177,13 +200,12 @@ def _rescaled(stored: NDArray[Any], study: pydicom.Dataset) -> NDArray[Any]:
 
 def _shown(frames: NDArray[Any], study: pydicom.Dataset, window: Window) -> NDArray[Any]:
     """From 0 to 1, with the channels first."""
-    kind = study.PhotometricInterpretation
-    white: int = 2**study.BitsStored - 1
+    kind, bits = study.PhotometricInterpretation, study.BitsStored
     if kind == "PALETTE COLOR":
         frames = processing.apply_color_lut(frames, study)[..., :3]
-        white = np.iinfo(frames.dtype).max
+        frames, bits = frames / (np.iinfo(frames.dtype).max / 255), 8
     if frames.ndim == 4:
-        return np.moveaxis(np.asarray(frames / white), -1, 0)
+        return np.moveaxis(shades(frames, bits, window), -1, 0)
     shown = windowed(frames, window) if window else _by_its_own_window(frames, study)
     return (1 - shown if kind == "MONOCHROME1" else shown)[None]
 
@@ -205,5 +227,15 @@ def _by_its_own_window(values: NDArray[Any], study: pydicom.Dataset) -> NDArray[
         white = 2 ** tables[0].LUTDescriptor[2] - 1
         shown = processing.apply_voi(np.rint(values).astype(np.int64), study) / white
     else:
-        shown = values / 255 if values.dtype == np.uint8 else windowed(values, None)
+        shown = windowed(values, _whole_range(study))
     return shown
+
+
+def _whole_range(study: pydicom.Dataset) -> Window:
+    """Of all that a file could store, if it has at most 8 bits."""
+    if study.BitsStored > 8:
+        return None
+    count = 2**study.BitsStored
+    stored = np.arange(count, dtype=np.int16) - (count // 2 if study.PixelRepresentation else 0)
+    values = _rescaled(stored, study)
+    return float(values.min()), float(values.max())

@@ -8,17 +8,17 @@ network takes three channels and the file has colour.
 A bad file may raise anything. A `BadInputError` names a fix that is better than replacing the file.
 """
 
-import os
+import itertools
+import stat
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
-from PIL import Image, ImageOps, UnidentifiedImageError
+from PIL import Image
 
-from splitledger.data import dicom, nifti
-from splitledger.data.pictures import Picture, Window, resized, sampled, spelt, windowed
+from splitledger.data import dicom, flat, nifti
+from splitledger.data.decoders import raise_if_passing
+from splitledger.data.pictures import Picture, Window, prepared, resized, sampled, spelt, windowed
 from splitledger.errors import BadInputError
 from splitledger.learning.studies import Floats, Shape
 
@@ -29,14 +29,34 @@ _LUMA = (0.299, 0.587, 0.114)
 def scans_in(folder: Path, shape: Shape) -> Iterator[Path]:
     """What is meant to be a scan, in it or below it. For volumes, each series is its folder."""
     found: dict[Path, None] = {}
-    for path in sorted(folder.rglob("*")):
-        if not path.is_file() or path.name.startswith("."):
-            continue
-        if path.suffix.lower() in _SUFFIXES or nifti.is_nifti(path) or not os.access(path, os.R_OK):
+    for path in sorted(_files_below(folder)):
+        if path.suffix.lower() in _SUFFIXES or nifti.is_nifti(path) or not _may_be_read(path):
             found[path] = None
         elif path.parent not in found and dicom.is_dicom(path):
             found[path.parent if len(shape) == 4 and not _may_be_clip(path) else path] = None
     return iter(found)
+
+
+def _files_below(folder: Path) -> Iterator[Path]:
+    """And each folder that this user may not list. `rglob` would take it for an empty one."""
+    try:
+        paths = [(path, path.lstat().st_mode) for path in folder.iterdir()]
+    except PermissionError:
+        yield folder
+        return
+    for path, mode in paths:
+        if stat.S_ISDIR(mode):
+            yield from _files_below(path)
+        elif path.is_file() and not path.name.startswith("."):
+            yield path
+
+
+def _may_be_read(path: Path) -> bool:
+    try:
+        path.open("rb").close()
+    except (PermissionError, IsADirectoryError):
+        return False
+    return True
 
 
 def read_scan(path: Path, shape: Shape, window: Window = None) -> Floats:
@@ -52,7 +72,8 @@ def read_with_mask(
     if nifti.is_nifti(mask_path):
         mask = nifti.read(mask_path, may_turn=picture.affine is not None)
     else:
-        mask = _read_flat_mask(mask_path)
+        mask = flat.read_mask(mask_path)
+    mask = _turned_onto(mask, picture, mask_path)
     _require_fit(mask, picture, mask_path)
     classes = sampled(label(mask.values.astype(np.float32)), shape[1:])
     return np.concatenate([_scan_of(picture, shape), classes])
@@ -92,7 +113,7 @@ def _read(path: Path, shape: Shape, window: Window) -> Picture:
     elif dicom.is_dicom(path):
         picture = dicom.read_file(path, frames, window)
     else:
-        picture = _read_flat(path, window)
+        picture = flat.read(path, window)
     if len(shape) == 3 and picture.size[0] > 1:
         raise BadInputError(
             f"it has {picture.size[0]} slices or frames, and the network takes 2D images. Leave it "
@@ -110,45 +131,42 @@ def _scan_of(picture: Picture, shape: Shape) -> Floats:
     values = picture.values
     if len(values) == 3 and shape[0] != 3:
         values = np.array([sum(share * plane for share, plane in zip(_LUMA, values, strict=True))])
-    return 4 * resized(values, shape[1:]) - 2
+    return prepared(values, shape[1:])
 
 
 def _may_be_clip(path: Path) -> bool:
     """A file whose header cannot be read is tried alone, so that it is named."""
     try:
         return dicom.is_clip(path)
-    except Exception:
+    except Exception as error:
+        raise_if_passing(error)
         return True
 
 
-def _open(path: Path) -> Image.Image:
-    try:
-        with Image.open(path, formats=("PNG", "JPEG", "JPEG2000", "TIFF")) as opened:
-            return ImageOps.exif_transpose(opened)
-    except UnidentifiedImageError:
-        raise ValueError("it is not a DICOM, NIfTI, PNG or JPEG file") from None
-
-
-def _read_flat(path: Path, window: Window) -> Picture:
-    picture = _open(path)
-    if picture.mode.startswith(("I", "F")):
-        return Picture.of(windowed(np.asarray(picture), window)[None, None])
-    if picture.has_transparency_data:
-        black = Image.new("RGBA", picture.size, "black")
-        picture = Image.alpha_composite(black, picture.convert("RGBA"))
-    values = np.asarray(picture.convert("L" if picture.mode in ("1", "L") else "RGB")) / 255
-    return Picture.of(np.moveaxis(np.atleast_3d(values), -1, 0)[:, None])
-
-
-def _read_flat_mask(path: Path) -> Picture:
-    """A mask that is only black and white has the values 0 and 1."""
-    values: NDArray[Any] = np.atleast_3d(np.asarray(_open(path)))[..., :3]
-    if values.shape[-1] == 3 and (values != values[..., :1]).any():
-        raise BadInputError(
-            f"its mask {path.name} is in colour. Save it in grey, with each class as its number."
-        )
-    values = values[None, None, :, :, 0]
-    return Picture.of(values > 0 if np.isin(values, (0, 255)).all() else values)
+def _turned_onto(mask: Picture, scan: Picture, path: Path) -> Picture:
+    """A flat mask in whichever of its eight orientations lies on its scan, if both say where."""
+    if mask.plane is None or scan.plane is None:
+        return mask
+    # In the scan's rows and columns: the mask's own two steps, and its first pixel.
+    to_pixels = np.linalg.pinv(scan.plane[:3, 1:3])
+    steps = to_pixels @ mask.plane[:3, 1:3]
+    first = to_pixels @ (mask.plane[:3, 3] - scan.plane[:3, 3])
+    if np.abs(steps / np.abs(steps).max(0).clip(1e-9) - np.eye(2)).max() < 0.5:
+        return mask
+    corners = np.array([[0, 0], [1, 0], [0, 1]]) * np.subtract(mask.size[1:], 1)
+    found = np.rint(corners @ steps.T + first).astype(int)
+    for is_swapped, *flips in itertools.product((False, True), repeat=3):
+        turned, last = mask.values, np.subtract(mask.size[1:], 1)
+        turned = np.flip(turned, tuple(axis + 2 for axis in (0, 1) if flips[axis]))
+        expected = np.where(flips, last - corners, corners)
+        if is_swapped:
+            turned, expected = turned.swapaxes(2, 3), expected[:, ::-1]
+        if np.array_equal(found, expected):
+            return Picture.of(turned)
+    raise BadInputError(
+        f"its mask {path.name} runs in other directions than its scan, and does not lie on it. "
+        "Export the mask on the scan's own grid, or check that it is this study's."
+    )
 
 
 def _require_fit(mask: Picture, scan: Picture, path: Path) -> None:

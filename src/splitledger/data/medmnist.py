@@ -1,22 +1,25 @@
 """Real scans from a file in MedMNIST's layout.
 
 The training split is shuffled by the seed and dealt out by the job's `studies`. Every hospital is
-scored on the whole test split. Scans of any size are resampled to 128×128 as they are read.
+scored on the whole test split. Each picture is prepared just as the same picture in a file would
+be, since `predict` is given files.
 """
 
 import functools
 import zipfile
 import zlib
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from splitledger.config.job import Job
+from splitledger.data.sides import Mark, Past, Sides
 from splitledger.errors import BadInputError
 from splitledger.learning import draws
-from splitledger.learning.studies import SIDE_PIXELS, Batch, Floats, Indices, Studies
+from splitledger.learning.studies import Batch, Indices, Shape, Studies
+from splitledger.protocol.steps import digest
 
 _WHERE = "MedMNIST's files, pneumoniamnist.npz among them, are at https://medmnist.com."
 
@@ -28,16 +31,51 @@ class Split(NamedTuple):
 
 def open_studies(job: Job, name: str) -> Studies:
     train, test = read_file(job)
-    start = sum(map(job.planned_of, _before(job, name)))
-    dealt = deal(job, len(train.labels))[start:][: job.studies_of(name)]
+    dealt = _dealt(job, name, train)
     classes = int(max(train.labels.max(), test.labels.max())) + 1
     train, test = _by_finding(train, classes), _by_finding(test, classes)
+    size = functools.cache(functools.partial(_input_size, job, train.labels.shape[1]))
     return Studies(
         findings=tuple(f"finding-{index}" for index in range(train.labels.shape[1])),
-        training=functools.partial(_read, Split(train.images[dealt], train.labels[dealt])),
-        held_out=functools.partial(_read, test),
+        training=functools.partial(_read, size, Split(train.images[dealt], train.labels[dealt])),
+        held_out=functools.partial(_read, size, test),
         held_out_count=len(test.labels),
     )
+
+
+def sides_of(job: Job, name: str, past: Past) -> Sides:
+    """Raises `BadInputError` if the file is not the run's, or tests on what trained its start."""
+    train, test = read_file(job)
+    arrays = (array for split in (train, test) for array in (split.images, split.labels))
+    whole = digest(b"".join(repr(a.shape).encode() + _digest_of(a) for a in arrays))
+    if past.own.npz not in (b"", whole):
+        raise BadInputError(
+            f"{job.data.npz}: `data.npz` has other studies or labels than it had when {name} "
+            "joined the run. Put that file back, and use this one in a new run."
+        )
+    # Public sets have a few pictures in both splits, which is the same in every run on them.
+    seen = _marks(test.images) & past.inherited.trained
+    if seen and (seen := seen - _marks(train.images)):
+        raise BadInputError(
+            f"{job.data.npz}: the starting weights were trained on {len(seen):,} of the test "
+            f"pictures of `data.npz` at {name}, so the scores would be too good. Keep the earlier "
+            "run's test split, or start from other weights."
+        )
+    return Sides(_marks(train.images[_dealt(job, name, train)]), npz=whole)
+
+
+def _digest_of(array: NDArray[Any]) -> bytes:
+    """Of its values, in whichever type they are stored."""
+    return digest(array.astype(np.min_scalar_type(int(array.max())), copy=False).tobytes())
+
+
+def _marks(images: NDArray[np.uint8]) -> frozenset[Mark]:
+    return frozenset(("npz", digest(image.tobytes())) for image in images)
+
+
+def _dealt(job: Job, name: str, train: Split) -> Indices:
+    start = sum(map(job.planned_of, _before(job, name)))
+    return deal(job, len(train.labels))[start:][: job.studies_of(name)]
 
 
 def _before(job: Job, name: str) -> list[str]:
@@ -103,17 +141,15 @@ def _by_finding(split: Split, classes: int) -> Split:
     return Split(split.images, split.labels == np.arange(classes)) if classes > 2 else split
 
 
-def _read(split: Split, indices: Indices) -> Batch:
-    scans = (split.images[indices].astype(np.float32) - 128) / 64
-    return Batch(_resample(_resample(scans, 2), 1), split.labels[indices].astype(np.float32))
+def _input_size(job: Job, findings: int) -> Shape:
+    """Not asked for until a study is read, as this runs the network's code."""
+    from splitledger.learning.network.building import network_of
+
+    return network_of(job, findings).input_shape[-2:]
 
 
-def _resample(scans: Floats, axis: int) -> Floats:
-    """Linear interpolation along one axis, in arithmetic that every processor rounds alike."""
-    last = scans.shape[axis] - 1
-    places = np.linspace(0, last, SIDE_PIXELS)
-    before = places.astype(np.intp)
-    share = (places - before).astype(np.float32).reshape(-1, *[1] * (2 - axis))
-    low, high = scans.take(before, axis), scans.take(np.minimum(before + 1, last), axis)
-    resampled: Floats = low + (high - low) * share
-    return resampled
+def _read(size: Callable[[], Shape], split: Split, indices: Indices) -> Batch:
+    from splitledger.data.pictures import prepared
+
+    scans = prepared(split.images[indices][:, None] / 255, size())
+    return Batch(scans, split.labels[indices].astype(np.float32))

@@ -6,16 +6,19 @@ resembles one of the job's findings is therefore refused, until the hospital say
 """
 
 import difflib
+import math
 import re
 from collections.abc import Sequence
 
 import numpy as np
 
 from splitledger.config.names import plain
+from splitledger.config.scans import Scans
 from splitledger.errors import BadInputError
 from splitledger.learning.studies import Floats
 
 BLANK = ("", "na", "nan")
+MEANINGS = {"unknown": math.nan, "absent": 0.0, "present": 1.0}
 
 _ALIKE = 0.75  # `Mess` is as like `Mass` as this. No two of NIH's or CheXpert's names reach 0.7.
 _MOST_LISTED = 30
@@ -24,14 +27,14 @@ _MOST_LISTED = 30
 class Names:
     """Reads one hospital's labels, and remembers the names that it has met."""
 
-    def __init__(self, findings: Sequence[str], others: Sequence[str]) -> None:
-        self._findings = findings
-        self._known = set(map(plain, (*findings, *others)))
+    def __init__(self, findings: Sequence[str], scans: Scans) -> None:
+        self._findings, self._blank = findings, MEANINGS[scans.blank]
+        self._known = set(map(plain, (*findings, *scans.other_findings)))
         self._met: set[str] = set()
 
     def labels(self, cell: str) -> Floats:
         if cell.lower() in BLANK:
-            return np.full(len(self._findings), np.nan, np.float32)
+            return np.full(len(self._findings), self._blank, np.float32)
         names = {name.strip() for name in cell.split("|")} - {""}
         self._met |= names
         named = set(map(plain, names))

@@ -1,5 +1,6 @@
 """Reads and writes NIfTI with nibabel, which is an optional extra."""
 
+import contextlib
 from pathlib import Path
 from typing import Any
 
@@ -19,15 +20,17 @@ def is_nifti(path: Path) -> bool:
 
 def read(path: Path, may_turn: bool = True) -> Picture:
     """With the file's own values. A fourth axis is taken for channels."""
-    image = _nibabel().load(path)
+    image = _load(path)
     values = image.get_fdata(dtype=np.float32)
     if values.ndim > 4:
         raise ValueError(f"it has {values.ndim} axes")
     picture = Picture.of(values.reshape(*values.shape, *[1] * (4 - values.ndim)).T)
     is_placed = image.header["sform_code"] or image.header["qform_code"]
-    if may_turn and is_placed and picture.size[0] > 1:
-        return picture.upright(_MIRROR @ image.affine[:, _REVERSED])
-    return picture
+    affine = _MIRROR @ image.affine[:, _REVERSED]
+    if picture.size[0] > 1:
+        return picture.upright(affine) if may_turn and is_placed else picture
+    is_made_up = np.array_equal(image.affine, np.eye(4))  # as a script writes a bare array
+    return picture._replace(plane=affine) if is_placed and not is_made_up else picture
 
 
 def write(path: Path, values: NDArray[Any], affine: NDArray[Any] | None, source: Path) -> None:
@@ -36,12 +39,22 @@ def write(path: Path, values: NDArray[Any], affine: NDArray[Any] | None, source:
     placed = _MIRROR if affine is None else _MIRROR @ affine[:, _REVERSED]
     image = nibabel.Nifti1Image(values.T, placed)
     if is_nifti(source):
-        original = nibabel.load(source).affine
+        original = _load(source).affine
         if affine is not None:
-            turns = [nibabel.io_orientation(each) for each in (placed, original)]
-            image = image.as_reoriented(nibabel.orientations.ornt_transform(*turns))
+            # From grid to grid. An oblique grid has no one nearest orientation in the patient.
+            image = image.as_reoriented(nibabel.io_orientation(np.linalg.inv(original) @ placed))
         image = nibabel.Nifti1Image(np.asarray(image.dataobj), original)
     nibabel.save(image, path)
+
+
+def _load(path: Path) -> Any:
+    """nibabel takes any error of the disk for a missing file, or for one of an unknown kind."""
+    nibabel = _nibabel()
+    with contextlib.suppress(FileNotFoundError, nibabel.filebasedimages.ImageFileError):
+        return nibabel.load(path, mmap=False)
+    path.stat()
+    path.read_bytes()
+    return nibabel.load(path, mmap=False)
 
 
 def _nibabel() -> Any:

@@ -4,8 +4,10 @@ import functools
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from splitledger.config.folder import OPERATOR, STARTING_WEIGHTS, RunFolder
 from splitledger.config.job import Job
-from splitledger.data import medmnist, synthetic
+from splitledger.data import medmnist, sides, synthetic
+from splitledger.data.sides import Past, Sides
 from splitledger.errors import BadInputError
 from splitledger.learning.studies import Studies
 from splitledger.protocol.accounts import MOST_TIMES_PLANNED, recount_problem
@@ -22,11 +24,14 @@ def check_data(job: Job) -> None:
         medmnist.read_file(job)
 
 
-def open_studies(job: Job, name: str) -> Studies:
+def open_studies(job: Job, name: str, past: Past | None = None) -> Studies:
+    """Without the `past` of a run, they are divided as for a new run from the seed."""
     if job.data.findings:
-        return open_own(job, name).studies()
+        return open_own(job, name, past).studies()
     if job.data.npz is None:
         return synthetic.open_studies(job, name)
+    if past:
+        medmnist.sides_of(job, name, past)
     return medmnist.open_studies(job, name)
 
 
@@ -42,7 +47,7 @@ def warnings_of(job: Job, name: str, own: "OwnStudies") -> list[str]:
         f"on all of them, but its learning rates would fit better if `studies` said {has:,}."
     )
     is_far_off = not planned / 2 <= has <= 2 * planned
-    warnings = own.patients_warning(), own.names_warning(), misfit if is_far_off else None
+    warnings = *own.warnings(), misfit if is_far_off else None
     return [words for words in warnings if words]
 
 
@@ -51,16 +56,47 @@ def findings_of(job: Job, name: str) -> tuple[str, ...]:
     return job.data.findings or open_studies(job, name).findings
 
 
+def past_of(job: Job, credentials: Path) -> Past:
+    """Raises `BadInputError` if starting weights are there without their record."""
+    path = sides.inherited_path(credentials)
+    if job.data.is_real and (credentials / STARTING_WEIGHTS).exists() and not path.exists():
+        raise sides.lost(path)
+    return sides.past_in(credentials)
+
+
+def sides_in(folder: RunFolder) -> dict[str, Sides]:
+    """All that has trained a run's weights, by hospital: also by those of earlier runs alone."""
+    try:
+        every = sorted(folder.credentials(OPERATOR).parent.iterdir())
+    except (FileNotFoundError, NotADirectoryError):
+        return {}
+    pasts = {each.name: sides.past_in(each) for each in every if each.is_dir()}
+    return {name: sides.joined(past) for name, past in pasts.items() if past != Past()}
+
+
+def inherited_sides(job: Job) -> dict[str, Sides]:
+    """For a job on one machine that has not begun."""
+    return sides_in(RunFolder(Path(job.start.run))) if job.start else {}
+
+
+def sides_of(job: Job, name: str, own: "OwnStudies | None", credentials: Path) -> Sides:
+    """What the hospital must note before it trains on them."""
+    if own:
+        return own.sides()
+    return medmnist.sides_of(job, name, sides.past_in(credentials)) if job.data.npz else Sides()
+
+
 def open_held(
     job: Job, name: str, secret: bytes, kept: Path
 ) -> tuple[Studies, "Fingerprint | None"]:
     """A hospital's own studies come with the fingerprint in `kept`, and are held to it."""
+    past = past_of(job, kept.parent)
     if not job.data.findings:
-        return open_studies(job, name), None
+        return open_studies(job, name, past), None
     from splitledger.data.fingerprint import Fingerprint
     from splitledger.learning.hospital import SampleOrder
 
-    own = open_own(job, name)
+    own = open_own(job, name, past)
     studies = own.studies()
     order = SampleOrder(counted(job, name, studies), name, secret)
     fingerprint = Fingerprint(kept, own, secret, order.places_in)
@@ -88,11 +124,12 @@ def open_hospital(
     return BottomAndHead(counted(job, name, studies), name, secret, studies, start)
 
 
-def open_own(job: Job, name: str) -> "OwnStudies":
+def open_own(job: Job, name: str, past: Past | None = None) -> "OwnStudies":
     from splitledger.data.own_studies import OwnStudies
     from splitledger.data.sources import Wanted
     from splitledger.learning.network.building import network_of
     from splitledger.learning.network.check import check_lone_study, loss_takes
+    from splitledger.learning.network.user_code import code_digest
 
     if job.scans is None:
         raise BadInputError(
@@ -101,8 +138,8 @@ def open_own(job: Job, name: str) -> "OwnStudies":
             "see docs/how-to/scans.md."
         )
     network = network_of(job, len(job.data.findings))
-    wanted = Wanted(job.data.findings, network.task, network.input_shape)
-    own = OwnStudies(job, name, job.scans.of(name), wanted)
+    wanted = Wanted(job.data.findings, network.task, network.input_shape, code_digest(job.network))
+    own = OwnStudies(job, name, job.scans.of(name), wanted, past)
     has = len(own.training)
     if has != job.counted.get(name, has):
         raise BadInputError(f"{own.origin}: {recount_problem(has, job.counted[name])}")

@@ -16,9 +16,10 @@ from splitledger.config.job import Job
 from splitledger.config.scans import Scans
 from splitledger.data import sources, split
 from splitledger.data.cache import Cache, Known
-from splitledger.data.decoders import decoded, why
+from splitledger.data.decoders import decoded, raise_if_passing, why
+from splitledger.data.sides import Past, Sides, patient_digest
 from splitledger.data.sources import Study, Wanted
-from splitledger.errors import BadInputError, FatalError, is_passing
+from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import draws
 from splitledger.learning.studies import Batch, Floats, Identity, Indices, Studies
 from splitledger.protocol.steps import digest
@@ -33,7 +34,9 @@ _MOST_PROBLEMS_LISTED = 100
 class OwnStudies:
     """Raises `BadInputError` with all that is wrong with any of them."""
 
-    def __init__(self, job: Job, hospital: str, scans: Scans, wanted: Wanted) -> None:
+    def __init__(
+        self, job: Job, hospital: str, scans: Scans, wanted: Wanted, past: Past | None = None
+    ) -> None:
         self._job, self._hospital, self._wanted = job, hospital, wanted
         self._cache = Cache(scans.cache)
         self.origin, listed, problems, self.names = (
@@ -47,9 +50,12 @@ class OwnStudies:
         if problems:
             heading = f"{self.origin}: {len(problems):,} of {hospital}'s studies cannot be used."
             raise BadInputError("\n  ".join([heading, *_some(problems, scans)]))
-        self._listed = listed
-        self.training, self.held_out = split.divide(listed, self.known, scans.held_out_share)
+        self._listed, self._relations = listed, split.Relations(listed, self.known)
+        past = past or Past()
+        self._division = self._relations.divide(scans.held_out_share, past)
+        self.training, self.held_out = self._division.training, self._division.held_out
         self._check_overlap(is_folder=scans.folder is not None)
+        self._check_unseen(past.inherited)
         self._check_sides()
 
     def studies(self) -> Studies:
@@ -63,15 +69,38 @@ class OwnStudies:
         )
 
     def identify(self, studies: list[Study]) -> list[Identity]:
-        groups = split.groups_of(self._listed, self.known)
-        numbers = {self._listed[at].name: n for n, group in enumerate(groups) for at in group}
+        numbers = {each.name: n for n, group in enumerate(self._relations.groups) for each in group}
         return [
-            Identity(study.name, study.patient or study.read_patient(), numbers[study.name])
-            for study in studies
+            Identity(
+                each.name, each.patient or each.in_path or each.read_patient(), numbers[each.name]
+            )
+            for each in studies
         ]
 
+    def sides(self) -> Sides:
+        return self._relations.sides(self._division)
+
+    def warnings(self) -> list[str]:
+        usual = self.patients_warning(), self.names_warning()
+        return [*filter(None, usual), *self._division_warnings()]
+
+    def _division_warnings(self) -> Iterator[str]:
+        if kept_in := self._division.kept_in:
+            yield (
+                f"{self.origin}: `scans.held_out_share` would hold out {len(kept_in):,} more of "
+                f"{self._hospital}'s studies, such as {kept_in[0].name}. They are trained on "
+                "instead, because the starting weights were trained on their patients or pictures."
+            )
+        if left_out := self._division.left_out:
+            yield (
+                f"{self.origin}: {len(left_out):,} of {self._hospital}'s held-out studies, such as "
+                f"{left_out[0].name}, now have the patient or the picture of a study that is "
+                "trained on. They are no longer scored, and they are not trained on."
+            )
+
     def patients_warning(self) -> str | None:
-        nameless = [s for s in self._listed if not (s.patient or self.known[s.name].patient)]
+        unlisted = (study for study in self._listed if not (study.patient or study.in_path))
+        nameless = [study for study in unlisted if not self.known[study.name].patient]
         if not nameless:
             return None
         which = f"{self._hospital}'s studies"
@@ -125,7 +154,12 @@ class OwnStudies:
                 lacking.append((study, stamp))
         scans = decoded([study.decode for study, _ in lacking], in_parallel)
         said_s = time.monotonic()
-        for (study, stamp), scan in zip(lacking, scans, strict=True):
+        for study, stamp in lacking:
+            try:
+                scan = next(scans)
+            except Exception:  # it is waited for, and a person must know where if it lasts
+                log.warning("%s: %s cannot be read just now", self.origin, study.name)
+                raise
             if isinstance(scan, str):
                 yield f"{study.name}: {scan}"
             else:
@@ -135,14 +169,15 @@ class OwnStudies:
                 said_s = time.monotonic()
                 # A warning, so that `preflight` and `run`, which keep no log, show it too.
                 log.warning("read %d of %d scans", len(self.known), len(listed))
+        next(scans, None)  # which ends the decoders
 
     def _known(self, study: Study, scan: Floats) -> Known:
         whole, patient = digest(scan.tobytes()), study.read_patient()
         pixels = digest(scan[:-1].tobytes()) if self._wanted.has_masks else whole
-        return Known(whole, pixels, digest(patient.encode()) if patient else None)
+        return Known(whole, pixels, patient_digest(patient), study.digest_file())
 
     def _check_overlap(self, is_folder: bool) -> None:
-        if overlaps := list(split.overlaps(self.training, self.held_out, self.known)):
+        if overlaps := list(self._relations.overlaps(self._division)):
             fix = (
                 "Give all of a patient's studies, and all copies of a scan, the same `held_out`, "
                 f"or remove that column to have them divided by patient. {_OVERRULE}"
@@ -156,14 +191,25 @@ class OwnStudies:
             )
             raise BadInputError("\n  ".join([heading, *overlaps]))
 
+    def _check_unseen(self, inherited: Sides) -> None:
+        if seen := self._relations.seen(self._division, inherited):
+            heading = (
+                f"{self.origin}: the starting weights were trained on the patients or pictures of "
+                f"{len(seen):,} of {self._hospital}'s held-out studies, so its score would be too "
+                "good. Train on these studies or leave them out, or start from other weights."
+            )
+            raise BadInputError("\n  ".join([heading, *seen[:_MOST_PROBLEMS_LISTED]]))
+
     def _check_sides(self) -> None:
         if not self.training:
             fix = "List some studies that are not held out, and check that their files are there."
+            if any(study.is_held_out is None for study in self._listed):
+                fix = f"Lower `scans.held_out_share` to leave a whole patient. {_OVERRULE}"
             raise BadInputError(f"{self.origin}: {self._hospital} has no study to train on. {fix}")
         if not self.held_out:
             fix = "Hold out some studies for scoring."
             if any(study.is_held_out is None for study in self._listed):
-                fix = f"Raise `scans.held_out_share` to take a whole patient. {_OVERRULE}"
+                fix = f"Add a patient that the weights have not been trained on. {_OVERRULE}"
             raise BadInputError(f"{self.origin}: no study is held out. {fix}")
 
     def _read(self, studies: list[Study], indices: Indices) -> Batch:
@@ -181,8 +227,7 @@ class OwnStudies:
         try:
             stamp, scan = study.stamp() if study.stamp else b"", study.decode()
         except Exception as error:
-            if is_passing(error):
-                raise
+            raise_if_passing(error)
             problem = f"can no longer be read ({why(error)})"
         else:
             if digest(scan.tobytes()) == known.digest:

@@ -25,6 +25,7 @@ class Picture(NamedTuple):
     size: Shape  # slices or frames, rows and columns, as in the file
     # From a slice, row and column to millimetres in DICOM's coordinates, as a 4×4 matrix.
     affine: NDArray[Any] | None = None
+    plane: NDArray[Any] | None = None  # the same for a flat picture, which is not turned
 
     @classmethod
     def of(cls, values: NDArray[Any]) -> "Picture":
@@ -42,6 +43,21 @@ class Picture(NamedTuple):
                 affine[:, axis] *= -1
                 values = np.flip(values, axis + 1)
         return Picture(values, values.shape[1:], affine)
+
+
+def placed(step: Any, down: Any, across: Any, corner: Any) -> NDArray[Any]:
+    """The affine whose slices, rows and columns are so far apart, from that first pixel."""
+    return np.concatenate([np.stack([step, down, across, corner], 1), [[0, 0, 0, 1]]])
+
+
+def shades(values: NDArray[Any], bits: int, window: Window) -> NDArray[Any]:
+    """From 0 to 1. Only a picture of at most 8 bits has a scale of its own."""
+    return windowed(values, window or ((0.0, 2.0**bits - 1) if bits <= 8 else None))
+
+
+def prepared(values: NDArray[Any], size: Shape) -> Floats:
+    """From shades of 0 to 1 to what a network is given."""
+    return 4 * resized(values, size) - 2
 
 
 def resized(values: NDArray[Any], size: Shape) -> Floats:

@@ -4,7 +4,7 @@ A mask is as large as a scan, so it is decoded and cached with its scan, as one 
 """
 
 import functools
-import os
+import logging
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -13,13 +13,16 @@ import numpy as np
 
 from splitledger.config.scans import Scans
 from splitledger.data import dicom, images, pictures
-from splitledger.data.decoders import Decode, why
+from splitledger.data.decoders import Decode, raise_if_passing, why
 from splitledger.data.names import Names, require_no_identifier
 from splitledger.data.tables import Row, Table
 from splitledger.errors import BadInputError
 from splitledger.learning.network.user_code import imported
 from splitledger.learning.studies import Floats, Shape
 from splitledger.learning.tasks.task import Task
+from splitledger.protocol.steps import digest
+
+log = logging.getLogger(__name__)
 
 _IN_THE_CACHE = np.empty(0, np.float32)  # the labels of a study that has a mask
 _ITEMS_READ_TWICE = 8
@@ -31,6 +34,7 @@ class Wanted(NamedTuple):
     findings: Sequence[str]
     task: Task
     shape: Shape
+    code: str = ""  # the digest of the network's, which may convert a mask in `Task.label`
 
     @property
     def has_masks(self) -> bool:
@@ -50,7 +54,9 @@ class Study(NamedTuple):
     decode: Decode
     stamp: Callable[[], bytes] | None  # changes if the scan does, and is quicker than decoding
     patient: str = ""  # an ID, if the listing has one
-    read_patient: Callable[[], str] = lambda: ""  # the same, from the file's header
+    in_path: str = ""  # the same, from the name of a folder
+    read_patient: Callable[[], str] = lambda: ""  # and from the file's header
+    digest_file: Callable[[], bytes | None] = lambda: None
 
 
 class Listing(NamedTuple):
@@ -64,17 +70,20 @@ def list_folder(scans: Scans, wanted: Wanted) -> Listing:
     """In the order of the files' names, so that sorting the rows changes nothing."""
     table, folder = Table(scans, wanted.findings, wanted.task), _Folder(Path(str(scans.folder)))
     studies: dict[str, Study] = {}
-    problems = []
+    problems, skipped = [*table.problems], 0
     for line, row in table.rows:
         name = row[table.file_column]
-        if scans.skip_missing_files and not folder.find(name):
-            continue
         try:
+            if scans.skip_missing_files and not folder.find(name):
+                skipped += 1
+                continue
             if name in studies:
                 raise ValueError("an earlier row has this file too. Remove one of the two rows.")
             studies[name] = _study_in(row, table, folder, scans, wanted)
         except ValueError as error:
             problems.append(f"line {line}, {name}: {error}")
+    if skipped:
+        log.info("%s: skipped %d rows, whose files are missing", table.path, skipped)
     listed = [studies[name] for name in sorted(studies)]
     return Listing(str(table.path), listed, problems, table.names)
 
@@ -84,7 +93,12 @@ class _Folder:
 
     def __init__(self, root: Path) -> None:
         self.root = root
-        self._of_nih = [root / "images", *sorted(root.glob("images_*/images"))]
+        try:
+            parts = sorted(each for each in root.iterdir() if each.name.startswith("images_"))
+        except OSError as error:  # which `glob` would hide, even if it passes
+            raise_if_passing(error)
+            parts = []
+        self._of_nih = [root / "images", *(part / "images" for part in parts)]
 
     def find(self, name: str) -> Path | None:
         """CheXpert's paths begin with the set's own folder, and NIH's have no folder at all."""
@@ -94,7 +108,18 @@ class _Folder:
             places.append(self.root / rest)
         elif name and not rest:
             places += [folder / name for folder in self._of_nih]
-        return next((place for place in places if os.access(place, os.R_OK)), None)
+        return next(filter(_is_there, places), None)
+
+
+def _is_there(path: Path) -> bool:
+    try:
+        path.stat()
+    except (FileNotFoundError, NotADirectoryError):
+        return False
+    except OSError as error:
+        raise_if_passing(error)
+        raise ValueError(f"{error.strerror}. Let this user read it, or remove the row.") from None
+    return True
 
 
 def _study_in(row: Row, table: Table, folder: _Folder, scans: Scans, wanted: Wanted) -> Study:
@@ -116,20 +141,31 @@ def _study_in(row: Row, table: Table, folder: _Folder, scans: Scans, wanted: Wan
         reading = wanted.shape, scans.window, wanted.label
         decode = functools.partial(images.read_with_mask, path, mask, *reading)
     # Whether a mask's values are allowed depends on the findings.
-    asked = wanted.shape, scans.window, wanted.findings if wanted.has_masks else ()
-    stamp, in_header = (
+    asked = wanted.shape, scans.window, (wanted.findings, wanted.code) if wanted.has_masks else ()
+    return Study(
+        name,
+        labels,
+        table.is_held_out(row),
+        decode,
         functools.partial(_stamp, paths, asked),
+        *table.patient(row),
         functools.partial(dicom.patient_id, path),
+        functools.partial(_digest_file, path),
     )
-    return Study(name, labels, table.is_held_out(row), decode, stamp, table.patient(row), in_header)
+
+
+def _digest_file(path: Path) -> bytes:
+    files = dicom.files_in(path) if path.is_dir() else [path]
+    return digest(b"".join(sorted(digest(file.read_bytes()) for file in files)))
 
 
 def _stamp(paths: list[Path], asked: object) -> bytes:
     """A program can set a file's time of modification back, but not its time of change."""
-    files = [
-        each for path in paths for each in (sorted(path.iterdir()) if path.is_dir() else [path])
-    ]
-    statuses = [(str(file), file.stat()) for file in files if file.is_file()]
+    try:
+        listed = (sorted(path.iterdir()) if path.is_dir() else [path] for path in paths)
+        statuses = [(str(file), file.stat()) for each in listed for file in each if file.is_file()]
+    except PermissionError:  # its decoder will say so, among the other studies' problems
+        return b""
     stamps = [(name, each.st_size, each.st_mtime_ns, each.st_ctime_ns) for name, each in statuses]
     return repr((stamps, asked)).encode()
 
@@ -137,7 +173,7 @@ def _stamp(paths: list[Path], asked: object) -> bytes:
 def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
     origin = f"`scans.dataset` ({scans.dataset})"
     require_no_identifier(origin, wanted.findings, scans.patient_column or "patient")
-    studies, problems, names = [], [], Names(wanted.findings, scans.other_findings)
+    studies, problems, names = [], [], Names(wanted.findings, scans)
     for kind, is_held_out, dataset in datasets(scans, hospital, origin):
         for index in range(len(dataset)):
             name, decode = f"{kind} {index}", functools.partial(_decoded, dataset, index, wanted)
@@ -154,6 +190,7 @@ def list_dataset(scans: Scans, hospital: str, wanted: Wanted) -> Listing:
             except BadInputError as error:
                 problems.append(f"{name}: {error}")
             except Exception as error:
+                raise_if_passing(error)
                 problems.append(f"{name}: {why(error)}. Fix it, or leave it out.")
     return Listing(origin, studies, problems, names)
 
@@ -171,6 +208,7 @@ def datasets(scans: Scans, hospital: str, origin: str) -> list[tuple[str, bool |
             len(dataset)  # one without a length fails here, where the fix is said
         return found
     except Exception as error:
+        raise_if_passing(error)
         raise BadInputError(
             f"{origin}: {why(error)}. Install the module, or name its folder in `scans.path`. The "
             "function must take the hospital's name, and return a `Dataset` with a length, or two: "

@@ -2,67 +2,150 @@
 
 A model recognises a patient that it was trained on, so a score on that patient says little. Studies
 are therefore *related* if they have the same patient or the same pixels, or are both related to a
-third. A share is drawn in whole groups of related studies, and a division that the hospital has
-made itself is refused if it parts one.
+third, and related studies are never on both sides. A division that the hospital has made itself is
+refused if it parts them.
+
+Otherwise each patient is drawn by a digest of the patient's own ID, so that no side changes when
+others come or go. Two things overrule the draw. Within a run a study keeps its side, whatever is
+corrected. And no study is held out that is related to one that trained the starting weights.
 """
 
+from collections import defaultdict
 from collections.abc import Iterator
+from typing import NamedTuple
 
 from splitledger.data.cache import Known
+from splitledger.data.sides import Mark, Past, Sides, patient_digest
 from splitledger.data.sources import Study
-from splitledger.learning import draws
 from splitledger.protocol.steps import digest
 
-_Mark = tuple[str, bytes]  # what two studies can have in common: in words, and its digest
+_IN_WORDS = {"pixels": "pixels", "file": "file"}  # every other mark is a patient's
 
 
-def divide(
-    studies: list[Study], known: dict[str, Known], share: float
-) -> tuple[list[Study], list[Study]]:
-    """Those to train on, and those held out."""
-    groups, drawn = groups_of(studies, known), set[int]()
-    wanted = round(share * len(studies))
-    for number in draws.permutation(len(groups), "held out").tolist():
-        if len(drawn) + len(groups[number]) <= wanted:
-            drawn.update(groups[number])
-    parts: tuple[list[Study], list[Study]] = ([], [])
-    for index, study in enumerate(studies):
-        parts[index in drawn if study.is_held_out is None else study.is_held_out].append(study)
-    return parts
+class Division(NamedTuple):
+    training: list[Study]
+    held_out: list[Study]
+    kept_in: list[Study]  # drawn to be held out, but the starting weights know them
+    left_out: list[Study]  # held out until they turned out to be related to one that is trained on
 
 
-def overlaps(
-    training: list[Study], held_out: list[Study], known: dict[str, Known]
-) -> Iterator[str]:
-    """A line for each held-out study that has something in common with one that is trained on."""
-    trained = {mark: each.name for each in reversed(training) for mark in _marks(each, known)}
-    for study in held_out:
-        if mark := next((mark for mark in _marks(study, known) if mark in trained), None):
-            yield f"{study.name} is held out, and has the same {mark[0]} as {trained[mark]}."
+class Relations:
+    """Which studies are related, and by what."""
+
+    def __init__(self, studies: list[Study], known: dict[str, Known]) -> None:
+        self._studies, self._known = studies, known
+        self._ids = {study.name: _ids(study, known[study.name]) for study in studies}
+        self._marks = _telling(self._ids)
+        for study in studies:
+            self._marks[study.name][:0] = self._content(study)
+        self.groups = self._grouped()  # in the order of each group's first study
+
+    def divide(self, share: float, past: Past) -> Division:
+        lots = [self._lot(group) for group in self.groups]
+        is_seen = [self._is_in(past.inherited, group) for group in self.groups]
+        drawn = {number for number, lot in enumerate(lots) if lot < share}
+        if len(lots) > 1 and not past.own.held_out:
+            _fill_both_sides(drawn, lots, is_seen)
+        held_out, kept_in, left_out = set[str](), set[str](), set[str]()
+        for number, group in enumerate(self.groups):
+            was = {
+                each.name: past.own.is_held_out(self._content(each), each.name) for each in group
+            }
+            if group[0].is_held_out is not None:
+                held_out.update(each.name for each in group if each.is_held_out)
+            elif False in was.values() or is_seen[number]:
+                left_out.update(name for name in was if was[name])
+                kept_in.update(was if is_seen[number] and number in drawn else ())
+            elif True in was.values() or number in drawn:
+                held_out.update(was)
+        training = self._ids.keys() - held_out - left_out
+        sides = training, held_out, kept_in - left_out, left_out
+        return Division(*([each for each in self._studies if each.name in side] for side in sides))
+
+    def overlaps(self, division: Division) -> Iterator[str]:
+        """A line for each held-out study that has something in common with one that is trained."""
+        trained = {m: each.name for each in division.training[::-1] for m in self._marks[each.name]}
+        for study in division.held_out:
+            if mark := next((mark for mark in self._marks[study.name] if mark in trained), None):
+                same = _IN_WORDS.get(mark[0], "patient")
+                yield f"{study.name} is held out, and has the same {same} as {trained[mark]}."
+
+    def seen(self, division: Division, inherited: Sides) -> list[str]:
+        """The held-out studies that are related to one that trained the starting weights."""
+        held_out = {study.name for study in division.held_out}
+        groups = (group for group in self.groups if self._is_in(inherited, group))
+        return sorted(each.name for group in groups for each in group if each.name in held_out)
+
+    def sides(self, division: Division) -> Sides:
+        def marks(studies: list[Study]) -> frozenset[Mark]:
+            names = (Sides.name_mark(study.name) for study in studies)
+            return frozenset([*names, *(m for study in studies for m in self._marks[study.name])])
+
+        return Sides(marks(division.training), marks(division.held_out + division.left_out))
+
+    def _content(self, study: Study) -> list[Mark]:
+        """The pixels change with the window and the network's size, and the file with a header."""
+        scan = self._known[study.name]
+        return [("pixels", scan.pixels), *([("file", scan.file)] if scan.file else [])]
+
+    def _is_in(self, trained: Sides, group: list[Study]) -> bool:
+        """A name may have been given to another scan, so it counts only as the last resort."""
+        if any(mark in trained.trained for each in group for mark in self._marks[each.name]):
+            return True
+        nameless = (each for each in group if each.is_held_out is None and not self._ids[each.name])
+        return any(trained.is_held_out(self._content(s), s.name) is False for s in nameless)
+
+    def _lot(self, group: list[Study]) -> float:
+        """From 0 to 1. The highest of a group's, so that a new link holds out no trained study."""
+        keys = [ids[0][1] for each in group if (ids := self._ids[each.name])] or [
+            # A file keeps its name if it is corrected. An item's number shifts as others are added.
+            digest(each.name.encode()) if each.stamp else self._known[each.name].pixels
+            for each in group
+        ]
+        return max(int.from_bytes(digest(b"held-out share" + key)[:6]) for key in keys) / 2**48
+
+    def _grouped(self) -> list[list[Study]]:
+        leaders = list(range(len(self._studies)))
+
+        def leader_of(index: int) -> int:
+            while leaders[index] != index:
+                leaders[index] = leaders[leaders[index]]
+                index = leaders[index]
+            return index
+
+        first_with: dict[Mark, int] = {}
+        for index, study in enumerate(self._studies):
+            for mark in self._marks[study.name]:
+                leaders[leader_of(index)] = leader_of(first_with.setdefault(mark, index))
+        groups: dict[int, list[Study]] = {}
+        for index, study in enumerate(self._studies):
+            groups.setdefault(leader_of(index), []).append(study)
+        return list(groups.values())
 
 
-def _marks(study: Study, known: dict[str, Known]) -> list[_Mark]:
-    """What the labels file says of the patient overrules the scan's own header."""
-    scan = known[study.name]
-    patient = digest(study.patient.encode()) if study.patient else scan.patient
-    return [("pixels", scan.pixels)] + ([("patient", patient)] if patient else [])
+def _fill_both_sides(drawn: set[int], lots: list[float], is_seen: list[bool]) -> None:
+    """At a site of a few patients the draw may leave a side empty. The nearest lot then crosses."""
+    unseen = [number for number in range(len(lots)) if not is_seen[number]]
+    if unseen and drawn.isdisjoint(unseen):
+        drawn.add(min(unseen, key=lots.__getitem__))
+    elif len(unseen) == len(drawn) == len(lots):
+        drawn.remove(max(unseen, key=lots.__getitem__))
 
 
-def groups_of(studies: list[Study], known: dict[str, Known]) -> list[list[int]]:
-    """The places of related studies, in the order of each group's first."""
-    leaders = list(range(len(studies)))
+def _ids(study: Study, scan: Known) -> list[Mark]:
+    """Each ID that the study has for its patient, beginning with the one that overrules."""
+    given = ("cell", patient_digest(study.patient)), ("path", patient_digest(study.in_path))
+    return [(place, each) for place, each in (*given, ("header", scan.patient)) if each]
 
-    def leader_of(index: int) -> int:
-        while leaders[index] != index:
-            leaders[index] = leaders[leaders[index]]
-            index = leaders[index]
-        return index
 
-    first_with: dict[_Mark, int] = {}
-    for index, study in enumerate(studies):
-        for mark in _marks(study, known):
-            leaders[leader_of(index)] = leader_of(first_with.setdefault(mark, index))
-    groups: dict[int, list[int]] = {}
-    for index in range(len(studies)):
-        groups.setdefault(leader_of(index), []).append(index)
-    return list(groups.values())
+def _telling(ids: dict[str, list[Mark]]) -> dict[str, list[Mark]]:
+    """An overruled ID still links a study to those that have no other, unless patients share it."""
+    patients = defaultdict[Mark, set[bytes]](set)
+    for first, *others in filter(None, ids.values()):
+        for other in others:
+            patients[other].add(first[1])
+
+    def marks(first: Mark, *others: Mark) -> list[Mark]:
+        return [("patient", first[1]), first, *(m for m in others if len(patients[m]) == 1)]
+
+    return {name: marks(*each) if each else [] for name, each in ids.items()}

@@ -10,7 +10,8 @@ from splitledger.concurrency import Waits, race
 from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy
 from splitledger.crashes import check_in_child
-from splitledger.data.opening import counted, findings_of, open_held, warnings_of
+from splitledger.data import sides
+from splitledger.data.opening import counted, findings_of, open_held, sides_of, warnings_of
 from splitledger.errors import FatalError
 from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.history_file import HistoryWriter
@@ -23,6 +24,7 @@ from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.approval import require_approved
 from splitledger.learning.terms import own_terms
 from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in
+from splitledger.protocol.accounts import Batches
 from splitledger.storage.files import PartFiles
 from splitledger.storage.mirror import MirrorFolder
 from splitledger.storage.ownership import own_records
@@ -62,6 +64,17 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
             log.warning(warning)
     model = BottomAndHead(job, config.name, secret, studies, credentials.starting_weights())
     terms = own_terms(job)
+    own = fingerprint.own if fingerprint else None
+    divided = sides_of(job, config.name, own, credentials.folder)
+
+    def accept_studies(saved: Batches) -> None:
+        if fingerprint:
+            fingerprint.accept(saved)
+        note_sides()
+
+    def note_sides() -> None:
+        if job.data.is_real:
+            sides.note(credentials.folder, divided)
 
     async def train(waits: Waits) -> None:
         async with own_records(state, f"{config.name} of run {config.run}", waits) as records:
@@ -88,8 +101,7 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
             if config.mirror:
                 mirror = MirrorFolder(Path(config.mirror), config.run, config.name)
                 ports = dataclasses.replace(ports, mirror=mirror)
-            if fingerprint:
-                ports = dataclasses.replace(ports, accept_studies=fingerprint.accept)
+            ports = dataclasses.replace(ports, accept_studies=accept_studies)
             hospital = Hospital(
                 config.name, config.run, job, terms, model, secret, voucher, ports, policy
             )
@@ -112,6 +124,8 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
                 )
                 work.append(gauges.keep_writing())
             await race(*work)
+            if not sides.read(sides.own_path(credentials.folder)):
+                note_sides()  # it was lost, and one that has finished does not join again
             log.info("its work is done, and its part of the final snapshot is stored")
 
     try:

@@ -23,6 +23,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
+from splitledger.config.folder import STARTING_WEIGHTS
 from splitledger.config.node import role_of
 from splitledger.errors import BadInputError
 from splitledger.identity.certificates import PEM, Certificate, subject
@@ -124,7 +125,7 @@ class Credentials:
 
     @property
     def start(self) -> Path:
-        return self.folder / "start.safetensors"
+        return self.folder / STARTING_WEIGHTS
 
     def starting_weights(self) -> bytes | None:
         """The node's part of the snapshot that the run started from, if it has one."""

@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import os
 from pathlib import Path
+from typing import cast
 
 from msgspec.structs import replace
 
@@ -18,6 +19,7 @@ from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig, load_node, role_of
 from splitledger.config.policy import Policy
 from splitledger.config.scans import Scans
+from splitledger.errors import BadInputError
 from splitledger.identity.credentials import Credentials, write_private
 from splitledger.identity.revocations import SignedGeneration
 from splitledger.installation.copy import Copy
@@ -143,6 +145,8 @@ async def inherit(copy: Copy, start: Inheritance, heir: Credentials) -> bool:
     """Gives a job the node's part of the snapshot. Returns False if that cannot be had just now."""
     name, earlier = copy.config.name, copy.queue.by_run.get(start.run)
     is_hospital = role_of(name) == "hospital"
+    if is_hospital and not await _inherit_sides(copy, start, heir):
+        return False
     if is_hospital and name not in start.parts:
         return True  # it starts from its secret
 
@@ -167,6 +171,31 @@ async def inherit(copy: Copy, start: Inheritance, heir: Credentials) -> bool:
     if part:
         await asyncio.to_thread(write_private, heir.start, part)
     return bool(part)
+
+
+async def _inherit_sides(copy: Copy, start: Inheritance, heir: Credentials) -> bool:
+    """The record of all that the hospital has trained these weights on, in however many jobs."""
+    from splitledger.data import sides  # which a trunk server must not import
+
+    name, path = copy.config.name, sides.inherited_path(heir.folder)
+    with contextlib.suppress(BadInputError):  # a damaged one is made again
+        if await asyncio.to_thread(sides.read, path):
+            return True
+    records, link = list[sides.Sides](), cast(Inheritance | None, start)
+    while link:
+        if not (earlier := copy.queue.by_run.get(link.run)):
+            return False
+        own = (
+            folder_of(copy, earlier).credentials(name) if earlier.plan else copy.credentials.folder
+        )
+        past = await asyncio.to_thread(sides.past_in, own)
+        if earlier.job.data.is_real and name in link.parts and past.own == sides.Sides():
+            return False  # it is written again when that job is rebuilt
+        records += past
+        is_all = past.inherited != sides.Sides()
+        link = None if is_all or not earlier.plan else earlier.plan.start
+    await asyncio.to_thread(write_private, path, sides.joined(records).encoded())
+    return True
 
 
 async def fetch_trunk(config: NodeConfig, start: Inheritance) -> bytes | None:

@@ -10,7 +10,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from splitledger.config.files import as_toml
-from splitledger.config.job import Job, Start, load_job
+from splitledger.config.job import Job, Start, load_job, require_same_outputs
 from splitledger.config.names import as_choices
 from splitledger.config.network import STAND_IN
 from splitledger.config.timing import OPENING_S
@@ -88,7 +88,7 @@ def _check_fit(copy: Copy, path: Path, job: Job) -> None:
 async def plan_of(copy: Copy, path: Path, name: str, job: Job, digest: str, draft: Path) -> Plan:
     start = None
     if job.start:
-        earlier, start = await _inheritance(copy, path, job.start)
+        earlier, start = await _inheritance(copy, path, job, job.start)
         job = replace(job, start=Start(run=earlier, snapshot=start.snapshot))
     servers = {server: copy.config.servers[server] for server in job.servers}
     text, files = as_toml(job).decode(), code.listed(draft)
@@ -108,10 +108,10 @@ def _jobs_at(copy: Copy, place: Path) -> list[Queued]:
     return copy.queue.named(copy.config.run if place.resolve() == copy.kit.root else place.name)
 
 
-async def _inheritance(copy: Copy, path: Path, start: Start) -> tuple[str, Inheritance]:
+async def _inheritance(copy: Copy, path: Path, job: Job, start: Start) -> tuple[str, Inheritance]:
     named = _jobs_at(copy, Path(start.run))
     if len(named) != 1:
-        names = ", ".join(job.name for job in copy.queue.jobs)
+        names = ", ".join(each.name for each in copy.queue.jobs)
         raise BadInputError(f"{path}: `start.run` must name one earlier job. Use one of: {names}.")
     if not (earlier := named[0]).has_final_snapshot:
         raise BadInputError(
@@ -120,6 +120,7 @@ async def _inheritance(copy: Copy, path: Path, start: Start) -> tuple[str, Inher
         )
     if earlier.is_removed:
         raise BadInputError(f"{path}: `start.run` is job {earlier.name}, which has been removed.")
+    require_same_outputs(job, earlier.job, path)
     with contextlib.closing(Operator(lay_out(copy, earlier))) as operator:
         try:
             asking = operator.until(lambda status: status.finished)

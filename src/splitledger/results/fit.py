@@ -6,6 +6,7 @@ The head starts where every head of the alliance did, which is what the trunk ha
 """
 
 import itertools
+import logging
 import re
 from collections.abc import Callable
 from pathlib import Path
@@ -21,7 +22,8 @@ from splitledger.audit.snapshots import load_part
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Data, Job, Privacy
 from splitledger.config.scans import Scans
-from splitledger.data.opening import findings_of, open_studies
+from splitledger.data.opening import findings_of, open_own, sides_in
+from splitledger.data.sides import Past, Sides, joined
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import optimisers
 from splitledger.learning.hospital import BottomAndHead
@@ -33,6 +35,8 @@ from splitledger.protocol.models import NonFiniteError, Scores
 from splitledger.protocol.steps import digest
 from splitledger.results.model import OwnModel
 from splitledger.results.trunks import choose
+
+log = logging.getLogger(__name__)
 
 _SITE = "hospital-0"  # of the job with one site that stands for the fit
 _ANY_STUDIES = 10**9  # as planned until they have been counted
@@ -54,8 +58,8 @@ def last_trunk(source: Path) -> bytes:
             f"{source} is not the folder of a `run`, so it contains no trunk. Have an operator run "
             "`splitledger export DIR`, and give the file that they send you as `--trunk`."
         )
-    log = read_facts(folder)
-    return load_part(folder, log, choose(log.state.snapshots, None).number, TRUNK)
+    facts = read_facts(folder)
+    return load_part(folder, facts, choose(facts.state.snapshots, None).number, TRUNK)
 
 
 def trunk_in(path: Path, job: Job) -> bytes:
@@ -73,8 +77,22 @@ def trunk_in(path: Path, job: Job) -> bytes:
     return part
 
 
+def trained_in(source: Path) -> Sides:
+    """The pictures that trained the trunk, as far as the run's folder or this kit knows them.
+
+    Patients' IDs and files' names are left out, since each hospital has its own.
+    """
+    every = joined(sides_in(RunFolder(source if source.is_dir() else source.parent)).values())
+    return Sides(frozenset(mark for mark in every.trained if mark[0] in ("pixels", "file")))
+
+
 def fit(
-    job: Job, scans: Scans, trunk_part: bytes, epochs: int, tell: Callable[[str], None]
+    job: Job,
+    scans: Scans,
+    trunk_part: bytes,
+    trained: Sides,
+    epochs: int,
+    tell: Callable[[str], None],
 ) -> tuple[OwnModel, Scores]:
     """Returns the model and its held-out scores. `tell` is told how far it has come."""
     alone = Job(
@@ -90,7 +108,10 @@ def fit(
     )
     unused = (f"hospital-{number}" for number in itertools.count(len(job.studies)))
     name = next(name for name in unused if name not in job.planned)  # which was not in the run
-    studies = open_studies(replace(alone, studies={name: _ANY_STUDIES}), name)
+    own = open_own(replace(alone, studies={name: _ANY_STUDIES}), name, Past(inherited=trained))
+    for warning in own.warnings():
+        log.warning("Warning: %s", warning)
+    studies = own.studies()
     assert studies.training_count
     alone, secret = replace(alone, studies=(studies.training_count,)), mock_secret(job, "fit")
     site, trunk = BottomAndHead(alone, _SITE, secret, studies), Trunk(alone)

@@ -12,7 +12,8 @@ from splitledger.audit.sources.servers import TrunkServers
 from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.names import in_order
 from splitledger.config.node import NodeConfig, role_of
-from splitledger.data.opening import open_studies
+from splitledger.data.opening import inherited_sides, open_studies, past_of
+from splitledger.data.sides import Past, Sides
 from splitledger.errors import BadInputError
 from splitledger.learning.network.approval import load_approved_job, require_approved
 from splitledger.learning.studies import Identity
@@ -48,11 +49,13 @@ def held_out_in(place: Path, name: str | None) -> list[Identity]:
     if place.is_file():
         job = load_approved_job(place)
         check_hospital(job, name := name or job.hospitals[0], "--hospital")
+        past = Past(inherited=inherited_sides(job).get(name, Sides()))
     else:
         config = hospital_in(place, name)
         job, name = config.own_job(), config.name
         require_approved(job, config.policy)
-    return open_studies(job, name).held_out_identities()
+        past = past_of(job, Path(config.credentials))
+    return open_studies(job, name, past).held_out_identities()
 
 
 def has_several_nodes(folder: RunFolder) -> bool:

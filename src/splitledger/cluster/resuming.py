@@ -1,0 +1,112 @@
+"""Holds a run on one machine to the studies and the earlier run that it began with.
+
+A job's identity leaves out whatever is a path, since files may move. What lies at the new path is
+compared here, before anything in the run's folder is written.
+"""
+
+import contextlib
+import functools
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from splitledger.cluster.logbook import Logbook
+from splitledger.config.files import read_toml, write_toml
+from splitledger.config.folder import RunFolder
+from splitledger.config.job import Job, difference
+from splitledger.config.node import NodeConfig
+from splitledger.config.scans import PATHS, Scans
+from splitledger.data import sides
+from splitledger.data.opening import open_studies, open_unchanged
+from splitledger.errors import BadInputError, is_passing
+from splitledger.identity.credentials import Credentials
+
+
+def starting_run(job: Job) -> str | None:
+    """The ID of the run at `start.run`, if one is still there."""
+    try:
+        return RunFolder(Path(job.start.run)).run_id() if job.start else None
+    except BadInputError as error:
+        if is_passing(error):
+            raise
+        return None
+
+
+def other_source(job: Job, logbook: Logbook, is_the_folders: bool) -> str | None:
+    """Names a difference that the identities hide. The folder's own job has no other start."""
+    then, now = _settings(logbook.scans), _settings(job.scans)
+    if then != now:
+        return difference(then, now)
+    if not is_the_folders and starting_run(job) not in (None, logbook.start):
+        return "`start.run` is another run of the same name"
+    return None
+
+
+def _settings(scans: Scans | None) -> str:
+    given = msgspec.structs.asdict(scans) if scans else {}
+    kept = {key: value for key, value in given.items() if key not in PATHS and value is not None}
+    spelt = {f"scans.{key}": msgspec.json.encode(value).decode() for key, value in kept.items()}
+    return msgspec.json.encode(spelt).decode()
+
+
+def check_npz(job: Job, folder: RunFolder) -> None:
+    """Each hospital would refuse another file too, but a finished run starts none."""
+    for name in job.hospitals if job.data.npz else ():
+        if (past := sides.past_in(folder.credentials(name))).own.npz:
+            open_studies(job, name, past)
+            return
+
+
+def follow_scans(job: Job, folder: RunFolder, logbook: Logbook) -> None:
+    """Points the node files at where the scans are now. What a user has written there stays.
+
+    It comes before the job file is written, whose old `written_in` says how the run has moved.
+    """
+    if job.scans is None or logbook.scans is None:
+        return
+    was, written = _last_written(folder) or job, {}
+    for name in job.grown(logbook.admitted).hospitals:
+        if not (path := folder.node_file(name)).exists() or not path.stat().st_size:
+            continue
+        config = read_toml(path, NodeConfig)
+        if config.scans is None:
+            continue
+        moved = config.scans.with_paths(functools.partial(_followed, was, folder))
+        then, now = logbook.scans.of(name), job.scans.of(name)
+        ours = [key for key in PATHS if getattr(config.scans, key) == getattr(then, key)]
+        scans = replace(moved, **{key: getattr(now, key) for key in ours})
+        if logbook.is_over and replace(scans, cache=moved.cache) != moved:
+            _require_unchanged(job.grown(logbook.admitted), folder, name, scans.within(path.parent))
+        if scans != config.scans:
+            written[path] = replace(config, scans=scans)
+    for path, config in written.items():
+        write_toml(path, config)
+    if logbook.scans != job.scans:
+        logbook.scans = job.scans
+        logbook.save(folder)
+
+
+def _last_written(folder: RunFolder) -> Job | None:
+    """A job file that is damaged is about to be mended."""
+    with contextlib.suppress(BadInputError):
+        return folder.job()
+    return None
+
+
+def _followed(job: Job, folder: RunFolder, path: str) -> str:
+    return job.followed(folder.root, path) if Path(path).is_absolute() else path
+
+
+def _require_unchanged(job: Job, folder: RunFolder, name: str, scans: Scans) -> None:
+    """A hospital whose scans are gone, as a retired one's may be, has none that could differ."""
+    own = Credentials(folder.credentials(name))
+    if own.studies.exists() and Path(scans.folder or scans.path or ".").exists():
+        job = replace(job, scans=scans.cached_in(folder.cache(name)))
+        try:
+            open_unchanged(job, name, own.secret(), own.studies)
+        except BadInputError as error:
+            raise BadInputError(
+                f"{folder.root} contains a run that finished on other scans than `[scans]` now "
+                f"names. Give `--dir` a new folder.\n{error}"
+            ) from None

@@ -1,0 +1,107 @@
+"""Reads PNG, JPEG and their like with Pillow, upright and with all of their bits."""
+
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+from PIL import Image, ImageFile, ImageOps, UnidentifiedImageError
+
+from splitledger.data.pictures import Picture, Window, shades
+from splitledger.errors import BadInputError
+
+_FORMATS = ("PNG", "JPEG", "JPEG2000", "TIFF")
+# Of several channels of 16 bits, Pillow keeps the high bytes. Told to unpack a PNG file in this
+# other way, it gives the low bytes, in these channels.
+_LOW_BYTES = {
+    "RGB;16B": ("RGB;16L", [0, 1, 2]),
+    "RGBA;16B": ("RGBA;16L", [0, 1, 2, 3]),
+    "LA;16B": ("RGBA", [1, 1, 1, 3]),
+}
+_TIFF_BITS = 258
+_JPEG_2000_START, _JPEG_2000_BITS_AT = b"\xff\x4f\xff\x51", 42
+
+
+def read(path: Path, window: Window) -> Picture:
+    """From 0 to 1. What is transparent is black."""
+    picture, deep = _open(path)
+    if deep is None:
+        mode = "L" if picture.mode in ("1", "L") else "RGB"
+        values = _array(picture.convert("RGBA" if picture.has_transparency_data else mode))
+    else:
+        values = deep
+    bits = 8 if deep is None else 16
+    shown = shades(values[..., :3], bits, window)
+    if values.shape[-1] == 4:
+        shown = shown * (values[..., 3:] / (2**bits - 1))
+    elif (clear := picture.info.get("transparency")) is not None:
+        shown = shown * (values != clear).any(-1, keepdims=True)
+    return Picture.of(np.moveaxis(shown, -1, 0)[:, None])
+
+
+def read_mask(path: Path) -> Picture:
+    """A mask that is only black and white has the values 0 and 1."""
+    picture, deep = _open(path)
+    # A palette of colours only shows the classes, which are its indices.
+    if picture.mode == "P" and _is_grey(np.asarray(picture.convert("RGB"))):
+        picture = picture.convert("L")
+    values = (_array(picture) if deep is None else deep)[..., :3]
+    if values.shape[-1] == 3 and not _is_grey(values):
+        raise BadInputError(
+            f"its mask {path.name} is in colour. Save it in grey, with each class as its number."
+        )
+    values = values[None, None, :, :, 0]
+    return Picture.of(values > 0 if np.isin(values, (0, 255)).all() else values)
+
+
+def _array(picture: Image.Image) -> NDArray[Any]:
+    return np.atleast_3d(np.asarray(picture))
+
+
+def _is_grey(values: NDArray[Any]) -> bool:
+    return bool((values == values[..., :1]).all())
+
+
+def _open(path: Path) -> tuple[Image.Image, NDArray[Any] | None]:
+    """And its rows, columns and channels as an array, if it has more than 8 bits."""
+    try:
+        with Image.open(path, formats=_FORMATS) as opened:
+            _require_whole(opened, path)
+            low_bytes = _LOW_BYTES.get(str(opened.tile[0].args)) if opened.format == "PNG" else None
+            picture = ImageOps.exif_transpose(opened)
+    except UnidentifiedImageError:
+        raise ValueError("it is not a DICOM, NIfTI, PNG or JPEG file") from None
+    if low_bytes is None:
+        return picture, _array(picture) if _is_deep_grey(picture) else None
+    unpacking, channels = low_bytes
+    with Image.open(path, formats=_FORMATS) as opened:
+        opened.tile = [tile._replace(args=unpacking) for tile in opened.tile]
+        low = np.asarray(ImageOps.exif_transpose(opened))[..., channels]
+    return picture, np.asarray(picture).astype(np.uint16) * 256 + low
+
+
+def _is_deep_grey(picture: Image.Image) -> bool:
+    return picture.mode.startswith(("I", "F"))
+
+
+def _require_whole(opened: ImageFile.ImageFile, path: Path) -> None:
+    if opened.format in ("TIFF", "PNG") and (pages := getattr(opened, "n_frames", 1)) > 1:
+        raise BadInputError(
+            f"it has {pages} pages or frames, of which only the first could be read. Convert it to "
+            "NIfTI, or save one page as PNG."
+        )
+    if not _is_deep_grey(opened) and _bits_of(opened, path) > 8:
+        raise BadInputError(
+            f"it is a {opened.format} file with several channels of more than 8 bits, which cannot "
+            "be read in full. Convert it to PNG."
+        )
+
+
+def _bits_of(opened: Any, path: Path) -> int:
+    """For the formats of which Pillow may drop some."""
+    if opened.format == "TIFF":
+        return int(np.max(opened.tag_v2.get(_TIFF_BITS, 1)))
+    if opened.format == "JPEG2000":
+        content = path.read_bytes()
+        return (content[content.index(_JPEG_2000_START) + _JPEG_2000_BITS_AT] & 0x7F) + 1
+    return 8
