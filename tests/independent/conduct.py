@@ -48,6 +48,7 @@ class Report(NamedTuple):
     running: list
     entries: list
     hospitals: list[str]
+    absences: dict | None
 
     @property
     def durable(self) -> int:
@@ -61,6 +62,7 @@ class Heartbeat(NamedTuple):
     chain_hash: str
     addresses: dict
     facts_hash: str
+    absences: dict | None
 
 
 def _kind_of(der: bytes, hospital: str) -> str:

@@ -113,6 +113,7 @@ class Machine:
         self.slowness = 1.0  # of its processors
         self.slowed_until_s = 0.0  # when the last work that began while they were slow will end
         self.is_gone = self.is_superseded = False
+        self.has_a_valid_certificate = True
         self._alliance, self._world, self._oracle = alliance, alliance.world, alliance.oracle
         self._applied = 0  # how many times a hospital's weights have changed
         self._outages = 0
@@ -242,6 +243,7 @@ class Machine:
             passes=self.passes(process),
             rounds=workers,
             waits=self.disk.waits,
+            can_be_dialled=lambda: self.has_a_valid_certificate,
         )
         model = TrunkHashes(alliance.overflows)
         hosts = {server: shape.host_of(server) for server in shape.job.servers}

@@ -115,6 +115,9 @@ class Operator:
         for name in self._asked_to_retire():
             self._world.seen["lost server retired as a server asked"] += 1
             self.retire(name)
+        for name in self._gone_with_no_witness():
+            self._world.seen["last hospitals retired as a server asked"] += 1
+            self.retire(name)
         if not all(map(self._replay.can_spare, self._retiring)) and not self._is_adding():
             self._world.seen["server added so that another can be retired"] += 1
             self.add_server(is_on_a_new_host=True)
@@ -134,6 +137,15 @@ class Operator:
         said = " ".join(each.says() for each in servers if each.process)
         lost = (each.name for each in servers if each.is_gone and each.name not in self._retiring)
         return [name for name in lost if f"`splitledger retire DIR {name}`" in said]
+
+    def _gone_with_no_witness(self) -> list[str]:
+        """The hospitals that have vanished, if a server says that none at all connects."""
+        alliance = self._alliance
+        if alliance.in_the_run(alliance.hospitals):
+            return []
+        said = " ".join(each.says() for each in alliance.servers if each.process)
+        gone = (each.name for each in alliance.hospitals if each.name not in self._retiring)
+        return list(gone) if "any hospital to connect" in said else []
 
     def _is_adding(self) -> bool:
         stages, servers = self._replay.stages, self._alliance.in_the_run(self._alliance.servers)

@@ -74,7 +74,7 @@ class Outcome:
 class Replay:
     def __init__(self, world: World, job: Job) -> None:
         self.position = 0
-        self._elections = 0
+        self._elections, self.coordinator = 0, "trunk-0"
         self.sites: dict[str, Site] = {}
         self.job = job  # which grows
         for name in job.hospitals:
@@ -135,6 +135,8 @@ class Replay:
             case Elect() if entry.number == self._elections + 1:
                 self._elections += entry.server in self.servers_at("serving", "draining")
                 self._world.seen["coordinator elected"] += self._elections == entry.number
+                if self._elections == entry.number:
+                    self.coordinator = entry.server
             case Elect():
                 self._world.seen["Elect that came second"] += 1
             case Mark() if entry.snapshot == len(self.markers) and not self.is_closing:

@@ -209,6 +209,16 @@ class Request(msgspec.Struct, frozen=True, array_like=True):
     cycle_us: int = 0
 
 
+class Absence(msgspec.Struct, frozen=True, array_like=True, order=True):
+    """Of a hospital: see `trunk/coordination/attendance.py`."""
+
+    for_s: float  # in which it would have been seen
+    progress: int  # its joins and saved steps so far. If the log has more, it has been back.
+
+
+Absences = dict[str, Absence]
+
+
 class Report(Tagged, frozen=True):
     """Tells the coordinator a server's health, its steps, and the entries that it proposes."""
 
@@ -218,6 +228,7 @@ class Report(Tagged, frozen=True):
     running: list[Request]
     entries: list[Save | Seal]  # for the next group commit. The only answer is in the log.
     hospitals: list[str]  # that have lately been here
+    absences: Absences | None = None  # as it last heard, if it has since it started
 
 
 class Credits(Tagged, frozen=True):
@@ -233,6 +244,7 @@ class Heartbeat(Tagged, frozen=True):
     chain_hash: bytes  # at `position`
     addresses: dict[str, str]  # of the servers that were added to the run
     facts_hash: bytes = b""  # of all that it has concluded by `position`, if anything
+    absences: Absences | None = None
 
 
 class PreVote(Tagged, frozen=True):

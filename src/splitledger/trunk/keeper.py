@@ -58,6 +58,7 @@ class ServerPorts:
     generation: Generation = FIRST_GENERATION  # of the ledger
     disk: Callable[[], messages.Disk | None] = lambda: None  # as it was lately, for the console
     rounds_bytes: int = 0  # that computing rounds takes, whatever the trunk's size
+    can_be_dialled: Callable[[], bool] = lambda: True  # old connections outlive a certificate
 
 
 @dataclass(frozen=True)

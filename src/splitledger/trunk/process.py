@@ -132,6 +132,7 @@ async def _live(
                 generation,
                 gauge.read,
                 ROUNDS_FORK_BYTES,
+                can_be_dialled=lambda: not network.trust.certificate_obstacle,
             )
             server = make(ports)
             network.trust.has_left = lambda name: name in server.archive.state.retired

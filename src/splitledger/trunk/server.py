@@ -174,8 +174,11 @@ class TrunkServer(Keeper):
             reader.keep_trimming(),
             attendance.retire_the_absent(
                 self._job.retire_after_s,
-                is_watching=lambda: reader.ready and coordinator.hears_others,
+                is_watching=lambda: (
+                    reader.ready and coordinator.hears_others and self._ports.can_be_dialled()
+                ),
                 retire=lambda hospital: reader.propose(Retire(hospital)),
+                waits=self._ports.waits,
             ),
         )
 

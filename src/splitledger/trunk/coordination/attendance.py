@@ -2,6 +2,12 @@
 
 A hospital is *here* at a server where it asks for news or has a pass recomputed. Servers report
 that, and the coordinator retires one that none has seen for `retire_after_s`.
+
+Retiring is final, so only time in which the hospital would have been seen counts. Only the
+presence of another hospital shows that the servers can be reached.
+
+The counts go out with each heartbeat, so that they outlast an election. A server may have missed
+later heartbeats, and so a hospital's return. So a coordinator goes by the least count of all.
 """
 
 import asyncio
@@ -10,8 +16,9 @@ import logging
 import math
 from collections.abc import Awaitable, Callable, Iterator
 
-from splitledger.concurrency import now_s
+from splitledger.concurrency import Waits, now_s
 from splitledger.config.timing import HERE_S, LOOK_S
+from splitledger.protocol.messages import Absence, Absences
 from splitledger.protocol.ports import Channel
 from splitledger.protocol.state import State
 
@@ -20,13 +27,15 @@ log = logging.getLogger(__name__)
 
 class Attendance:
     def __init__(self, state: State) -> None:
+        self.absences: Absences | None = None  # None until it has heard or made a count
         self._state = state
-        self._seen_s: dict[str, float] = {}  # when each hospital was last seen by any server
-        self._here_s: dict[str, float] = {}  # by this one
+        self._seen: set[str] = set()  # by any server, since the coordinator last looked
+        self._here_s: dict[str, float] = {}  # when each hospital was last seen by this one
         self._recomputing: list[Channel] = []
 
     def came(self, hospital: str) -> None:
         self._here_s[hospital] = now_s()
+        self._end_absences([hospital])
 
     @contextlib.contextmanager
     def recomputing(self, channel: Channel) -> Iterator[None]:
@@ -47,27 +56,89 @@ class Attendance:
         recomputing = (channel.peer for channel in self._recomputing if channel.silent_s() < HERE_S)
         return list(dict.fromkeys([*self._here_s, *recomputing]))
 
+    def learn(self, absences: Absences | None) -> None:
+        """From a heartbeat."""
+        if absences is not None:
+            self.absences = {name: of for name, of in absences.items() if not self.is_here(name)}
+
+    # On the coordinator.
+
     def seen(self, hospitals: list[str]) -> None:
-        self._seen_s |= dict.fromkeys(hospitals, now_s())
+        self._seen.update(hospitals)
+        self._end_absences(hospitals)
+
+    def compare(self, theirs: Absences | None) -> None:
+        """With those of a server that has just come to this coordinator."""
+        if theirs is not None:
+            own = theirs if self.absences is None else self.absences
+            self.absences = {name: min(own[name], of) for name, of in theirs.items() if name in own}
 
     async def retire_the_absent(
         self,
         absent_s: float,
         is_watching: Callable[[], bool],
         retire: Callable[[str], Awaitable[object]],
+        waits: Waits,
     ) -> None:
-        """Only time in which they would have been seen counts."""
-        accounts, since_s = self._state.accounts, now_s()
-        while True:
-            before_s, left = now_s(), {name: of.batches.left for name, of in accounts.items()}
-            await asyncio.sleep(2 * LOOK_S)
-            was_paused = now_s() - before_s > 2 * LOOK_S + HERE_S
-            if was_paused or self._state.paused or not is_watching():
-                since_s = now_s()
-                continue
-            for hospital in self._state.awaited_hospitals():
-                if accounts[hospital].batches.left < left.get(hospital, math.inf):
-                    self.seen([hospital])  # the log has seen it
-                if now_s() - max(since_s, self._seen_s.get(hospital, since_s)) > absent_s:
-                    log.warning("retires %s, which no server has seen for %g s", hospital, absent_s)
-                    await retire(hospital)
+        watched_s = 0.0  # without a break
+        alone_s = 0.0  # with no hospital in sight
+        with waits.on(lambda: self._describe_solitude() if alone_s > absent_s else ""):
+            while True:
+                before_s, self._seen = now_s(), set()
+                await asyncio.sleep(2 * LOOK_S)
+                took_s = now_s() - before_s
+                if took_s > 2 * LOOK_S + HERE_S or self._state.paused or not is_watching():
+                    watched_s = 0.0
+                elif not (self._seen or self._others_have_left()):
+                    watched_s, alone_s = 0.0, alone_s + took_s
+                else:
+                    watched_s, alone_s = watched_s + took_s, 0.0
+                    self._count(took_s)
+                # By then every server has reported, and a hospital that was kept out has come in.
+                if watched_s > 2 * HERE_S:
+                    for name in self._absent_for(absent_s):
+                        log.warning("retires %s, which no server has seen for %g s", name, absent_s)
+                        await retire(name)
+
+    def _absent_for(self, absent_s: float) -> Iterator[str]:
+        """Each as it stands when its turn comes, since a proposal takes time."""
+        for name in self._state.awaited_hospitals():
+            if self._absent_s(name) > absent_s:
+                yield name
+
+    def _absent_s(self, hospital: str) -> float:
+        absence = (self.absences or {}).get(hospital)
+        return absence.for_s if absence and absence.progress == self._progress(hospital) else 0.0
+
+    def _progress(self, hospital: str) -> int:
+        account = self._state.accounts[hospital]
+        return account.incarnation + account.batches.saved
+
+    def _count(self, more_s: float) -> None:
+        self.absences = {
+            name: Absence(self._absent_s(name) + more_s, self._progress(name))
+            for name in self._state.awaited_hospitals()
+            if name not in self._seen
+        }
+
+    def _others_have_left(self) -> bool:
+        """Hospitals leave once they have filed their final parts, and then none can be a witness.
+
+        All is trained by then, and their models would wait for ever for one that has vanished.
+        """
+        filed = self._state.snapshots[-1].parts if self._state.is_trained else {}
+        return any(party in self._state.accounts for party in filed)
+
+    def _end_absences(self, hospitals: list[str]) -> None:
+        if before := self.absences:
+            self.absences = {name: of for name, of in before.items() if name not in hospitals}
+
+    def _describe_solitude(self) -> str:
+        if self._seen or not (awaited := self._state.awaited_hospitals()):
+            return ""
+        likewise = ", and retires the others likewise" if awaited[1:] else ""
+        return (
+            "any hospital to connect. None is retired meanwhile, as it may be the servers that "
+            f"cannot be reached. If {awaited[0]} will never return, the operator runs "
+            f"`splitledger retire DIR {awaited[0]}`{likewise}"
+        )

@@ -1,0 +1,120 @@
+"""When the servers retire a hospital by themselves, which is final, in simulated time."""
+
+import contextlib
+from collections.abc import Iterator
+
+import pytest
+
+from splitledger.config.job import Job
+from tests.simulation.machines import Alliance, Machine
+from tests.simulation.members import Member
+from tests.simulation.outsiders import Operator
+from tests.simulation.shape import Shape
+from tests.simulation.test_recoveries import run_for, saves_within
+from tests.simulation.world import World
+
+RETIRE_AFTER_S = 30.0
+
+
+@contextlib.contextmanager
+def running(*studies: int, absent: int | None = None) -> Iterator[Alliance]:
+    job = Job(studies=studies, lease_s=10, trunk_servers=3, retire_after_s=RETIRE_AFTER_S)
+    alliance = Alliance(World(seed=0), Shape(job, 4, 0.002, 0.002, 0.03, 0, 0, "hospital", {}))
+    for machine in alliance.servers + alliance.hospitals:
+        if machine.name != f"hospital-{absent}":
+            machine.start()
+    try:
+        alliance.world.run(lambda: bool(alliance.oracle.replay.steps))
+        yield alliance
+        assert not alliance.world.failure
+    finally:
+        alliance.end()
+
+
+@contextlib.contextmanager
+def cut(alliance: Alliance, some: list[Machine], others: list[Machine | Member]) -> Iterator[None]:
+    links = [(one.host, other.host) for one in some for other in others]
+    links += [(other, one) for one, other in links]
+    alliance.wires.cuts.update(links)
+    alliance.wires.refresh()
+    yield
+    alliance.wires.cuts.subtract(links)
+    alliance.wires.refresh()
+
+
+def coordinator_of(alliance: Alliance) -> Machine:
+    name = alliance.oracle.replay.coordinator
+    return next(server for server in alliance.servers if server.name == name)
+
+
+@pytest.mark.parametrize("hospitals", [1, 2])
+def test_nobody_is_retired_while_no_hospital_can_reach_the_servers(hospitals: int) -> None:
+    with running(*[32_000] * hospitals) as alliance:
+        with cut(alliance, alliance.hospitals, alliance.servers):
+            run_for(alliance, 3 * RETIRE_AFTER_S)
+            assert not alliance.oracle.replay.retired
+            assert "`splitledger retire DIR hospital-0`" in coordinator_of(alliance).says()
+        assert saves_within(alliance, 15)
+
+
+def test_nobody_is_retired_while_the_servers_take_no_new_connections() -> None:
+    """One hospital's connection has outlived the servers' certificates."""
+    with running(640, 32, absent=1) as alliance:
+        for server in alliance.servers:
+            server.has_a_valid_certificate = False
+        run_for(alliance, 3 * RETIRE_AFTER_S)
+        assert not alliance.oracle.replay.retired
+
+
+@pytest.mark.parametrize("fault", ["outage", "pause", "election"])
+def test_the_count_of_an_absence_goes_on_after_an_interruption(fault: str) -> None:
+    with running(640, 32, absent=1) as alliance:
+        retired, operator = alliance.oracle.replay.retired, Operator(alliance)
+        operator.is_calm = True
+        for turn in range(4):
+            run_for(alliance, RETIRE_AFTER_S * 0.4)
+            assert turn > 1 or not retired
+            if fault == "pause" and not retired:
+                operator.pause(4)
+            elif fault == "election":
+                (coordinator := coordinator_of(alliance)).go_down(power=True)
+                alliance.world.after(4, coordinator.come_up)
+            alliance.log.outages += fault == "outage"
+            run_for(alliance, 4)
+            alliance.log.outages = 0
+        assert list(retired) == ["hospital-1"]
+
+
+def test_a_new_coordinator_does_not_go_by_a_count_from_before_a_hospital_came_back() -> None:
+    with running(640, 32, 3_200_000) as alliance:
+        first, stale, last = alliance.servers
+        away, replay = alliance.hospitals[1], alliance.oracle.replay
+        alliance.hospitals[2].slowness = 100
+        run_for(alliance, 5)
+        away.process.pause()
+        run_for(alliance, RETIRE_AFTER_S * 0.8)
+        with cut(alliance, [stale], [first, last, *alliance.hospitals, *alliance.members]):
+            run_for(alliance, 3)
+            away.process.resume()
+            run_for(alliance, 8)
+            away.process.pause()
+            first.go_down(power=True)
+            run_for(alliance, 3)
+        with cut(alliance, [last], alliance.members):  # so that it is not elected itself
+            run_for(alliance, 8)
+        run_for(alliance, RETIRE_AFTER_S * 0.6)
+        assert coordinator_of(alliance) is stale and not replay.retired
+        run_for(alliance, RETIRE_AFTER_S * 0.7)
+        assert list(replay.retired) == [away.name]
+
+
+def test_a_job_ends_without_a_hospital_that_vanishes_when_the_others_are_leaving() -> None:
+    with running(640, 32) as alliance:
+        leaving, vanished = alliance.hospitals
+        alliance.world.run(lambda: not alliance.oracle.replay.sites[vanished.name].untrained)
+        vanished.go_down(power=True)
+        alliance.world.run(lambda: alliance.oracle.replay.is_closing)
+        run_for(alliance, 5)
+        leaving.go_down(power=False)
+        run_for(alliance, RETIRE_AFTER_S + 5)
+        assert list(alliance.oracle.replay.retired) == [vanished.name]
