@@ -79,8 +79,11 @@ class _Site(Party):
         return [Duty(job.run, job.attempt) for job in [*undone, *self._to_refill()]]
 
     async def _prepare(self, duty: Duty) -> str:
-        """The site may have approved the job while its copy of the queue lacked other approvals."""
+        """The site's copy of the queue may have lacked its withdrawal, or its other approvals."""
         if not (job := self._job(duty)).is_over:
+            if not (self._contacts.has_heard_all and self._takes_part_in(job)):
+                silent = ", ".join(self._contacts.silent) or "the trunk servers"
+                return f"{silent}, which may know that this site has declined job {job.name}"
             consent.require_within_total(self._copy, job, policy_of(self._copy))
         return await super()._prepare(duty)
 
