@@ -10,11 +10,14 @@ tests:
       - {series: 'splitledger_trunk_ready{run="stuck", server="trunk-1"}', values: 0x25}
       - {series: 'splitledger_trunk_ready{run="over", server="trunk-1"}', values: 0x25}
       - {series: 'splitledger_phase{run="over", phase="finished"}', values: 1x25}
+      - {series: 'splitledger_phase{run="earlier", phase="finished"}', values: 1x25}
+      - {series: 'splitledger_queue_needs_operator{run="earlier"}', values: 1x25}
     promql_expr_test:
       - expr: count by (alertname, run) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples:
           - {labels: '{alertname="NothingSaved", run="stuck"}', value: 1}
+          - {labels: '{alertname="QueueNeedsOperator", run="earlier"}', value: 1}
           - {labels: '{alertname="TrunkServerDown", run="stuck"}', value: 1}
   - name: a site that runs and saves nothing alerts, and one that is done does not
     interval: 1m

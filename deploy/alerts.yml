@@ -1,7 +1,7 @@
 # Rules for Prometheus. docs/how-to/monitoring.md says where the metrics come from.
 # `promtool test rules deploy/alerts.test.yml` tries them.
 groups:
-  - name: splitledger-alliance  # for the operator, from the console
+  - name: splitledger-alliance  # for the operator, from the console, which shows the latest job
     rules:
       - alert: ConsoleBlind
         expr: |
@@ -40,6 +40,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.member }} does not vote. One more would stop the run."}
+      - alert: QueueNeedsOperator
+        expr: splitledger_queue_needs_operator == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "A job has failed, or no trunk server says how later jobs stand."}
       - alert: SnapshotPending
         expr: splitledger_pending_snapshots > 0
         for: 1h

@@ -75,6 +75,7 @@ def console(
     ] = None,
 ) -> None:
     """Serve a web page that shows the state of the run, and serve metrics for Prometheus."""
+    from splitledger.console.web.following import Following
     from splitledger.console.web.page import write_page
     from splitledger.console.web.server import serve
     from splitledger.console.web.watch import keep_watch
@@ -88,5 +89,6 @@ def console(
         print(f"Wrote {html}.")
         return
     Credentials(Path(config.credentials)).require_valid(config.name)
+    following = Following(folder)
     with contextlib.suppress(KeyboardInterrupt):
-        asyncio.run(race(serve(folder, listen, tls), keep_watch(folder)))
+        asyncio.run(race(serve(following, listen, tls), following.run(), keep_watch(following)))

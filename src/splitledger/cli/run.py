@@ -78,6 +78,7 @@ async def _train(job_file: Path, root: Path, console: str | None) -> None:
     from splitledger.cluster.launcher import launch
     from splitledger.cluster.machine import usable_cores
     from splitledger.console.terminal.progress import show_progress
+    from splitledger.console.web.following import Following
     from splitledger.console.web.server import serve
     from splitledger.console.web.watch import keep_watch
     from splitledger.learning.network.approval import load_approved_job
@@ -100,8 +101,9 @@ async def _train(job_file: Path, root: Path, console: str | None) -> None:
         print(f"{verb} run {cluster.logbook.run} in {root}: {_describe(cluster.job)}", flush=True)
         if verb == "Starting":
             print(*on_one_machine(cluster.job, root, usable_cores()), sep="\n", flush=True)
-        serving = [serve(cluster.folder, console)] if console else []
-        await race(cluster.finish(), show_progress(cluster), keep_watch(cluster.folder), *serving)
+        following = Following(cluster.folder)
+        serving = [serve(following, console)] if console else []
+        await race(cluster.finish(), show_progress(cluster), keep_watch(following), *serving)
 
 
 def _describe(job: Job) -> str:

@@ -19,6 +19,8 @@ def exposition(overview: Overview) -> bytes:
     metrics.counter("rounds", "Versions of the trunk", overview.version)
     pending = sum(bool(snapshot.awaited) for snapshot in overview.snapshots)
     metrics.gauge("pending_snapshots", "Snapshots that lack a part", pending)
+    words = "1 if the latest job has failed, or no server says how later jobs stand"
+    metrics.gauge("queue_needs_operator", words, overview.does_queue_need_operator)
     _hospitals(overview, metrics)
     _servers(overview, metrics)
     for member in overview.members:

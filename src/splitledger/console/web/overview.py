@@ -133,6 +133,8 @@ class Overview(msgspec.Struct):
     folder_bytes: int | None = None  # of a run on this machine
     events: list[Event] = []
     notices: list[Notice] = []
+    job: str = ""  # its name, if the console has moved on from the first
+    does_queue_need_operator: bool = False
 
 
 def survey(job: Job, run: str, chronicle: Chronicle, look: Look) -> Overview:

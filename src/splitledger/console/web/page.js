@@ -101,7 +101,7 @@ function showVerdict(tone, headline, notices = []) {
 function drawVerdict() {
   const { notices, phase } = overview;
   if (notices.some((notice) => notice.is_urgent)) showVerdict("bad", "This run needs you", notices);
-  else if (isOver()) showVerdict("good", "The run is finished, and its final snapshot is complete", notices);
+  else if (isOver()) showVerdict(notices.length ? "wary" : "good", "The run is finished, and its final snapshot is complete", notices);
   else if (phase === "starting") showVerdict("plain", "Waiting for the first step", notices);
   else if (notices.length) showVerdict("wary", "Worth a look", notices);
   else if (overview.hospitals.some((each) => each.health === "unknown")) showVerdict("plain", "Watching for steps");
@@ -379,7 +379,7 @@ async function refresh() {
   if (main.matches(":active")) return; // or a click that has begun would end on nothing
   main.hidden = $("find").hidden = false;
   main.classList.remove("stale");
-  $("run").textContent = `run ${overview.run}`;
+  $("run").textContent = `${overview.job ? `job ${overview.job}, ` : ""}run ${overview.run}`;
   $("clock").textContent = `${isFile ? "a record of" : "as of"} ${dated(overview.time)}`;
   for (const draw of [drawVerdict, drawFigures, drawLearning, drawChart, drawEvents, drawHospitals, drawCore, drawRefusals]) draw();
   if (consoleTime - overview.time > STALE_S && !isOver()) {

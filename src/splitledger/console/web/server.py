@@ -21,8 +21,8 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from splitledger.config.folder import RunFolder
 from splitledger.config.node import split_address
+from splitledger.console.web.following import Following
 from splitledger.console.web.metrics import exposition
 from splitledger.console.web.overview import Overview
 from splitledger.console.web.page import page
@@ -38,7 +38,7 @@ _HEADERS = {
 _SHORTEST_TOKEN = 16
 
 
-async def serve(folder: RunFolder, listen: str, tls: tuple[Path, Path] | None = None) -> None:
+async def serve(following: Following, listen: str, tls: tuple[Path, Path] | None = None) -> None:
     """Until it is cancelled."""
     if not (match := re.fullmatch(r"[^:]+:([0-9]{1,5})", listen)) or int(match[1]) > 65535:
         raise BadInputError(f"The console cannot listen on {listen!r}. Give it HOST:PORT.")
@@ -48,8 +48,8 @@ async def serve(folder: RunFolder, listen: str, tls: tuple[Path, Path] | None = 
             f"On {listen} the console's token would cross the network unencrypted. Use "
             "`splitledger console --tls CERTIFICATE KEY`, or 127.0.0.1 and an SSH tunnel."
         )
-    token, context = _token(folder.console / "token"), _context(*tls) if tls else None
-    routes = _Routes(Store(folder.console), token, is_local=not tls)
+    token, context = _token(following.home.console / "token"), _context(*tls) if tls else None
+    routes = _Routes(following, token, is_local=not tls)
     runner = web.AppRunner(routes.application(), access_log=None, shutdown_timeout=0.2)
     await runner.setup()
     try:
@@ -65,11 +65,15 @@ async def serve(folder: RunFolder, listen: str, tls: tuple[Path, Path] | None = 
 
 
 class _Routes:
-    def __init__(self, store: Store, token: str, is_local: bool) -> None:
-        self._store = store
+    def __init__(self, following: Following, token: str, is_local: bool) -> None:
+        self._following = following
         self._expected = f"Bearer {token}".encode()
         self._is_local = is_local
         self._page = "".join(page())
+
+    @property
+    def _store(self) -> Store:
+        return Store(self._following.folder.console)
 
     def application(self) -> web.Application:
         application = web.Application(middlewares=[self._guard])

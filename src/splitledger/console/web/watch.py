@@ -24,10 +24,11 @@ from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.console.certificates import certificate_warnings
 from splitledger.console.web.at_hand import AtHand
 from splitledger.console.web.chronicle import Chronicle, Decided, Event, Look
+from splitledger.console.web.following import Following
 from splitledger.console.web.notices import notices
 from splitledger.console.web.overview import Notice, Overview, survey
 from splitledger.console.web.store import Store
-from splitledger.errors import BadInputError
+from splitledger.errors import BadInputError, ClosedError, FatalError
 from splitledger.operations.operator import Operator
 from splitledger.protocol import messages
 from splitledger.protocol.entries import Closed
@@ -41,37 +42,68 @@ log = logging.getLogger(__name__)
 
 LOOK_EVERY_S = 2.0
 _ANSWER_S = 3.0
+_OTHERS_LOOK_S = 120.0  # how long another process may take over one look
 _TRIES = 3  # how many servers one look may ask for the same thing
 _ATTENTIVE_S = 15.0  # facts that may be older than this when they are read get no time
 _UNSTORED_STEPS = 5000
 _CERTIFICATES_EVERY_S = 600.0
 
 
-async def keep_watch(folder: RunFolder) -> None:
+async def keep_watch(following: Following) -> None:
     """Until it is cancelled. No trouble with its own disk ends it, or a run that it is part of."""
-    store = Store(folder.console)
     while True:
+        folder = following.folder
         try:
-            async with _watching(folder, store) as watch:
-                if watch:
-                    await watch.run()
+            await race(_until_changed(following), _watch(folder, following))
         except (OSError, sqlite3.Error, BadInputError) as error:
             log.warning("the console cannot keep its records in %s: %s", folder.console, error)
             await asyncio.sleep(30)
+
+
+async def _until_changed(following: Following) -> None:
+    """Another job may begin, and each start of `run` gives the servers other ports."""
+
+    def settings() -> tuple[RunFolder, bytes, bytes, bool]:
+        folder = following.folder
+        node, job = folder.node_file(OPERATOR).read_bytes(), folder.job_file.read_bytes()
+        return folder, node, job, folder.report.exists()
+
+    first = settings()
+    while settings() == first:
+        await asyncio.sleep(LOOK_EVERY_S / 4)
+
+
+async def _watch(folder: RunFolder, following: Following) -> None:
+    """A `run` that is over needs just one look, after which other processes may have theirs."""
+    while True:
+        async with _watching(folder, following) as watch:
+            if watch:
+                await (watch.catch_up() if folder.report.exists() else watch.run())
+                break
         await asyncio.sleep(LOOK_EVERY_S)
+    await asyncio.sleep(math.inf)
 
 
 async def look_once(folder: RunFolder) -> None:
-    """Brings the store up to date, or gives the process that is watching time to."""
-    async with _watching(folder, Store(folder.console)) as watch:
-        if watch:
-            await watch.catch_up()
-        else:
-            await asyncio.sleep(2 * LOOK_EVERY_S)
+    """Brings the store up to date, or waits for the process that is watching to do so."""
+    store, until_s = Store(folder.console), now_s() + _OTHERS_LOOK_S
+    began, is_over = time.time(), folder.report.exists()
+    while now_s() < until_s:
+        async with _watching(folder, Following(folder)) as watch:
+            if watch:
+                return await watch.catch_up()
+        stored = None if is_over else await asyncio.to_thread(store.overview_json)
+        if stored and msgspec.json.decode(stored, type=Overview).time > began:
+            return None
+        await asyncio.sleep(LOOK_EVERY_S / 4)
+    raise FatalError(
+        f"Another console holds {folder.console}, and has stopped looking. Stop that console, and "
+        f"then save the page with `splitledger console {folder.root} --html FILE`."
+    )
 
 
 @contextlib.asynccontextmanager
-async def _watching(folder: RunFolder, store: Store) -> AsyncIterator["Watch | None"]:
+async def _watching(folder: RunFolder, following: Following) -> AsyncIterator["Watch | None"]:
     """None if another process is watching."""
     folder.console.mkdir(mode=0o700, exist_ok=True)
     with contextlib.ExitStack() as stack:
@@ -81,12 +113,12 @@ async def _watching(folder: RunFolder, store: Store) -> AsyncIterator["Watch | N
             yield None
             return
         operator = stack.enter_context(contextlib.closing(Operator(folder.node(OPERATOR))))
-        yield Watch(folder, store, operator)
+        yield Watch(folder, following, operator)
 
 
 class Watch:
-    def __init__(self, folder: RunFolder, store: Store, operator: Operator) -> None:
-        self._folder, self._store = folder, store
+    def __init__(self, folder: RunFolder, following: Following, operator: Operator) -> None:
+        self._folder, self._following, self._store = folder, following, Store(folder.console)
         self._operator, self._network = operator, operator.network
         self._job, self._run = folder.job(), folder.run_id()
         self._chronicle = self._recall() or Chronicle(State.initial(self._job, self._run))
@@ -128,7 +160,7 @@ class Watch:
     async def _keep_looking(self) -> None:
         examining: dict[str, asyncio.Task[None]] = {}
         try:
-            while not self._folder.report.exists():  # scores still come once the run has finished
+            while True:  # scores still come once the run has finished
                 self._network.learn(self._chronicle.state.roster.addresses)
                 for name in self._network.servers:
                     is_asked = name in examining and not examining[name].done()
@@ -141,7 +173,6 @@ class Watch:
                 await asyncio.sleep(next_s - now_s())
         finally:
             await stop(*examining.values())
-        await asyncio.sleep(math.inf)
 
     async def _examine(self, server: str) -> None:
         if examined := await self._ask(server, Examine(), messages.Examined):
@@ -214,7 +245,11 @@ class Watch:
         overview.events += self._drill()
         if self._at_hand:
             await asyncio.to_thread(self._at_hand.add_to, overview)
-        overview.notices = [*notices(overview, self._network.trust.obstacle), *self._certificates]
+        of_queue = list(self._following.notices(overview))
+        overview.does_queue_need_operator = any(notice.is_urgent for notice in of_queue)
+        overview.notices = [*of_queue, *notices(overview, self._network.trust.obstacle)]
+        overview.notices += self._certificates
+        overview.job = "" if self._folder == self._following.home else self._folder.root.name
         if self._forked:
             words = (
                 f"{', '.join(sorted(self._forked))}: the log differs from the log that the console "
@@ -248,7 +283,7 @@ class Watch:
 
     async def _ask(self, server: str, question: messages.Message, answer: type[M]) -> M | None:
         patience_s = 10 * _ANSWER_S if isinstance(question, FetchLog) else _ANSWER_S
-        with contextlib.suppress(TimeoutError):
+        with contextlib.suppress(TimeoutError, ClosedError):
             async with asyncio.timeout(patience_s):
                 return await self._operator.ask(server, question, answer)
         return None

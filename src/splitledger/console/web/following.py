@@ -1,0 +1,104 @@
+"""Which job the console shows, and what it says of the others.
+
+Under `serve`, a console on an operator's kit reads the queue of jobs, and moves on to each job as
+it begins. A job that has finished says nothing of the alliance, so it is shown as sound only while
+a server confirms that no other job has begun.
+"""
+
+import asyncio
+import contextlib
+import logging
+import math
+import sqlite3
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+
+from splitledger.config.folder import OPERATOR, RunFolder
+from splitledger.console.terminal.status import some_of
+from splitledger.console.web.overview import Notice, Overview
+from splitledger.console.web.store import Store
+from splitledger.errors import BadInputError, FatalError
+from splitledger.identity.credentials import Credentials
+from splitledger.installation.contacts import Contacts
+from splitledger.installation.copy import Copy
+from splitledger.installation.folders import folder_of, lay_out
+from splitledger.protocol.queue import Queue, Queued
+
+log = logging.getLogger(__name__)
+
+_ASK_EVERY_S = 2.0
+_SEEK_EVERY_S = 10.0  # while it is not known whether the servers keep a queue at all
+
+
+class Following:
+    def __init__(self, home: RunFolder) -> None:
+        self.home = self.folder = home  # the one that was named, and that of the job shown
+        self._queue: Queue | None = None  # None unless the servers are known to keep one
+        self._is_answered = True
+
+    async def run(self) -> None:
+        credentials = Credentials(Path(self.home.node(OPERATOR).credentials))
+        if self.home.is_on_one_machine or credentials.job:
+            await asyncio.sleep(math.inf)
+        while True:
+            try:
+                await self._follow(Copy(self.home.node_file(OPERATOR)))
+            except (OSError, BadInputError, FatalError) as error:
+                log.warning("the console cannot read the queue of jobs: %s", error)
+                self._is_answered = False
+                await asyncio.sleep(_SEEK_EVERY_S)
+
+    def notices(self, overview: Overview) -> Iterator[Notice]:
+        if self._queue:
+            yield from queue_notices(self._queue, overview, self._is_answered)
+
+    async def _follow(self, copy: Copy) -> None:
+        with Contacts(copy, copy.config.answers_egress_path) as contacts:
+            while True:
+                self._take(copy)
+                # A server that keeps no queue logs each question about one.
+                if copy.held or not await asyncio.to_thread(self._is_job_at_work):
+                    self._is_answered = bool(await contacts.compare_with_all())
+                    self._take(copy)
+                await asyncio.sleep(_ASK_EVERY_S if copy.held else _SEEK_EVERY_S)
+
+    def _take(self, copy: Copy) -> None:
+        copy.read_again()
+        self._queue = copy.queue if copy.held else None
+        job = _shown_job(copy.queue)
+        if (folder := folder_of(copy, job)).root.resolve() != self.folder.root.resolve():
+            lay_out(copy, job)
+            log.info("the console now shows job %s", job.name)
+            self.folder = folder if job.plan else self.home
+
+    def _is_job_at_work(self) -> bool:
+        with contextlib.suppress(sqlite3.Error, msgspec.DecodeError):
+            stored = Store(self.folder.console).overview_json()
+            overview = msgspec.json.decode(stored or b"", type=Overview)
+            return overview.phase != "finished" and any(each.vitals for each in overview.servers)
+        return False
+
+
+def _shown_job(queue: Queue) -> Queued:
+    """The one that has the machines, or else the last that has finished."""
+    finished = (job for job in queue.jobs if job.has_final_snapshot and not job.is_removed)
+    first = next(job for job in queue.jobs if job.plan is None)
+    return queue.open or max(finished, key=lambda job: job.place, default=first)
+
+
+def queue_notices(queue: Queue, overview: Overview, is_answered: bool) -> Iterator[Notice]:
+    """An urgent one also sets the metric `queue_needs_operator`."""
+    see = "See `splitledger jobs DIR`."
+    others = [job for job in queue.jobs if job.run != overview.run and not job.is_over]
+    if overview.phase == "finished":
+        if not is_answered:
+            words = "No trunk server answers, so the console cannot tell how later jobs stand"
+            yield Notice(True, words, "Are they running?")
+        for job in others[:3]:
+            awaited = f" for an answer from {some_of(job.unanswered)}" if job.unanswered else ""
+            yield Notice(False, f"Job {job.name} is {queue.state_of(job)}{awaited}", see)
+    latest = max((job for job in queue.jobs if job.has_begun), key=lambda job: job.place)
+    if latest.failure and not (latest.is_cancelled or latest.is_removed):
+        yield Notice(True, f"Job {latest.name} has failed, because {latest.failure}", see)
