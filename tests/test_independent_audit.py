@@ -60,8 +60,26 @@ def rewrite_saves(evidence: Evidence, how) -> None:
 
 
 def take_an_earlier_part(evidence: Evidence) -> None:
-    files = evidence.files["hospital-0"]
+    """At a hospital that has trained on since, as either may have finished before the snapshot."""
+    name = next(n for n in evidence.job.hospitals if evidence.part(n, 0) != evidence.part(n, 1))
+    files = evidence.files[name]
     files["snapshots/1.safetensors"] = files["snapshots/0.safetensors"]
+
+
+def write_an_end(evidence: Evidence, is_closed: bool = True, more: tuple = (0, 0, 0)) -> None:
+    """The true one, with `more` added to its numbers."""
+    evidence.lives_of("trunk-1")[-1].lines[0]["is_closed"] = is_closed
+    true = 0, len(evidence.logs["trunk-1"]), len(Reading(evidence).saved)
+    line = b"%d %d %d" % tuple(map(sum, zip(true, more, strict=True)))
+    path = evidence.files["trunk-1"]["records.sqlite"].parents[2] / "forged-end"
+    path.write_bytes(b"%b\n%b\n" % (line, digest(line).encode()))
+    evidence.files["trunk-1"]["end"] = path
+
+
+def spoil_the_ends_checksum(evidence: Evidence) -> None:
+    write_an_end(evidence)
+    path = evidence.files["trunk-1"]["end"]
+    path.write_bytes(path.read_bytes()[:-2] + b"x\n")
 
 
 def lose_sums(evidence: Evidence) -> None:
@@ -94,8 +112,10 @@ def write_over_gradients_at_once(evidence: Evidence) -> None:
 
 
 def replace_what_was_found(evidence: Evidence) -> None:
-    """With a draft that was never synced."""
-    evidence.lives_of("trunk")[-1].lines[1:1] = of_gradients(evidence, "renamed")[-1:]
+    """With a draft that was never synced. The step is a saved one, as no other need be kept."""
+    saved = Reading(evidence).saved[-1].save.trunk_digest
+    renamed = [line for line in of_gradients(evidence, "renamed") if saved in line["to"]]
+    evidence.lives_of("trunk")[-1].lines[1:1] = renamed[-1:]
 
 
 def write_after_the_sync(evidence: Evidence) -> None:
@@ -248,6 +268,11 @@ FORGERIES = [
     ("replicas", lose_sums),
     ("trunk_disks", lambda e: e.files["trunk-1"].update(spool=Path("spool"))),
     ("trunk_disks", lambda e: e.files["trunk-1"].update(end=Path(__file__))),
+    ("trunk_disks", lambda e: write_an_end(e, is_closed=False)),
+    ("trunk_disks", lambda e: write_an_end(e, more=(1, 0, 0))),
+    ("trunk_disks", lambda e: write_an_end(e, more=(0, -1, 0))),
+    ("trunk_disks", lambda e: write_an_end(e, more=(0, 0, 1))),
+    ("trunk_disks", spoil_the_ends_checksum),
     ("no_tracebacks", lambda e: e.said.update({"trunk-1": "Traceback (most recent call last)"})),
     ("on_time", lambda e: e.fired[0].update(saved=e.job.total_steps)),
     ("boundary", lambda e: lines(e, "hospital", "sent", "Vote")[0]["message"].append(0.693)),
@@ -318,6 +343,9 @@ def test_it_passes_a_true_record_and_fails_each_forgery(tmp_path: Path) -> None:
     retraining = Retraining(evidence, reading)
     verdict = judge(evidence, reading, retraining)
     assert reading.is_finished and not verdict.broken, verdict.describe()
+
+    write_an_end(closed := copy.deepcopy(evidence))
+    assert not judge(closed, reading, retraining).broken
 
     for check, doctor in FORGERIES:
         doctor(forged := copy.deepcopy(evidence))

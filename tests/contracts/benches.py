@@ -75,6 +75,8 @@ class RealBench:
     @contextlib.asynccontextmanager
     async def ledger(self) -> AsyncIterator[Ledger]:
         async with running_rig(self.folder) as rig:
+            for server in rig.servers:  # as a test may trim what they have yet to read
+                await server.stop()
             yield rig.client()
 
     @contextlib.asynccontextmanager

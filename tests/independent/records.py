@@ -14,7 +14,6 @@ TRUNK_FILE = re.compile(
     r"|lock|waiting|(owner|end)(\.draft)?|(damaged-\d+/)?records\.sqlite(-shm|-wal)?"
     r"|(blobs/(gradient|sum|state)\.[^/]+|snapshots/\d+)\.(safetensors|draft)"
 )
-_END_BYTES = 64  # the file `end` of a closed job has three numbers and a checksum
 
 
 def one_log(evidence: Evidence, reading: Reading, _):
@@ -179,12 +178,25 @@ def trunk_disks(evidence: Evidence, reading: Reading, _):
         for name, path in evidence.files[server].items():
             if not TRUNK_FILE.fullmatch(name):
                 yield f"{server} holds {name}"
-            elif name.startswith("end") and path.stat().st_size > _END_BYTES:
-                yield f"{server} holds too much in {name}"
+            elif name.startswith("end"):
+                if not _is_true_end(evidence, reading, server, name, path.read_bytes()):
+                    yield f"{server} holds {name}, which is not the end of its log of a closed job"
             elif name.endswith(".safetensors"):
                 for tensor in safetensors.numpy.load_file(path):
                     if "trunk." not in tensor and tensor != "optimiser.updates":
                         yield f"{server} holds {tensor} in {name}"
+
+
+def _is_true_end(evidence: Evidence, reading: Reading, server: str, name: str, held: bytes) -> bool:
+    """A generation, the length of its log and the steps saved in that, and then their checksum."""
+    if not any(life.lines[0].get("is_closed") for life in evidence.lives_of(server)):
+        return False
+    length = len(evidence.logs[server])
+    saved = sum(step.position <= length for step in reading.saved)
+    recoveries = sum("recover" in order["command"] for order in evidence.obeyed)
+    lines = (b"%d %d %d" % (generation, length, saved) for generation in range(recoveries + 1))
+    files = [b"%b\n%b\n" % (line, digest(line).encode()) for line in lines]
+    return held in files or (name == "end.draft" and any(each.startswith(held) for each in files))
 
 
 def no_tracebacks(evidence: Evidence, *_):

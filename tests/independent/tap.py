@@ -265,7 +265,8 @@ if __name__ == "__main__":
     if is_in_a_job or not node.startswith(("ledger", "trunk")):
         sys.dont_write_bytecode = True
         own = Notebook(taps / f"{node}.{time.time_ns()}.jsonl")
-        own.note("started", boot=Path("/proc/sys/kernel/random/boot_id").read_text().strip())
+        boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+        own.note("started", boot=boot, is_closed="--closed-at" in sys.argv)
         of_a_job = (tap_ledger,) if is_in_a_job else ()
         for tap in (tap_tls, tap_disk, *of_a_job, tap_interpreter):
             tap(own)
