@@ -23,16 +23,16 @@ x-confined: &confined
 x-node: &node
   <<: *confined
   restart: always
-  # With status 1 or 2 a node has said what must be fixed first. Compose would restart it for ever,
+  # With status 78 a node has said what must be fixed first. Compose would restart it for ever,
   # so the container then stays as it is, and shows as unhealthy.
   entrypoint:
     - sh
     - -c
     - |
       rm -f /tmp/stopped
-      splitledger serve /kit
+      SPLITLEDGER_GIVE_UP_STATUS=78 splitledger serve /kit
       status=$$?
-      [ $$status = 1 ] || [ $$status = 2 ] || exit $$status
+      [ $$status = 78 ] || exit $$status
       echo "The node has stopped with status $$status. Mend that, and restart this container." >&2
       touch /tmp/stopped
       exec sleep infinity

@@ -3,6 +3,8 @@
 import errno
 import os
 
+UNCHECKED_STATUS = 3  # of a check that has found nothing wrong, and has left something out
+
 # What only a person can mend. No list of the other errors could be complete, so those all pass.
 _THE_USERS = {
     *(errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.EEXIST, errno.ENOTEMPTY),  # a wrong path
@@ -35,6 +37,10 @@ class DrainedError(FatalError):
 
 class ClosedError(FatalError):
     """The job has ended, and its log takes no more entries."""
+
+
+class UncheckedError(FatalError):
+    """A check could not be made, so it has found nothing right and nothing wrong."""
 
 
 class StartAgainError(Exception):

@@ -150,8 +150,20 @@ class Kits(contextlib.ExitStack):
     def status(self) -> dict[str, dict | None]:
         return json.loads(splitledger("status", self.root, "--json").stdout)
 
+    def _has_nothing_to_settle(self) -> bool:
+        if all(self.processes[name].poll() is not None for name in self._started_servers()):
+            return True
+        said = splitledger("status", self.root, "--json", status=None).stdout
+        statuses = [each for each in json.loads(said or "{}").values() if each]
+        is_finished = any(each["finished"] for each in statuses)
+        return not is_finished or all(each["settled"] for each in statuses)
+
+    def _started_servers(self) -> list[str]:
+        return [name for name in self.processes if name.startswith("trunk-")]
+
     def gather(self) -> RunFolder:
         """Stops every node, and copies their kits over the alliance's folder."""
+        wait_until(self._has_nothing_to_settle)  # as a finished run's disks must lack nothing
         self.close()
         for name in self.processes:
             shutil.copytree(self.kit(name), self.root, dirs_exist_ok=True)

@@ -2,16 +2,20 @@
 
 import itertools
 import shutil
+from unittest import mock
 
 import pytest
 import torch
 from msgspec.structs import replace
 
-from splitledger.audit.disks import find_blob
+from splitledger.audit.disks import HospitalDisk, find_blob
+from splitledger.audit.findings import Findings
 from splitledger.audit.log import read_facts
-from splitledger.audit.replay.command import Replayed, replay
+from splitledger.audit.replay.command import Replayed, _starts, replay
+from splitledger.audit.replay.progress import Progress
 from splitledger.audit.snapshots import load_snapshot
 from splitledger.audit.sources.servers import TrunkServers
+from splitledger.audit.sources.source import Source
 from splitledger.audit.verify.command import verify
 from splitledger.config.folder import OPERATOR
 from splitledger.errors import BadInputError, FatalError
@@ -255,7 +259,21 @@ def test_a_retired_hospital_is_named_and_its_rounds_are_taken_from_their_sums(fo
     assert list(result.parties) == [SITE, *forger.log.job.servers]
     assert result.steps == len(forger.saved(SITE))
     own = sorted({round_of(saved, rounds) for saved in forger.saved(gone)})
-    assert result.notes[0].endswith(f"stored sums: {', '.join(map(str, own))}")
+    assert result.unchecked[0].endswith(f"stored sums: {', '.join(map(str, own))}")
+
+
+def test_replay_misses_the_final_snapshot_of_a_run_that_has_no_report(forger) -> None:
+    forger.folder.report.unlink()
+    for node in (SITE, "trunk-1"):
+        part_path(forger.folder.state(node), forger.final).unlink()
+    assert differing(replayed(forger)) == [SITE, "trunk-1"]
+
+
+def test_a_live_replay_starts_from_no_snapshot_that_is_newer_than_what_it_has_read(forger) -> None:
+    early = replace(forger.hospital_state(SITE), heard=1)
+    disk = {SITE: HospitalDisk(checkpoint=early)}
+    source = Source(forger.folder, forger.log, Findings(), disk, [SITE], feed=mock.Mock())
+    assert [own for _, own in _starts(source, set(), Progress())] == [None, early]
 
 
 def round_of(saved: Saved, rounds: list[Closed]) -> int:

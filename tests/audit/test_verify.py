@@ -12,11 +12,13 @@ from msgspec.structs import replace
 from splitledger.audit.findings import Findings
 from splitledger.audit.log import read_facts
 from splitledger.audit.verify.blobs import check_blobs
+from splitledger.audit.verify.command import verify
 from splitledger.audit.verify.promises import broken_promises
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.entries import Closed, Join, Refused, Retire, Saved, encode
 from splitledger.protocol.steps import Step, StepId, digest
 from splitledger.storage.blobs import BlobFiles, blob_path
+from splitledger.storage.files import exclusive
 from splitledger.storage.records import records_path
 from tests.audit.forger import problems, under_next_id, with_flipped_bit
 
@@ -114,12 +116,28 @@ def test_the_log_is_read_past_servers_that_are_damaged_or_gone(forger) -> None:
     assert "trunk-1/records.sqlite has 0 of the log's" in found
 
 
-def test_a_disk_that_is_behind_is_no_problem_until_the_run_has_settled(forger) -> None:
+def test_a_disk_that_is_behind_is_no_problem_until_the_run_has_finished(forger) -> None:
+    forger.substitute(forger.final_part(SITE))
+    forger.publish()
     for node in ("trunk-1", SITE):
         shutil.rmtree(forger.folder.state(node))
-    assert SITE in problems(forger)
-    forger.folder.report.unlink()
     assert not problems(forger)
+
+
+@pytest.mark.parametrize("node", ["trunk-1", SITE])
+def test_the_log_says_whether_a_run_has_finished_and_no_other_file_does(forger, node) -> None:
+    shutil.rmtree(forger.folder.state(node))
+    assert node in problems(forger)
+    forger.folder.report.unlink()
+    assert f"snapshot {forger.final} at {node}, is missing" in problems(forger)
+
+
+def test_a_finished_runs_model_is_unchecked_while_its_hospital_may_be_rebuilding_it(forger) -> None:
+    shutil.rmtree(state := forger.folder.state(SITE))
+    with exclusive(state):
+        _, findings = verify(forger.folder)
+    assert not findings.problems
+    assert f"snapshot {forger.final} at {SITE}, is missing" in "".join(findings.unchecked)
 
 
 def test_a_sum_that_is_damaged_scarce_or_lost(forger) -> None:

@@ -189,17 +189,25 @@ def test_a_loss_of_power_is_not_taken_for_tampering(tmp_path: Path) -> None:
     assert [each.read_bytes() for each in tmp_path.glob("*.torn-*")] == [torn]
 
 
-def test_a_reader_takes_lines_beyond_the_anchor_and_forgives_only_one_that_is_half_written(
-    tmp_path: Path,
+@pytest.mark.parametrize(
+    ("tail", "words"),
+    [
+        (bytes(512), "has no seal"),
+        (b"1799000000.123 trunk-0 Vo", "has no seal"),
+        (b"1799000000.123 trunk-0 Vote - 1 00 00\n", "changed"),
+        (b"x" * 513, "changed"),
+    ],
+)
+def test_a_reader_takes_lines_beyond_the_anchor_and_passes_over_nothing_after_them(
+    tmp_path: Path, tail: bytes, words: str
 ) -> None:
     record(path := tmp_path / "egress" / "site.log", range(2))
     older_anchor = anchor_path(path).read_bytes()
     record(path, range(2, 9))
     anchor_path(path).write_bytes(older_anchor)
-    path.write_bytes(path.read_bytes() + bytes(512))
     assert sizes_in(path) == [*range(9)]
-    path.write_bytes(path.read_bytes() + bytes(1))
-    with pytest.raises(DamagedError, match="changed"):
+    path.write_bytes(path.read_bytes() + tail)
+    with pytest.raises(DamagedError, match=words):
         sizes_in(path)
 
 
@@ -217,7 +225,7 @@ def test_a_reader_that_meets_a_write_of_many_lines_reports_no_tampering(tmp_path
         return true_seal(secret, before, text)
 
     with mock.patch.object(egress, "_seal", seal):
-        assert sizes_in(path) == [0]
+        assert sizes_in(path) == [*range(20)]
 
 
 def test_a_record_that_was_cut_short_goes_on_after_a_scar(tmp_path: Path) -> None:

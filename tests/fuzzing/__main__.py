@@ -22,7 +22,7 @@ from pathlib import Path
 
 import psutil
 
-from tests.fuzzing import records
+from tests.fuzzing import checks, records
 from tests.fuzzing.frames import Storm
 
 BATCH_CASES = 20_000
@@ -33,6 +33,7 @@ SHARES = {
     "egress records": 0.15,
 }
 FRAMES_SHARE = 0.1  # each costs a handshake or two
+CHECKS_SHARE = 0.1  # for each kind
 ENTRIES_SHARE = 0.5  # a new kind of case comes on top, and takes nothing from the others
 
 
@@ -59,6 +60,9 @@ async def _try_all(folder: Path, seed: int, cases: int) -> collections.Counter[s
         await spoil(folder / kind, random.Random(seed), counts[kind])
     counts["log entries"] = round(ENTRIES_SHARE * cases)
     records.log_entries(storm.ledger.entries, random.Random(seed), counts["log entries"])
+    for kind, check in ("checked feeds", checks.feeds), ("checked logs", checks.logs):
+        counts[kind] = round(CHECKS_SHARE * cases)
+        check(storm.ledger.entries, random.Random(seed), counts[kind])
     return counts
 
 

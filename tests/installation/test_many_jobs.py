@@ -109,7 +109,7 @@ def test_a_job_that_fails_or_is_cancelled_makes_way_for_the_next(tmp_path: Path)
         kits.check("changed", "mercy")
         splitledger("verify", kits.folder("endless", "charite"))
         splitledger("certificate", "revoke", kits.root, "mercy")
-        refused = splitledger("verify", kits.folder("changed", "mercy"), status=1)
+        refused = splitledger("verify", kits.folder("changed", "mercy"), status=3)
         assert "revoked" in refused.stderr
 
 

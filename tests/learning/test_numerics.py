@@ -103,7 +103,7 @@ def test_a_run_replays_on_its_own_kind_of_machine_and_others_are_told_what_it_ne
     run.assert_promises_kept()
     for machine in ("smaller cache", "parts late"):
         monkeypatch.setenv("MACHINE", machine)
-        replayed = splitledger("replay", tmp_path / "run", status=1)
+        replayed = splitledger("replay", tmp_path / "run", status=3)
         assert replayed.stderr.startswith("error: The run's trunk needs PyTorch")
         assert "diverge" not in replayed.stdout
 

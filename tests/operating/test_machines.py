@@ -62,9 +62,10 @@ def test_every_kind_of_node_is_replaced_and_each_party_checks_its_own(tmp_path: 
         assert "81 steps" in replayed(root)
         assert "11 steps" in replayed(later)
         splitledger("prune", root, "--snapshot", 0, "--yes")
-        assert "used without being recomputed" in replayed(
-            root
-        ) and "used without being recomputed" in replayed(first)
+        assert "an earlier replay of this kit has recomputed" in replayed(root)
+        shutil.rmtree(RunFolder(root).replayed.parent)
+        for kit in (root, first):
+            assert "used without being recomputed" in splitledger("replay", kit, status=3).stdout
         splitledger("egress", later)
 
         history = RunFolder(later).history("hospital-1")
@@ -72,7 +73,7 @@ def test_every_kind_of_node_is_replaced_and_each_party_checks_its_own(tmp_path: 
         assert "the log says saved" in splitledger("verify", later, status=1).stdout
         history.unlink()
         assert "--history-lost" in splitledger("verify", later, status=1).stdout
-        assert "NOT checked" in splitledger("verify", later, "--history-lost").stdout
+        assert "not checked" in splitledger("verify", later, "--history-lost", status=3).stdout
         shutil.copy(
             kits.credentials("hospital-0").secret_file, kits.credentials("hospital-1").folder
         )

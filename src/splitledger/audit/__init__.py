@@ -12,7 +12,7 @@ The commands:
 What they share:
 
     sources/      a folder with everything in it, or one party's kit and the live servers
-    findings.py   problems and notes
+    findings.py   problems, what could not be checked, and notes
     disks.py      the nodes' records, read without changing them
     snapshots.py  a snapshot, loaded only if the log vouches for it
     models.py     bottom, trunk and head, joined in one process

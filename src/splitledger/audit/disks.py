@@ -16,7 +16,7 @@ from splitledger.identity.credentials import Credentials
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.steps import Blob, digest
 from splitledger.storage.blobs import blob_path
-from splitledger.storage.files import part_path
+from splitledger.storage.files import is_in_use, part_path
 from splitledger.storage.ownership import OWNER_KEY
 from splitledger.storage.records import RecordReader, records_path
 
@@ -27,10 +27,7 @@ class HospitalDisk(NamedTuple):
     history: bytes = b""
     checkpoint: HospitalState | DamagedError | None = None
     parts: Sequence[int] = ()  # the snapshots of which it has a part
-
-    @property
-    def is_done(self) -> bool:
-        return isinstance(self.checkpoint, HospitalState) and self.checkpoint.scored
+    is_running: bool = False  # its node, which may then be rebuilding what the disk lacks
 
 
 def read_file(path: Path) -> bytes | None:
@@ -87,10 +84,11 @@ def read_snapshot_checkpoints(state: Path) -> Iterator[HospitalState]:
 
 
 def read_hospital(folder: RunFolder, name: str) -> HospitalDisk:
-    history, state = read_file(folder.history(name)) or b"", folder.state(name)
+    is_running = is_in_use(state := folder.state(name))  # first, as it may end at any moment
+    history = read_file(folder.history(name)) or b""
     paths = part_path(state, 0).parent.glob("*.safetensors")
     parts = sorted(int(path.stem) for path in paths if path.stem.isdecimal())
-    return HospitalDisk(history, read_hospital_state(state), parts)
+    return HospitalDisk(history, read_hospital_state(state), parts, is_running)
 
 
 def secret_of(folder: RunFolder, hospital: str) -> bytes:

@@ -1,18 +1,21 @@
 """Checks a hospital's record of all that has left it, and sums that up."""
 
 import collections
-from collections.abc import Iterable
+import itertools
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from splitledger.audit.log import hospitals_in, read_facts
-from splitledger.config.folder import RunFolder
+from splitledger.audit.log import Log, hospitals_in, read_facts
+from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.node import NodeConfig, load_node, role_of
 from splitledger.errors import BadInputError
-from splitledger.hospital.egress import Line, read_record
+from splitledger.hospital.egress import Line, TornError, is_begun, read_record
 from splitledger.identity.credentials import Credentials
-from splitledger.protocol.entries import Save, Saved
+from splitledger.protocol.entries import Saved
 from splitledger.protocol.ports import DamagedError
+
+_BETWEEN_SEALS = "."
 
 
 @dataclass
@@ -23,12 +26,13 @@ class Total:
 
 @dataclass
 class Summary:
-    """Sums up the lines before any damage. Times and seal are those of the node's own record."""
+    """Sums up the lines before any damage. The times are those of the node's own record."""
 
     problems: list[str] = field(default_factory=list)
+    unchecked: list[str] = field(default_factory=list)
     first: float | None = None
     last: float | None = None
-    seal: str = ""
+    seal: str = ""  # the last of each of its records
     by_type: dict[str, Total] = field(default_factory=lambda: collections.defaultdict(Total))
     by_peer: dict[str, Total] = field(default_factory=lambda: collections.defaultdict(Total))
 
@@ -40,47 +44,74 @@ class Summary:
 
 def summarise_all(place: Path, seal: str | None) -> dict[str, Summary]:
     """Of a hospital's kit or node file, or of every hospital in a run's folder."""
-    files, saves = [place], []
+    files, log = [place], None
     if place.is_dir():
         folder = RunFolder(place)
         files = [path for name in hospitals_in(folder) if (path := folder.node_file(name)).exists()]
-        if any(folder.state(server).exists() for server in folder.job().servers):
-            saves = [saved.save for saved in read_facts(folder).facts(Saved)]
+        if files and not folder.lone_node() and folder.node_file(OPERATOR).exists():
+            log = read_facts(folder)
     nodes = [node for node in map(load_node, files) if role_of(node.name) == "hospital"]
     if not nodes or (seal and len(nodes) > 1):
         raise BadInputError(
             f"{place} does not belong to exactly one hospital. Name a hospital's kit or node file."
         )
-    return {
-        node.name: summarise(node, (s for s in saves if s.step.id.hospital == node.name), seal)
-        for node in nodes
-    }
+    summaries = {node.name: summarise(node, log, seal) for node in nodes}
+    for name, account in log.state.accounts.items() if log and not seal else ():
+        if account.incarnation and name not in summaries:
+            summaries[name] = Summary(unchecked=[f"its record, as {place} does not hold its kit"])
+    return summaries
 
 
-def summarise(node: NodeConfig, saves: Iterable[Save] = (), seal: str | None = None) -> Summary:
-    """The log's `saves`, and a `seal` noted earlier, show if a whole record has been replaced."""
+def summarise(node: NodeConfig, log: Log | None = None, seal: str | None = None) -> Summary:
+    """The `log`, and a `seal` noted earlier, show if a whole record has been replaced."""
     summary, secret = Summary(), Credentials(Path(node.credentials)).secret()
-    unseen = {(save.step.id.local_text, save.server) for save in saves}
-    try:
-        for line in read_record(node.egress_path, secret):
+    # The node's own, and those of `serve`, of `approve`, and of `verify`, `replay` and `predict`.
+    paths = [node.egress_path, node.queue_egress_path]
+    paths += [node.answers_egress_path, node.checks_egress_path]
+    sought = (seal or "").split(_BETWEEN_SEALS, len(paths) - 1)
+    saves = (saved.save for saved in log.facts(Saved)) if log else ()
+    unseen = {(s.step.id.local_text, s.server) for s in saves if s.step.id.hospital == node.name}
+    last_seals = []
+    for path, unfound in itertools.zip_longest(paths, sought):
+        last_seals.append("")
+        for line in _lines_of(path, secret, summary):
             summary.add_up(line)
-            summary.first, summary.last = summary.first or line.time, line.time
-            summary.seal = line.end.seal.decode()
-            if summary.seal == seal:
-                seal = None  # it is found
-            if line.departure.kind == "Activations":
-                unseen.discard((line.departure.step, line.departure.peer))
-        # What `serve` has sent, and commands like `verify`, `replay` and `predict`.
-        others = node.queue_egress_path, node.answers_egress_path, node.checks_egress_path
-        for path in filter(Path.exists, others):
-            for line in read_record(path, secret):
-                summary.add_up(line)
-    except DamagedError as error:
-        summary.problems.append(str(error))
-    if seal:
-        summary.problems.append(f"no line of the record has the seal {seal}")
+            last_seals[-1] = line.end.seal.decode()
+            unfound = None if unfound == last_seals[-1] else unfound
+            if path == node.egress_path:
+                summary.first, summary.last = summary.first or line.time, line.time
+                if line.departure.kind == "Activations":
+                    unseen.discard((line.departure.step, line.departure.peer))
+        if unfound:
+            summary.problems.append(f"no line of {path} has the seal {unfound}")
+    summary.seal = _BETWEEN_SEALS.join(last_seals).rstrip(_BETWEEN_SEALS)
     if unseen:
         summary.problems.append(
             f"the record lacks {len(unseen)} saved step(s), such as {min(unseen)[0]}"
         )
+    if not is_begun(node.egress_path):
+        _judge_absence(node, log, summary)
+    elif log and not log.rows:
+        summary.unchecked.append("whether it has every saved step, as no trunk server has a log")
     return summary
+
+
+def _lines_of(path: Path, secret: bytes, summary: Summary) -> Iterator[Line]:
+    try:
+        yield from read_record(path, secret) if is_begun(path) else ()
+    except TornError as error:
+        summary.unchecked.append(str(error))
+    except DamagedError as error:
+        summary.problems.append(str(error))
+
+
+def _judge_absence(node: NodeConfig, log: Log | None, summary: Summary) -> None:
+    """A hospital that has never started has no record. Only the log can show that it has not."""
+    account = log.state.accounts.get(node.name) if log and log.rows else None
+    has_told = node.history_path.exists() and node.history_path.stat().st_size > 0
+    if has_told or (account and account.incarnation):
+        summary.problems.append(f"{node.egress_path} is missing, although the hospital has run")
+    elif not account:
+        summary.unchecked.append(
+            f"{node.egress_path} is missing: it was removed, or the hospital has never started"
+        )

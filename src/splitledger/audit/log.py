@@ -22,6 +22,7 @@ from splitledger.protocol.messages import Item
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import first_chain_hash, next_chain_hash
+from splitledger.storage.files import is_in_use
 from splitledger.storage.records import RecordReader
 from splitledger.trunk.log.archive import Logged
 
@@ -37,7 +38,7 @@ class Log:
     rows: list[Logged]  # the first is at position 1
     items: list[Item]  # what the rows decided, in order
     state: State  # after the last row
-    # The run came to its end and was reported on, so no node has anything left to catch up with.
+    # The log has finished, and no trunk server is still at work on what it has to catch up with.
     is_settled: bool
 
     def facts(self, kind: type[F]) -> list[F]:
@@ -86,18 +87,19 @@ class Log:
 
 
 def read_facts(folder: RunFolder) -> Log:
-    job, run, is_reported = folder.job(), folder.run_id(), folder.report.exists()
-    return decide(job, run, longest_copy(folder, run), is_reported)
+    job, run = folder.job(), folder.run_id()
+    is_at_rest = not any(map(is_in_use, _server_states(folder)))
+    return decide(job, run, longest_copy(folder, run), is_at_rest)
 
 
-def decide(job: Job, run: str, rows: list[Logged], is_reported: bool = False) -> Log:
+def decide(job: Job, run: str, rows: list[Logged], is_at_rest: bool = False) -> Log:
     state = State.initial(job, run)
     items = [
         Item(state.position, state.chain_hash, fact)
         for row in rows
         for fact in state.read(row.entry)
     ]
-    return Log(state.grown(job), run, rows, items, state, state.finished and is_reported)
+    return Log(state.grown(job), run, rows, items, state, state.finished and is_at_rest)
 
 
 def hospitals_in(folder: RunFolder) -> list[str]:
@@ -108,7 +110,7 @@ def hospitals_in(folder: RunFolder) -> list[str]:
 
 def longest_copy(folder: RunFolder, run: str) -> list[Logged]:
     longest: list[Logged] = []
-    for state in sorted(folder.state("trunk-0").parent.glob("trunk-*")):
+    for state in _server_states(folder):
         if _reaches(state, len(longest) + 1):
             longest = max(longest, _intact_rows(state, run), key=len)
     return longest
@@ -138,6 +140,10 @@ def decided_steps(log: Log) -> Iterator[dict[str, Any]]:
             "studies": log.job.batch_studies(hospital, step.batch),
             **more,
         }
+
+
+def _server_states(folder: RunFolder) -> list[Path]:
+    return sorted(folder.state("trunk-0").parent.glob("trunk-*"))
 
 
 def _reaches(state: Path, position: int) -> bool:

@@ -5,7 +5,7 @@ need when they run: a ledger member or `--help` should not wait for PyTorch, and
 be pinned before anything imports it.
 
 However a command fails, `main` ends it with one line and no traceback: with status 2 if the user
-has something to fix, and 1 otherwise.
+has something to fix, 3 if a check could not be made, and 1 otherwise.
 """
 
 import errno
@@ -16,7 +16,7 @@ from typing import NoReturn
 
 from splitledger import extras
 from splitledger.cli.shortages import shortages_outlasted
-from splitledger.errors import BadInputError, FatalError
+from splitledger.errors import UNCHECKED_STATUS, BadInputError, FatalError, UncheckedError
 from splitledger.monitoring import escaping
 
 _NODE_COMMANDS = {"serve", "start", "hospital", "trunk", "ledger"}
@@ -31,9 +31,11 @@ def main() -> None:
         else:
             _run_command()
     except BadInputError as error:
-        _fail(2, str(error))
+        _give_up(2, str(error))
+    except UncheckedError as error:
+        _fail(UNCHECKED_STATUS, str(error))
     except FatalError as error:
-        _fail(1, str(error))
+        _give_up(1, str(error))
     except KeyboardInterrupt:
         _fail(1, "Stopped.")
     except BrokenPipeError:  # as after `| head`, which needs no message
@@ -44,7 +46,7 @@ def main() -> None:
             _discard_output()
             _fail(1, f"{error.filename or 'A disk'}: {error.strerror}. Make room, or use another.")
         if error.filename:
-            _fail(2, f"{error.filename}: {error.strerror}. Check the path.")
+            _give_up(2, f"{error.filename}: {error.strerror}. Check the path.")
         raise
 
 
@@ -66,6 +68,12 @@ def _run_command() -> None:
 def _discard_output() -> None:
     """Drops unwritten output, which Python would otherwise try to write again as it exits."""
     os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+
+
+def _give_up(status: int, words: str) -> NoReturn:
+    """A person must act. Python ends with 1 or 2 too, so a service manager asks for a third."""
+    asked = os.environ.get("SPLITLEDGER_GIVE_UP_STATUS", "")
+    _fail(int(asked) if asked.isdecimal() and sys.argv[1:2] == ["serve"] else status, words)
 
 
 def _fail(status: int, words: str) -> NoReturn:

@@ -12,6 +12,7 @@ from typing import Annotated
 import typer
 
 from splitledger.cli.arguments import AsJson, JobFile
+from splitledger.cli.checks import checking, conclude
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.errors import BadInputError
 from splitledger.learning import numerics
@@ -58,11 +59,13 @@ def verify(
     from splitledger.audit.verify.command import verify
 
     run = RunFolder(folder)
-    log, findings = verify(run, history_lost)
+    with checking():
+        log, findings = verify(run, history_lost)
     if as_json:
         print(json.dumps({"finished": log.state.finished, **vars(findings)}))
     else:
         _list("note", findings.notes)
+        _list("not checked", findings.unchecked)
         _list("problem", findings.problems)
         state = log.state
         holds = (
@@ -72,10 +75,10 @@ def verify(
         )
         rounds = f"in {state.version} rounds, " if log.rows else ""
         print(
-            f"{'FAILED' if findings.problems else holds}: {state.saved} steps saved and "
-            f"{state.refused} refused, {rounds}with {len(state.snapshots)} snapshot(s)"
+            f"{_verdict(findings.problems, findings.unchecked, holds)}: {state.saved} steps saved "
+            f"and {state.refused} refused, {rounds}with {len(state.snapshots)} snapshot(s)"
         )
-    raise typer.Exit(1 if findings.problems else 0)
+    conclude(bool(findings.problems), bool(findings.unchecked))
 
 
 @app.command(rich_help_panel=_PANEL)
@@ -93,24 +96,28 @@ def replay(
 
     run, began_s = RunFolder(folder), time.monotonic()
     is_kit = bool(run.lone_node())
-    with _progress_bar("replaying") as show:
+    with checking(), _progress_bar("replaying") as show:
         result = replay(run, workers or len(os.sched_getaffinity(0)), show)
     if as_json:
         print(json.dumps(result.parties))
     else:
         width = max([13, *map(len, result.parties)])
         for party, digests in result.parties.items():
-            live, replayed = (digests[side] or "none" for side in ("live", "replayed"))
-            verdict = "identical" if live == replayed else f"is not {replayed}"
-            print(f"{party:<{width}} {live} {verdict}")
+            live, replayed = digests["live"], digests["replayed"]
+            same = "agrees in what was computed" if result.unchecked else "identical"
+            verdict = same if live == replayed else f"is not {replayed}"
+            print(f"{party:<{width}} {live or 'none'} {verdict if replayed else 'not replayed'}")
     with contextlib.redirect_stdout(sys.stderr if as_json else sys.stdout):
         _list("note", result.notes)
+        _list("not checked", result.unchecked)
         _list("first to diverge", result.differences[:1])
         _list("then", result.differences[1:])
         same = "identical, as far as this kit can show" if is_kit else "identical at every party"
-        verdict = "FAILED" if result.differences else same
+        if not all(digests["live"] for digests in result.parties.values()):
+            same = "no difference in the weights that exist so far"
+        verdict = _verdict(result.differences, result.unchecked, same)
         print(f"{verdict}: {result.steps} steps recomputed in {time.monotonic() - began_s:.1f} s")
-    raise typer.Exit(1 if result.differences else 0)
+    conclude(bool(result.differences), bool(result.unchecked))
 
 
 @app.command(rich_help_panel=_PANEL)
@@ -165,6 +172,10 @@ def _progress_bar(label: str) -> Iterator[Callable[[int, int], None]]:
         yield show
     finally:
         bar.live.stop()
+
+
+def _verdict(problems: list[str], unchecked: list[str], holds: str) -> str:
+    return "FAILED" if problems else "NOT FULLY CHECKED" if unchecked else holds
 
 
 def _list(label: str, lines: list[str]) -> None:

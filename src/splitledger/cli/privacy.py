@@ -8,6 +8,7 @@ import msgspec
 import typer
 
 from splitledger.cli.arguments import AsJson, JobFile
+from splitledger.cli.checks import checking, conclude
 from splitledger.errors import BadInputError
 from splitledger.learning import numerics
 
@@ -141,9 +142,11 @@ def egress(
     from splitledger.audit.egress import summarise_all
     from splitledger.console.terminal.egress import describe
 
-    summaries = summarise_all(place, seal)
+    with checking():
+        summaries = summarise_all(place, seal)
     if as_json:
         print(msgspec.json.encode(summaries).decode())
     else:
         print(*(line for each in summaries.items() for line in describe(*each)), sep="\n")
-    raise typer.Exit(1 if any(summary.problems for summary in summaries.values()) else 0)
+    found = summaries.values()
+    conclude(any(each.problems for each in found), any(each.unchecked for each in found))

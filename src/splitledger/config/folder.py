@@ -17,6 +17,7 @@
     launcher/                 what `run` itself remembers: its clock, the events it fired
     jobs/NAME/                each later job, laid out like the kit itself; jobs/.queue/ lists them
     console/                  what the console has seen, and its token
+    replayed/progress         how far `replay` has come in a kit
     evaluation/               each hospital's page and held-out predictions, from `evaluate`
     report.json, curves.png   the results, and console.html: the console's page as the run ended
 
@@ -72,6 +73,10 @@ class RunFolder:
     @property
     def evaluation(self) -> Path:
         return self.root / "evaluation"
+
+    @property
+    def replayed(self) -> Path:
+        return self.root / "replayed" / "progress"
 
     @property
     def console(self) -> Path:

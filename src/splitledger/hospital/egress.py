@@ -33,6 +33,11 @@ log = logging.getLogger(__name__)
 
 _LINE_BYTES = 512  # no line is nearly as long
 _MOST_UNSYNCED_BYTES = 1 << 16  # a message that is given up on leaves its line waiting
+_WRITE_S = 0.2
+
+
+class TornError(DamagedError):
+    """Beyond its anchor, a record ends in what may be a write that was cut short."""
 
 
 class End(NamedTuple):
@@ -135,25 +140,48 @@ class EgressFile:
         return end
 
 
+def is_begun(path: Path) -> bool:
+    """A record gets its anchor before its first line."""
+    return anchor_path(path).exists() or (path.exists() and path.stat().st_size > 0)
+
+
 def read_record(path: Path, secret: bytes) -> Iterator[Line]:
     """Every line, checked, also while the hospital runs. Raises `DamagedError` where it fails."""
     if not path.exists():
-        raise DamagedError(f"{path} is missing: it was removed, or the hospital has never started")
+        raise DamagedError(f"{path} is missing")
     anchor, end = read_anchor(path, secret), End()
     is_anchored = anchor == end
-    size_bytes = path.stat().st_size  # now, as many lines may land at once
-    try:
-        for line in _lines(path, secret, end):
-            yield line
-            end = line.end
-            is_anchored |= anchor == end
-    except DamagedError:
-        if not is_anchored or size_bytes - end.size_bytes > _LINE_BYTES:
-            raise  # as it is more than a line that is just being written
+    size_bytes = path.stat().st_size  # what comes later is for a later check
+    for is_last_try in False, True:
+        try:
+            for line in _lines(path, secret, end):
+                yield line
+                end = line.end
+                is_anchored |= anchor == end
+            break
+        except DamagedError:
+            if not is_anchored or (is_last_try and not _is_torn(path, end)):
+                raise
+        if end.size_bytes >= size_bytes:
+            break
+        if is_last_try:
+            raise TornError(
+                f"what follows byte {end.size_bytes:,} of {path}, which has no seal. A loss of "
+                "power or a full disk leaves such an end, until the record is next written to"
+            )
+        time.sleep(_WRITE_S)  # the line may just be being written
     if not is_anchored:
         raise DamagedError(
             f"{path} does not contain the {anchor.size_bytes:,} bytes that its anchor file records"
         )
+
+
+def _is_torn(path: Path, end: End) -> bool:
+    """A write that was cut short leaves a line without its end, or one with a hole in it."""
+    with path.open("rb") as file:
+        file.seek(end.size_bytes)
+        line = file.readline(_LINE_BYTES)
+    return b"\0" in line or not (line.endswith(b"\n") or len(line) == _LINE_BYTES)
 
 
 def anchor_path(path: Path) -> Path:

@@ -13,6 +13,7 @@ import functools
 import os
 import secrets
 import ssl
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Any
@@ -227,8 +228,9 @@ class Credentials:
         context.verify_mode = ssl.CERT_REQUIRED
         try:
             context.present(self)
-            for authority in authorities:
-                context.load_verify_locations(authority)
+            with copied_to_memory(*authorities) as copies:
+                for authority in copies:
+                    context.load_verify_locations(authority)
         except OSError as error:
             raise BadInputError(
                 f"{self.folder}: cannot load the credentials ({error}). Restore that folder."
@@ -236,12 +238,26 @@ class Credentials:
         return context
 
 
+@contextlib.contextmanager
+def copied_to_memory(*paths: Path) -> Iterator[list[Path]]:
+    """For OpenSSL, which takes a file that it fails to read for a bad one, and hides the error."""
+    with contextlib.ExitStack() as files:
+        copies = []
+        for path in paths:
+            file = files.enter_context(os.fdopen(os.memfd_create("credentials"), "wb", 0))
+            file.write(path.read_bytes())
+            copies.append(Path(f"/proc/self/fd/{file.fileno()}"))
+        copies[-1].read_bytes()  # as OpenSSL needs a descriptor to spare
+        yield copies
+
+
 class _RenewingContext(ssl.SSLContext):
     """Each new connection presents the certificate that is installed at that moment."""
 
     def present(self, credentials: Credentials) -> None:
         stamp = credentials.stamp()
-        self.load_cert_chain(credentials.certificate, credentials.key)
+        with copied_to_memory(credentials.certificate, credentials.key) as (certificate, key):
+            self.load_cert_chain(certificate, key)
         self._credentials, self._presented = credentials, stamp
 
     def wrap_socket(self, *arguments: Any, **options: Any) -> ssl.SSLSocket:

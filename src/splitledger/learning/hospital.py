@@ -62,7 +62,7 @@ class BottomAndHead:
             self.task.protection(job.privacy.label_epsilon)  # which may refuse
             self.loss = self.task.loss_of_answers(self.loss, job.privacy.label_epsilon)
         self.findings, self.held_out_identities = studies.findings, studies.held_out_identities
-        self.cut = self._network.cut
+        self.cut, self.training_count = self._network.cut, job.studies_of(name)
         self._order = SampleOrder(job, name, secret)
         self.held_out_batches = math.ceil(studies.held_out_count / job.batch_size)
 

@@ -16,7 +16,7 @@ from typing import Literal
 from splitledger.concurrency import to_the_end
 from splitledger.errors import BadInputError
 from splitledger.identity.certificates import Certificate
-from splitledger.identity.credentials import Credentials
+from splitledger.identity.credentials import Credentials, copied_to_memory
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.release import RELEASE
 from splitledger.transport.routes import is_local
@@ -61,10 +61,9 @@ class Tls:
         stamp = own.stamp()
         authorities = [own.core_authority, *([own.edge_authority] if self._is_server else [])]
         try:
-            own.key.read_bytes()  # OpenSSL does not tell a passing failure from a bad file
-            loaded = sessions_with(
-                own.certificate, own.key, authorities, self._is_server, self._label
-            )
+            with copied_to_memory(own.certificate, own.key, *authorities) as copies:
+                certificate, key, *trusted = copies
+                loaded = sessions_with(certificate, key, trusted, self._is_server, self._label)
         except OSError as error:
             raise BadInputError(
                 f"{own.folder}: cannot load the credentials ({error.strerror or error}). "

@@ -18,6 +18,7 @@ from splitledger.audit.replay.tasks import gradients_of, served_at, state_of, su
 from splitledger.audit.sources.source import Source
 from splitledger.config.folder import RunFolder
 from splitledger.hospital.state import HospitalState
+from splitledger.hospital.store import CHECKPOINT_FACTS
 from splitledger.protocol.entries import TRUNK, Closed, Filed, Saved, encode
 from splitledger.protocol.steps import digest, private_digest
 from splitledger.storage.blobs import blob_path
@@ -75,7 +76,8 @@ def _on_hospital(folder: RunFolder, log: Log, name: str, disk: HospitalDisk) -> 
     """Its parts of snapshots, and then the weights in its checkpoint, the newest last."""
     state, secret, checkpoint = folder.state(name), disks.secret_of(folder, name), disk.checkpoint
     due = [number for number, each in enumerate(log.state.snapshots) if name in each.parts]
-    for snapshot in due if log.is_settled else disk.parts:
+    is_due = log.state.finished and not disk.is_running
+    for snapshot in due if is_due else disk.parts:
         data = disks.read_file(path := part_path(state, snapshot))
         found = None if data is None else private_digest(secret, data)
         yield Claim(part_of(log, snapshot, name), found, f"{name}: {path}")
@@ -85,10 +87,20 @@ def _on_hospital(folder: RunFolder, log: Log, name: str, disk: HospitalDisk) -> 
         for back, weights in enumerate(checkpoint.states, start=1 - len(checkpoint.states)):
             value = state_of(name, checkpoint.applied + back)
             yield Claim(value, private_digest(secret, weights), what)
-        if log.is_settled and state_of(name, checkpoint.applied) != last:
+        if is_due and state_of(name, checkpoint.applied) != last:
             yield Claim(last, private_digest(secret, checkpoint.states[-1]), what)
-    elif checkpoint or log.is_settled:
+    elif checkpoint or is_due:
         yield Claim(last, None, what)
+
+
+def is_behind(log: Log, name: str, disk: HospitalDisk) -> bool:
+    """Whether it lacks weights that the log leads to, so that they cannot be compared."""
+    saved, checkpoint = log.state.accounts[name].batches.saved, disk.checkpoint
+    applied = checkpoint.applied if isinstance(checkpoint, HospitalState) else 0
+    if not log.state.finished:
+        return saved > CHECKPOINT_FACTS + log.job.in_flight and not checkpoint
+    due = {number for number, each in enumerate(log.state.snapshots) if name in each.parts}
+    return applied < saved or not due <= set(disk.parts)
 
 
 def _on_server(folder: RunFolder, log: Log, name: str) -> Iterator[Claim]:
@@ -125,9 +137,15 @@ def false_ones(claims: Iterable[Claim], digests: dict[str, bytes]) -> list[str]:
     return list(dict.fromkeys(false))
 
 
-def side_by_side(claims: list[Claim], digests: dict[str, bytes]) -> dict[str, str | None]:
-    """Both digests of a party's newest weights, or of older ones on its disk if those differ."""
+def side_by_side(
+    claims: list[Claim], digests: dict[str, bytes], is_from_seed: bool
+) -> dict[str, str | None]:
+    """Both digests of a party's newest weights, or of older ones on its disk if those differ.
+
+    Weights that agree only with others that were taken on trust have not been replayed.
+    """
     pairs = [(claim.digest, digests.get(claim.value)) for claim in claims]
     wrong = [(live, replayed) for live, replayed in pairs if live != replayed]
     live, replayed = (wrong or pairs or [(None, None)])[-1]
+    replayed = replayed if wrong or is_from_seed else None
     return {"live": live.hex() if live else None, "replayed": replayed.hex() if replayed else None}

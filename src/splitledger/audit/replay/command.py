@@ -6,8 +6,6 @@ servers have kept it. A hospital has no trunk, so its steps go through the serve
 
 import asyncio
 import collections
-import contextlib
-import itertools
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
@@ -17,11 +15,12 @@ from splitledger.audit.models import open_hospital, open_trunk
 from splitledger.audit.replay import claims, tasks
 from splitledger.audit.replay.claims import Claim
 from splitledger.audit.replay.fetching import Fetcher
+from splitledger.audit.replay.progress import Progress, keep_progress, read_progress
 from splitledger.audit.replay.workers import forked, run_tasks
 from splitledger.audit.sources.source import Source, open_source
 from splitledger.config.folder import RunFolder
 from splitledger.errors import BadInputError, FatalError
-from splitledger.hospital.home import PrunedError
+from splitledger.hospital.home import FencedError, PrunedError
 from splitledger.hospital.state import HospitalState
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
@@ -39,6 +38,7 @@ class Replayed:
     # The digest of each party's weights: "live" on its disk, and as "replayed".
     parties: dict[str, dict[str, str | None]] = field(default_factory=dict)
     differences: list[str] = field(default_factory=list)  # the log's first, in its order
+    unchecked: list[str] = field(default_factory=list)  # what was not computed or not compared
     notes: list[str] = field(default_factory=list)
 
 
@@ -47,20 +47,26 @@ def replay(folder: RunFolder, workers: int, on_step: OnStep) -> Replayed:
     with open_source(folder) as source:
         log, notes = source.log, source.findings.notes
         held = {node: list(claims.on_disk(source, node)) for node in source.nodes}
-        steps, digests = _recompute(source, workers, on_step)
+        steps, digests, is_from_seed = _recompute(source, workers, on_step)
 
     digests |= claims.counted(log)
-    result = Replayed(steps, differences=source.findings.problems, notes=notes)
+    result = Replayed(steps, {}, source.findings.problems, source.findings.unchecked, notes)
     is_partial = source.is_kit or log.state.retired  # so not all that the log claims is computed
     in_log = (claim for claim in claims.in_log(log) if claim.value in digests or not is_partial)
     result.differences += claims.false_ones(in_log, digests)
     for party, own in held.items():
         result.differences += claims.false_ones(own, digests)
-        result.parties[party] = claims.side_by_side(own, digests)
-    if source.servers and steps:
+        result.parties[party] = claims.side_by_side(own, digests, is_from_seed)
+        if (disk := source.hospitals.get(party)) and claims.is_behind(log, party, disk):
+            result.unchecked.append(f"the last weights of {party}, which are not on its disk")
+    if source.servers and log.facts(Closed):
         newest = log.facts(Closed)[-1].round
         served = Claim(tasks.served_at(newest.version), newest.served_digest, "")
-        result.parties["trunk"] = claims.side_by_side([served], digests)
+        if not steps:  # it began at the end
+            served = Claim(tasks.state_of(TRUNK, newest.version), newest.state_digest, "")
+        result.parties["trunk"] = claims.side_by_side([served], digests, is_from_seed)
+    if source.is_kit and not (result.differences or result.unchecked):
+        keep_progress(source, digests)
     if not (log.rows or source.is_kit):
         result.differences.append(f"no trunk server under {folder.root} has a log to replay")
     if held and not log.state.finished:
@@ -72,8 +78,8 @@ def replay(folder: RunFolder, workers: int, on_step: OnStep) -> Replayed:
     return result
 
 
-def _recompute(source: Source, workers: int, on_step: OnStep) -> tuple[int, dict[str, bytes]]:
-    """How many steps it has computed, and the digest of every value."""
+def _recompute(source: Source, workers: int, on_step: OnStep) -> tuple[int, dict[str, bytes], bool]:
+    """How many steps it has computed, the digest of every value, and if all are from the seed."""
     done, total, digests = 0, 0, dict[str, bytes]()
 
     def steps_in(task: tasks.Task) -> int:
@@ -92,24 +98,43 @@ def _recompute(source: Source, workers: int, on_step: OnStep) -> tuple[int, dict
     performer = tasks.Performer(_open_trunk(source), models, secrets)
     run = source.feed.run if source.feed else asyncio.run
     with forked(performer.perform, _workers_for(source, workers)) as ready:
-        for first, own in _starts(source, gone):
+        for first, own in _starts(source, gone, earlier := read_progress(source)):
             plan = list(tasks.plan(log, gone, first))
             done, total, digests = 0, sum(map(steps_in, plan)), _parts_in(source, own)
-            with contextlib.suppress(PrunedError):
+            try:
                 run(run_tasks(plan, ready, Fetcher(source, own).fetch, note_done))
-                if first:
-                    what = f"its weights after {first} steps are" if own else f"version {first} is"
-                    source.findings.notes.append(
-                        f"history is pruned: {what} used without being recomputed"
-                    )
-                return done, digests
+            except PrunedError:
+                continue
+            except FencedError:
+                raise FatalError(
+                    "This hospital is retired, so the trunk servers compute nothing for it."
+                ) from None
+            is_from_seed = not first or earlier.covers(source, first, own)
+            if first:
+                _tell_of_pruned(source, first, is_from_seed)
+            return done, digests, is_from_seed
     raise FatalError(
-        "The history is pruned past every checkpoint on this hospital's disk, so replay has "
-        "nowhere to start."
+        "The history is pruned past every checkpoint that this kit knows of, so replay has nowhere "
+        "to start. If the run is live, pause it and try again."
     )
 
 
-def _starts(source: Source, gone: set[str]) -> Iterator[tuple[int, HospitalState | None]]:
+def _tell_of_pruned(source: Source, first: int, were_replayed: bool) -> None:
+    skipped = f"the first {first} {'steps' if source.feed else 'rounds'}"
+    if were_replayed:
+        source.findings.notes.append(
+            f"history is pruned, but an earlier replay of this kit has recomputed {skipped}"
+        )
+    else:
+        source.findings.unchecked.append(
+            f"{skipped}, because history is pruned. The weights after them were used without being "
+            "recomputed"
+        )
+
+
+def _starts(
+    source: Source, gone: set[str], earlier: Progress
+) -> Iterator[tuple[int, HospitalState | None]]:
     """After how many rounds or steps it may begin, earliest first, and a hospital's state there.
 
     A hospital is not told what is pruned, so it tries one after another.
@@ -117,17 +142,22 @@ def _starts(source: Source, gone: set[str]) -> Iterator[tuple[int, HospitalState
     log, notes = source.log, source.findings.notes
     if source.servers:
         notes.append("each round is taken from its stored sum. Only hospitals can replay the steps")
-        yield checkpoint_of(log.state.pruned), None
+        first, servers = -1, source.servers
+        while first < checkpoint_of(max(log.state.pruned, servers.pruned)) <= log.state.version:
+            yield (first := checkpoint_of(max(log.state.pruned, servers.pruned))), None
     elif source.feed:
         yield 0, None
         [(name, disk)] = source.hospitals.items()
-        kept = itertools.chain(
-            read_snapshot_checkpoints(source.folder.state(name)), [disk.checkpoint]
-        )
-        yield from ((own.applied, own) for own in kept if isinstance(own, HospitalState))
+        if isinstance(last := disk.checkpoint, HospitalState):
+            if earlier.own and earlier.own.heard <= last.heard:
+                yield earlier.own.applied, earlier.own
+            # A live hospital may have taken another snapshot since its disk and the log were read.
+            kept = read_snapshot_checkpoints(source.folder.state(name))
+            yield from ((own.applied, own) for own in kept if own.heard <= last.heard)
+            yield last.applied, last
     else:
         _require_sums(log, gone)
-        notes += _recalled(log, gone)
+        source.findings.unchecked += _recalled(log, gone)
         yield 0, None
 
 
@@ -188,9 +218,9 @@ def _recalled(log: Log, gone: set[str]) -> Iterator[str]:
         if closed:
             for name in gone & {saved.save.step.id.hospital for saved in steps}:
                 recalled[name].append(closed.round.version)
-    for name in sorted(gone):
+    for name in sorted(name for name in gone if log.state.accounts[name].batches.saved):
         rounds = ", ".join(map(str, recalled[name])) or "none"
         yield (
-            f"{name} is retired and its secret or its studies are gone, so its steps were not "
-            f"recomputed. Rounds taken from their stored sums: {rounds}"
+            f"the steps of {name}, which is retired and whose secret or studies are gone. Rounds "
+            f"taken from their stored sums: {rounds}"
         )

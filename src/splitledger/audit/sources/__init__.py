@@ -3,4 +3,5 @@
 source.py   reads whichever it is given, for `verify` and `replay` alike
 servers.py  the log and the blobs, which an operator fetches from the trunk servers
 feed.py     a hospital's feed, which is all that it is ever told of the log
+telling.py  that feed as one server tells it, who may be hostile
 """

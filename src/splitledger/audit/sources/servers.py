@@ -8,14 +8,16 @@ from pathlib import Path
 
 import msgspec
 
-from splitledger.audit.findings import Findings
+from splitledger.audit.findings import BrokenError, Findings
 from splitledger.audit.log import Log, decide
 from splitledger.config.node import NodeConfig
 from splitledger.errors import FatalError
+from splitledger.hospital.home import PrunedError
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol import messages
 from splitledger.protocol.messages import Content, Fetch, FetchLog, Inspect, Inventory, Status
 from splitledger.protocol.ports import LinkError, M
+from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.steps import Blob, digest, first_chain_hash, next_chain_hash
 from splitledger.transport.network import TlsNetwork
 from splitledger.trunk.log.archive import Logged
@@ -32,17 +34,15 @@ class TrunkServers(contextlib.ExitStack):
         # `read_log` fills these.
         self.statuses: dict[str, Status] = {}  # of the servers that answer
         self.holders: dict[Blob, list[str]] = collections.defaultdict(list)
+        self.silent: list[str] = []  # the other servers that are in the run
         self.pruned = 0  # the oldest version, as of after they listed what they hold
 
     def read_log(self, findings: Findings) -> Log:
         """As far as it is final, with its hash chain made afresh and held to each server's."""
         log = decide(self._job, self._run, self._loop.run(self._read_rows(findings)))
         names = log.remaining(log.job.servers)
-        if silent := [name for name in names if name not in self.statuses]:
-            findings.notes.append(
-                f"{', '.join(silent)} did not answer, so nothing there was checked"
-            )
-        is_settled = not silent and all(self.statuses[name].settled for name in names)
+        self.silent = [name for name in names if name not in self.statuses]
+        is_settled = not self.silent and all(self.statuses[name].settled for name in names)
         return dataclasses.replace(log, is_settled=is_settled)
 
     def fetch(self, blob: Blob) -> bytes:
@@ -53,6 +53,22 @@ class TrunkServers(contextlib.ExitStack):
                 if digest(data) == blob.digest:
                     return data
         raise FatalError(f"No trunk server that answers has the {blob.kind} of round {blob.label}.")
+
+    def fetch_history(self, blob: Blob) -> bytes:
+        """As `fetch`, of what may be pruned at any moment. Tells that from a loss and an outage."""
+        try:
+            return self.fetch(blob)
+        except FatalError as error:
+            asked, self.statuses = self.statuses, {}
+            for server in asked:
+                self._loop.run(self._inspect(server))
+            self.pruned = max([self.pruned, *(each.pruned for each in self.statuses.values())])
+            follows = int(blob.label) - (blob.kind == "sum")  # the version that it is added to
+            if follows < checkpoint_of(self.pruned):
+                raise PrunedError(f"Round {blob.label} has been pruned.") from None
+            if self.silent or self.statuses.keys() < asked.keys():
+                raise
+            raise BrokenError(str(error)) from None
 
     async def _read_rows(self, findings: Findings) -> list[Logged]:
         """What the servers hold is asked last, so that in a live run it lacks nothing named."""
@@ -92,12 +108,16 @@ class TrunkServers(contextlib.ExitStack):
                 rows.append(Logged(next_chain_hash(chain_hash, entry), entry))
 
     async def _take_stock(self, server: str) -> None:
-        with contextlib.suppress(LinkError):
+        try:
             _, listed = await self._ask(server, Inventory(), Content)
-            for blob in msgspec.msgpack.decode(listed, type=list[Blob]):
-                self.holders[blob].append(server)
+            blobs = msgspec.msgpack.decode(listed, type=list[Blob])
             status, _ = await self._ask(server, Inspect(), Status)
-            self.pruned = max(self.pruned, status.pruned)
+        except (LinkError, msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+            del self.statuses[server]  # or it would seem to have said that it holds nothing
+            return
+        for blob in dict.fromkeys(blobs):
+            self.holders[blob].append(server)
+        self.pruned = max(self.pruned, status.pruned)
 
     async def _ask(
         self, server: str, question: messages.Message, answer: type[M]

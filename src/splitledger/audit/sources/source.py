@@ -7,7 +7,7 @@ a hospital's kit    from its `feed`  its own         none
 """
 
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from splitledger.audit.disks import HospitalDisk, find_blob, read_hospital
@@ -40,28 +40,43 @@ class Source:
     def fetch(self, blob: Blob) -> bytes:
         """Empty if no disk in a folder has it whole."""
         if self.servers:
-            return self.servers.fetch(blob)
+            return self.servers.fetch_history(blob)
         return find_blob(self.folder, self.log.job.servers, blob) or b""
 
 
 @contextlib.contextmanager
 def open_source(folder: RunFolder) -> Iterator[Source]:
-    owner, findings = folder.lone_node(), Findings()
+    owner = folder.lone_node()
     if owner is None:
         require_code_in(folder, folder.job())
-        early = {name: read_hospital(folder, name) for name in hospitals_in(folder)}
-        log = read_facts(folder)
+        early, log, findings = _in_order(folder, hospitals_in(folder), lambda _: read_facts(folder))
         held = {name: early.get(name, HospitalDisk()) for name in log.job.hospitals}
         yield Source(folder, log, findings, held, log.remaining([*held, *log.job.servers]))
     elif role_of(owner.name) == "operator":
         with TrunkServers(owner) as servers:
-            yield Source(folder, servers.read_log(findings), findings, {}, [], servers=servers)
+            log = servers.read_log(findings := Findings())
+            yield Source(folder, log, findings, {}, [], servers=servers)
     elif role_of(owner.name) == "hospital":
         with Feed(owner) as feed:
-            own = read_hospital(folder, owner.name)
-            log = feed.read_log(findings, own.is_done)
-            yield Source(folder, log, findings, {owner.name: own}, [owner.name], feed=feed)
+            own, log, findings = _in_order(folder, [owner.name], feed.read_log)
+            yield Source(folder, log, findings, own, [owner.name], feed=feed)
     else:
         raise BadInputError(
             f"{folder.root} is {owner.name}'s kit. Name a hospital's kit or an operator's kit."
         )
+
+
+def _in_order(
+    folder: RunFolder, hospitals: list[str], read_log: Callable[[Findings], Log]
+) -> tuple[dict[str, HospitalDisk], Log, Findings]:
+    """The disks and then the log. If the run has finished between the two, both once more."""
+
+    def read_disks() -> dict[str, HospitalDisk]:
+        return {name: read_hospital(folder, name) for name in hospitals}
+
+    early = read_disks()
+    log = read_log(findings := Findings())
+    if log.state.finished and any(disk.is_running for disk in early.values()):
+        early = read_disks()
+        log = read_log(findings := Findings())
+    return early, log, findings

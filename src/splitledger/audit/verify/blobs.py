@@ -61,9 +61,12 @@ def check_replicas(
     needed |= {blob: "the snapshot of round" for blob in parts if blob not in needed}
     machines = log.state.roster.machines
     on_disks, on_machines = min(REPLICAS, len(servers)), min(REPLICAS, machines.count(servers))
+    is_any_silent = len(servers) < len(log.remaining(log.job.servers))
     scarce = collections.defaultdict(list)
     for blob, what in needed.items():
-        if not (found := holders.get(blob)):
+        if not (found := holders.get(blob)) and is_any_silent:
+            findings.unchecked.append(f"{what} {blob.label}, which no server that answers has")
+        elif not found:
             findings.problems.append(f"{what} {blob.label} {_LOST}")
         elif len(found) < on_disks:
             scarce[f"{on_disks} disks"].append(f"{what} {blob.label}")

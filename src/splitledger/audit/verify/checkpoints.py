@@ -13,19 +13,16 @@ from splitledger.storage.records import records_path
 
 
 def check_checkpoint(
-    folder: RunFolder,
-    log: Log,
-    name: str,
-    state: HospitalState | DamagedError | None,
-    findings: Findings,
+    folder: RunFolder, log: Log, name: str, disk: disks.HospitalDisk, findings: Findings
 ) -> None:
-    """In a live run, `state` must have been read before the log."""
+    """In a live run, `disk` must have been read before the log."""
     what = f"the checkpoint in {records_path(folder.state(name))}"
-    saved_in_all = log.state.accounts[name].batches.saved
+    state, saved_in_all = disk.checkpoint, log.state.accounts[name].batches.saved
     if isinstance(state, DamagedError):
         findings.problems.append(str(state))
-    elif log.is_settled and (state is None or state.applied < saved_in_all):
-        findings.problems.append(f"{what} is missing, or lacks some of its {saved_in_all} steps")
+    elif log.state.finished and (state is None or state.applied < saved_in_all):
+        words = f"{what} is missing, or lacks some of its {saved_in_all} steps"
+        findings.lack(words, disk.is_running)
     elif state and (wrong := _unlike_feed(log, name, state, disks.secret_of(folder, name))):
         findings.problems.append(f"{what} {wrong}")
 

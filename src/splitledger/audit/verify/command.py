@@ -21,19 +21,20 @@ def verify(folder: RunFolder, is_history_lost: bool = False) -> tuple[Log, Findi
     else:
         _check_whole_log(folder, log, findings)
     if is_history_lost and source.feed:
-        findings.notes.append(
-            "the outcomes that this hospital was told are NOT checked, because its history file is "
-            "lost"
+        findings.unchecked.append(
+            "the outcomes that this hospital was told, because its history file is lost"
         )
     else:
         _check_histories(source, findings)
     for node in source.nodes:
         if disk := source.hospitals.get(node):
-            check_checkpoint(folder, log, node, disk.checkpoint, findings)
-        check_parts(folder, log, node, findings)
+            check_checkpoint(folder, log, node, disk, findings)
+        check_parts(folder, log, node, findings, bool(disk and disk.is_running))
     if servers := source.servers:
         answering = log.remaining([*servers.statuses])
         check_replicas(log, servers.pruned, servers.holders, answering, findings)
+        if servers.silent:
+            findings.unchecked.append(f"{', '.join(servers.silent)}, which did not answer")
     elif not source.is_kit:
         check_archives(folder, log, findings)
         check_blobs(folder, log, findings)

@@ -26,7 +26,9 @@ def check_snapshots(log: Log, findings: Findings) -> None:
             findings.notes.append(f"snapshot {number} is without {names} (retired)")
 
 
-def check_parts(folder: RunFolder, log: Log, node: str, findings: Findings) -> None:
+def check_parts(
+    folder: RunFolder, log: Log, node: str, findings: Findings, is_running: bool
+) -> None:
     """Each part that the log has of this node's party. Every server holds the trunk's."""
     party = TRUNK if role_of(node) == "trunk" else node
     filed = [snapshot.parts.get(party) for snapshot in log.state.snapshots]
@@ -35,7 +37,9 @@ def check_parts(folder: RunFolder, log: Log, node: str, findings: Findings) -> N
             continue
         path = part_path(folder.state(node), number)
         what = f"{path}, the part of snapshot {number} at {node},"
-        if (data := disks.read_file(path)) is None:
+        if (data := disks.read_file(path)) is None and party != TRUNK and log.state.finished:
+            findings.lack(f"{what} is missing", is_running)
+        elif data is None:
             findings.lag(f"{what} is missing", log.is_settled)
         elif (found := part_digest(folder, node, data)) not in filed:
             findings.problems.append(f"{what} does not have the digest in the log")

@@ -7,10 +7,14 @@ from splitledger.audit.egress import Summary
 
 
 def describe(hospital: str, summary: Summary) -> Iterator[str]:
-    yield f"{hospital}: the record is {'NOT intact' if summary.problems else 'intact'}"
+    verdict = "NOT FULLY CHECKED" if summary.unchecked else "intact"
+    yield f"{hospital}: the record is {'NOT intact' if summary.problems else verdict}"
+    yield from (f"  not checked: {what}" for what in summary.unchecked)
     yield from (f"  problem: {problem}" for problem in summary.problems)
     if summary.first and summary.last:
-        yield f"  from {_date(summary.first)} to {_date(summary.last)}, last seal {summary.seal}"
+        yield f"  from {_date(summary.first)} to {_date(summary.last)}"
+    if summary.seal:
+        yield f"  last seal {summary.seal}"
     peers = {f"to {peer}": total for peer, total in sorted(summary.by_peer.items())}
     for what, total in (*sorted(summary.by_type.items()), *peers.items()):
         yield f"  {what:<16}{total.messages:>11,} messages{total.size_bytes:>19,} bytes"

@@ -1,0 +1,16 @@
+# One hostile server could make a hospital's `verify` use unlimited memory
+
+**How it showed.** A server told of snapshot 2,147,483,647, and `verify` began to make that many objects. A feed without
+end, or a vast count of studies, did the same, and other false facts ended in a traceback.
+
+**Cause.** The checking commands read a feed without the guards that the node has. A second server's feed only had to be
+a prefix of the liar's.
+
+**Fix.** `audit/sources/telling.py` checks each fact as it comes, and bounds the whole feed by the size of the job. A
+server that tells of the impossible is not believed, and another is asked. Both servers must confirm the whole feed, or
+the result is that it could not be checked. The fuzzer now spoils the feeds, logs and histories that the checks read.
+
+**Test.** `tests/audit/test_hostile_feed.py`, and `tests/fuzzing/checks.py`.
+
+**Cost.** A true feed with more than 200,000 facts, plus four for each of the hospital's steps, cannot be checked from
+its kit.

@@ -1,0 +1,93 @@
+"""A kit's checks say what they could not check, and exit with neither 0 nor 1 for that."""
+
+import json
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from splitledger.audit.replay.command import replay
+from splitledger.audit.sources.servers import TrunkServers
+from splitledger.config.folder import RunFolder
+from tests.alliance.kits import Kits
+from tests.clusters import splitledger, wait_until
+
+SITE, OTHER = "hospital-0", "hospital-1"
+LIGHT = ("trunk_servers = 2", "batch_size = 2", "[training]", "round_steps = 1")
+
+
+@pytest.fixture
+def kits(tmp_path: Path) -> Iterator[Kits]:
+    """Of a run that has finished, with several checkpoints of the trunk."""
+    with Kits(tmp_path, "studies = [80, 80]", *LIGHT, "[data]", "held_out = 8") as kits:
+        kits.provision("--trial")
+        kits.start(*kits.job.nodes)
+        assert [kits.processes[name].wait(300) for name in kits.job.hospitals] == [0, 0]
+        wait_until(lambda: all(each and each["settled"] for each in kits.status().values()))
+        yield kits
+
+
+def prune(kits: Kits) -> None:
+    splitledger("prune", kits.root, "--snapshot", 0, "--yes")
+    wait_until(lambda: not any(kits.home.glob("machines/*/nodes/*/blobs/sum.1.*")))
+
+
+def test_an_empty_disk_or_a_silent_server_is_not_taken_for_a_sound_one(kits: Kits) -> None:
+    for folder in ("nodes", "history"):
+        shutil.rmtree(kits.kit(SITE) / folder)
+    for command in ("verify", "replay"):
+        assert "0.safetensors" in splitledger(command, kits.kit(SITE), status=1).stdout
+
+    kits.processes["trunk-1"].kill()
+    said = splitledger("verify", kits.root, status=3).stdout
+    assert "not checked: trunk-1, which did not answer" in said and "holds" not in said
+    kits.processes["trunk-0"].kill()
+    assert "NOT CHECKED" in splitledger("verify", kits.kit(OTHER), status=3).stderr
+
+
+def test_pruned_steps_are_identical_only_if_an_earlier_replay_has_computed_them(kits: Kits) -> None:
+    splitledger("replay", kits.kit(OTHER))
+    prune(kits)
+    for kit in (kits.kit(SITE), kits.root):
+        done = splitledger("replay", kit, "--json", status=3)
+        assert "not checked: the first" in done.stderr and "identical" not in done.stderr
+        assert [each["replayed"] for each in json.loads(done.stdout).values()] == [None]
+        assert not RunFolder(kit).replayed.exists()
+    assert "has recomputed the first 40 steps" in splitledger("replay", kits.kit(OTHER)).stdout
+
+    kept = RunFolder(kits.kit(OTHER)).replayed
+    kept.write_bytes(kept.read_bytes() + b"\0")
+    assert "identical" not in splitledger("replay", kits.kit(OTHER), status=3).stdout
+
+
+@pytest.mark.xfail(
+    strict=True, reason="pruning does not wait until each kit has replayed its steps"
+)
+def test_a_kit_can_replay_from_the_seed_after_pruning(kits: Kits) -> None:
+    prune(kits)
+    splitledger("replay", kits.kit(SITE))
+
+
+def test_a_replay_that_pruning_overtakes_begins_later(kits: Kits, monkeypatch) -> None:
+    read_log = TrunkServers.read_log
+
+    def and_then_prune(servers: TrunkServers, findings):
+        log = read_log(servers, findings)
+        prune(kits)
+        return log
+
+    monkeypatch.setattr(TrunkServers, "read_log", and_then_prune)
+    result = replay(RunFolder(kits.root), 2, lambda done, total: None)
+    assert not result.differences
+    assert "because history is pruned" in result.unchecked[0]
+
+
+def test_a_retired_hospital_cannot_replay_and_is_not_called_wrong(tmp_path: Path) -> None:
+    with Kits(tmp_path, "studies = [8000, 8000]", *LIGHT) as kits:
+        kits.provision("--trial")
+        kits.start(*kits.job.members, *kits.job.servers, SITE)
+        kits.until_more_saved(SITE)
+        splitledger("retire", kits.root, SITE)
+        kits.processes[SITE].wait(120)
+        assert "is retired" in splitledger("replay", kits.kit(SITE), status=3).stderr
