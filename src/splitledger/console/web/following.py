@@ -54,6 +54,13 @@ class Following:
         if self._queue:
             yield from queue_notices(self._queue, overview, self._is_answered)
 
+    def has_ended(self, run: str, position: int) -> bool:
+        """Whether that is all of a closed job's log, so no server need keep it open to be asked."""
+        job = self._queue.by_run.get(run) if self._queue else None
+        if not (job and job.ended and job.has_final_snapshot):
+            return False
+        return position >= max(job.ended.final_position, job.reached.position)
+
     async def _follow(self, copy: Copy) -> None:
         with Contacts(copy, copy.config.answers_egress_path) as contacts:
             while True:
@@ -85,7 +92,7 @@ def _shown_job(queue: Queue) -> Queued:
     """The one that has the machines, or else the last that has finished."""
     finished = (job for job in queue.jobs if job.has_final_snapshot and not job.is_removed)
     first = next(job for job in queue.jobs if job.plan is None)
-    return queue.open or max(finished, key=lambda job: job.place, default=first)
+    return queue.running or max(finished, key=lambda job: job.place, default=first)
 
 
 def queue_notices(queue: Queue, overview: Overview, is_answered: bool) -> Iterator[Notice]:

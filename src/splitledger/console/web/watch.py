@@ -161,6 +161,10 @@ class Watch:
         examining: dict[str, asyncio.Task[None]] = {}
         try:
             while True:  # scores still come once the run has finished
+                if self._following.has_ended(self._run, self._chronicle.state.position):
+                    self._vitals.clear()
+                    await both(self._conclude(None), asyncio.sleep(LOOK_EVERY_S))
+                    continue
                 self._network.learn(self._chronicle.state.roster.addresses)
                 for name in self._network.servers:
                     is_asked = name in examining and not examining[name].done()
