@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import errno
 import os
+import shutil
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -17,10 +18,12 @@ from splitledger.process import live_in
 from splitledger.protocol.ports import Departure
 from splitledger.protocol.steps import Blob, digest
 from splitledger.storage.blobs import BlobFiles, BlobStore
+from splitledger.storage.files import make_folder
 from splitledger.storage.records import MalformedError, SqliteRecords
 from splitledger.transport.network import TlsNetwork
 from splitledger.trunk.replicas.placement import Replicas
 from tests.clusters import without_descriptors
+from tests.contracts.unwritten import UnwrittenPages
 
 SECRET = b"secret"
 
@@ -102,3 +105,35 @@ def test_what_is_cut_from_an_egress_record_is_kept(egress: Path) -> None:
     (torn,) = egress.parent.glob("*.torn-*")
     assert len(list(read_record(egress, SECRET))) == 1
     assert egress.read_bytes() + torn.read_bytes() == spoilt
+
+
+def test_an_egress_record_is_not_anchored_past_lines_whose_sync_failed(egress: Path) -> None:
+    unwritten = UnwrittenPages(egress, start=0)
+    with mock.patch.object(Path, "touch"):  # which would pass for a write
+        EgressFile(egress, SECRET, Waits()).close()
+    unwritten.cut_power()
+    assert len(list(read_record(egress, SECRET))) == 3
+
+
+def test_no_record_is_written_behind_a_commit_whose_sync_failed(tmp_path: Path) -> None:
+    """Each copy of the folder is what a process leaves behind that is killed."""
+    first, second, third = (tmp_path / name for name in "123")
+    with contextlib.closing(SqliteRecords(make_folder(first), Waits())) as records:
+        synced_bytes = (first / "records.sqlite-wal").stat().st_size
+        asyncio.run(records.write([("log", 1, b"its sync failed")]))
+        shutil.copytree(first, second)
+    unwritten = UnwrittenPages(second / "records.sqlite-wal", synced_bytes)
+    with contextlib.closing(SqliteRecords(second, Waits())) as records:
+        unwritten.note_writes()
+        asyncio.run(records.write([("log", 2, b"durable")]))
+        unwritten.cut_power()
+        shutil.copytree(second, third)
+    with contextlib.closing(SqliteRecords(third, Waits())) as records:
+        assert records.read("log", 2) == b"durable"
+
+
+def test_a_folder_whose_name_could_not_be_synced_is_synced_at_the_next_try(tmp_path) -> None:
+    with mock.patch("os.fsync", side_effect=[OSError(errno.EIO, "I/O"), None]) as fsync:
+        with pytest.raises(OSError, match="I/O"):
+            make_folder(tmp_path / "new")
+        assert make_folder(tmp_path / "new").is_dir() and fsync.call_count == 2

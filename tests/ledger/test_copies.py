@@ -4,6 +4,7 @@ test_disk.py shows that a real etcd writes the same.
 """
 
 import os
+import shutil
 from pathlib import Path
 
 import google_crc32c
@@ -13,8 +14,10 @@ from splitledger.ledger import layout
 from splitledger.ledger.layout import LOG_KEY, PROBE_KEY, Bootstrap
 from splitledger.ledger.member.backup import Backup
 from splitledger.ledger.member.disk import read_copy
+from splitledger.ledger.member.formats import read_raft_log
 from splitledger.ledger.member.rules import Copy, Found
 from splitledger.protocol.ports import DamagedError
+from tests.contracts.unwritten import UnwrittenPages
 from tests.ledger.test_rules import member_disk
 
 
@@ -171,9 +174,56 @@ def test_the_note_of_how_far_the_log_came_only_grows(tmp_path: Path) -> None:
 
 def test_a_disk_that_takes_no_write_shows_it_but_a_note_may_fail(tmp_path: Path) -> None:
     member_disk(tmp_path, 0).try_a_write()
-    member_disk(tmp_path / "missing", 0).note_reached(9)
-    with pytest.raises(FileNotFoundError):
-        member_disk(tmp_path / "missing", 0).try_a_write()
+    (no_folder := tmp_path / "a file").touch()
+    member_disk(no_folder, 0).note_reached(9)
+    with pytest.raises(FileExistsError):
+        member_disk(no_folder, 0).try_a_write()
+
+
+def test_a_disk_whose_folder_has_been_lost_takes_writes_again(tmp_path: Path) -> None:
+    member_disk(tmp_path / "one", 0).try_a_write()
+    (disk := member_disk(tmp_path / "another", 0)).note_epoch(3)
+    assert disk.read().epoch == 3
+
+
+def test_failed_starts_leave_no_folders_though_the_disk_is_never_read(tmp_path: Path) -> None:
+    disk = member_disk(tmp_path, 0)
+    whole = write(disk.fresh_folder(), *ABC)
+    for caught_up in range(4):
+        current = write(disk.fresh_folder(), *ABC[:caught_up])
+        assert set(tmp_path.glob("*etcd-*")) == {whole, current}
+
+
+def test_no_copy_is_deleted_for_one_that_has_been_lost_since_it_was_read(tmp_path: Path) -> None:
+    disk = member_disk(tmp_path, 0)
+    older, newer = disk.fresh_folder(), disk.fresh_folder()
+    write(older, *ABC[:2]), write(newer, *ABC)
+    disk.read()
+    shutil.rmtree(newer / "member")
+    disk.fresh_folder()
+    assert disk.read().copy == Copy(3, 2, 10, [b"carried", b"a"])
+
+
+def test_no_copy_is_deleted_for_one_whose_last_sync_failed(tmp_path: Path) -> None:
+    disk = member_disk(tmp_path, 0)
+    older, newer = disk.fresh_folder(), disk.fresh_folder()
+    write(older, *ABC[:2]), write(newer, *ABC)
+    unwritten = UnwrittenPages(newer / "member" / "wal" / "0.wal", start=0)
+    disk.read()
+    disk.fresh_folder()
+    unwritten.cut_power()
+    assert disk.read().copy == WHOLE
+
+
+def test_a_damaged_length_does_not_make_one_record_of_two(tmp_path: Path) -> None:
+    """The length of the second then reads as fields, and the entry's data run on into its own."""
+    checksum, frames = 0, []
+    for index in 1, 2:
+        checksum = google_crc32c.extend(checksum, data := field(2, 2) + field(3, 1) * index)
+        frames.append(field(1, 2) + field(2, checksum) + field(3, data))
+    merged = frames[0] + (32).to_bytes(8, "little") + frames[1]
+    (tmp_path / "0.wal").write_bytes(len(merged).to_bytes(8, "little") + merged)
+    assert not read_raft_log(tmp_path).entries
 
 
 SHORTER, LONGER = Copy(3, 2, 10, [b"carried"]), Copy(3, 2, 10, [*WHOLE.entries, b"d"])

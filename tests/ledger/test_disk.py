@@ -2,9 +2,11 @@
 
 import asyncio
 import re
+import struct
 from pathlib import Path
 
 from splitledger.ledger.member.disk import Disk, read_copy
+from splitledger.ledger.member.formats import RaftEntry, read_raft_log
 from splitledger.protocol.generations import AWAITED_RECOVERY_WITHOUT
 from tests.ledger.rig import MEMBERS, A, B, C, D, idle_rig, running_rig, until, waited
 from tests.ledger.test_client import append, black_out, read, trim
@@ -130,3 +132,40 @@ async def test_a_disk_from_an_earlier_run_gives_this_run_no_entry(tmp_path: Path
         rig.roll_back(A)
         rig.start(A, B, C)
         assert await read(rig.client(), position - 1, position) == [b"saved"]
+
+
+@waited
+async def test_a_flipped_bit_in_any_header_leaves_a_log_that_etcd_once_had(tmp_path: Path) -> None:
+    """No checksum covers a record's kind, and one bit once made an entry of Raft's state."""
+    async with running_rig(tmp_path) as rig:
+        await rig.commit(*(b"entry" * number for number in range(1, 9)))
+        await rig.until_repaired()
+        rig.kill(*MEMBERS)
+        (wal,) = rig.state(A).glob("etcd-*/member/wal/*.wal")
+        content = wal.read_bytes().rstrip(b"\0") + bytes(32)
+
+    def entries_in(damaged: bytes) -> list[RaftEntry]:
+        (tmp_path / "0.wal").write_bytes(damaged)
+        return read_raft_log(tmp_path).entries
+
+    starts = [0]
+    while word := struct.unpack_from("<Q", content, starts[-1])[0]:
+        starts.append(starts[-1] + 8 + word % 2**56 + (word >> 56 & 7))
+    once_had = [entries_in(content[:start]) for start in starts]
+    assert len(once_had[-1]) > 8
+    for number, start in enumerate(starts[:-1]):
+        for bit in range(8 * 19):  # the length, the kind, the checksum and the data's length
+            flipped = bytearray(content)
+            flipped[start + bit // 8] ^= 1 << bit % 8
+            assert entries_in(flipped) in once_had[number:], (number, bit)
+
+
+@waited
+async def test_a_member_whose_folder_is_lost_while_it_runs_helps_to_bootstrap(tmp_path) -> None:
+    async with running_rig(tmp_path) as rig:
+        await rig.commit(b"before")
+        await rig.until_repaired()
+        rig.state(B).rename(tmp_path / f"{B}.old")
+        rig.kill(C, D)
+        rig.start(C)
+        await rig.assert_log(b"before")

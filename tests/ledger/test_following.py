@@ -1,12 +1,26 @@
 """What the ledger's client lets through from a member, which the test plays."""
 
 import asyncio
+import contextlib
 from collections.abc import AsyncIterator
 from unittest import mock
 
-from splitledger.ledger.client import EtcdLedger
-from splitledger.ledger.gateway import MemberError, SpoiltError
+import msgspec
+import pytest
+
+from splitledger.ledger import layout
+from splitledger.ledger.client import EtcdLedger, _Written
+from splitledger.ledger.gateway import (
+    Changes,
+    Event,
+    Header,
+    KeyValue,
+    MemberError,
+    SpoiltError,
+    Watch,
+)
 from splitledger.protocol.ports import LedgerBehindError, LedgerSpoiltError, LedgerUnavailableError
+from tests.simulation.world import Process, World
 
 
 def followed(
@@ -58,3 +72,34 @@ def test_one_member_may_be_damaged_but_two_show_that_the_ledger_is_spoilt() -> N
 def test_an_entry_of_another_generation_keeps_its_position_and_says_nothing() -> None:
     batch = [b"generation 2:a", b"b", b"generation 1:c"]
     assert followed(client(generation=2), batch) == [[b"a", b"", b""]]
+
+
+@pytest.mark.parametrize("breaks_off", [False, True])
+def test_a_watch_is_not_stuck_while_a_long_line_comes_over_a_slow_link(breaks_off: bool) -> None:
+    """In virtual time, the line takes a minute."""
+    bootstrap, ledger = layout.Bootstrap(0, 1, 0, 0), client()
+    event = Event(KeyValue(bootstrap.revision_of(1), layout.add_checksum(entry := bytes(150))))
+    line = list(
+        msgspec.json.encode({"result": Changes(Header(7), [event])}) + b"\n" * (not breaks_off)
+    )
+    arrived = asyncio.Queue[bytes]()
+
+    async def trickle() -> None:
+        for byte in line:
+            await asyncio.sleep(0.2)
+            arrived.put_nowait(bytes([byte]))
+
+    watch = contextlib.nullcontext(Watch("first", mock.Mock(readany=arrived.get)))
+    member = mock.Mock(address="first", watch=lambda _: watch)
+    ledger._write = mock.AsyncMock(return_value=_Written(member, 7, bootstrap, 1))
+
+    async def first_entries() -> list[bytes] | None:
+        with contextlib.suppress(LedgerUnavailableError):
+            return await anext(ledger.follow(0))
+
+    process = Process(world := World(0), "trunk-0")
+    process.create_task(trickle())
+    following = process.create_task(first_entries())
+    world.run(lambda: following.done() or world.now_s > 1000)
+    assert following.result() == (None if breaks_off else [entry])
+    process.unwind()

@@ -121,6 +121,9 @@ class FakeGateway(Gateway):
         member_id = 1 + next(self._world.numbers)
         return member_id, (await self._write("add", (member_id, url)))[1]
 
+    async def add_voter(self, url: str) -> list:
+        return (await self._write("seat", (1 + next(self._world.numbers), url)))[1]
+
     async def promote(self, peer_id: int) -> None:
         await self._write("promote", (peer_id, ""))
         self._world.seen["member joined"] += 1

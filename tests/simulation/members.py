@@ -159,6 +159,7 @@ def members_in(world: World) -> Iterator[None]:
             "write_durably": _Path.write,
             "with_checksum": bytes,
             "_sync_tree": lambda _: None,
+            "_write_log_again": lambda _: None,
             "shutil": SimpleNamespace(rmtree=lambda path, **_: path.files.pop(path.name)),
         },
     }

@@ -24,8 +24,10 @@ from tests.simulation.world import Process
 
 BEAT_S = 0.1
 _SYNC_S = 0.0005
-_CHANGES_OF_MEMBERSHIP = ("add", "readdress", "promote", "remove")
-Kind = Literal["probe", "append", "bootstrap", "compact", "add", "readdress", "promote", "remove"]
+_CHANGES_OF_MEMBERSHIP = ("add", "seat", "readdress", "promote", "remove")
+Kind = Literal[
+    "probe", "append", "bootstrap", "compact", "add", "seat", "readdress", "promote", "remove"
+]
 
 
 class Onlooker(Protocol):
@@ -117,6 +119,8 @@ def _changed(peers: dict[int, Peer], request: Request) -> dict[int, Peer]:
     match request.kind:
         case "add" if not is_taken and not any(each.learner for each in peers.values()):
             return peers | {member_id: Peer(member_id, [url], learner=True)}
+        case "seat" if not is_taken:
+            return peers | {member_id: Peer(member_id, [url])}
         case "readdress" if member_id in peers and not is_taken:
             return peers | {member_id: replace(peers[member_id], urls=[url])}
         case "promote" if member_id in peers and peers[member_id].learner:

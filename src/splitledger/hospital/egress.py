@@ -27,7 +27,7 @@ from splitledger.concurrency import Waits
 from splitledger.errors import BadInputError
 from splitledger.protocol.ports import DamagedError, Departure
 from splitledger.protocol.steps import private_digest
-from splitledger.storage.files import insist, make_folder, write_durably
+from splitledger.storage.files import insist, make_folder, write_again, write_durably
 
 log = logging.getLogger(__name__)
 
@@ -128,8 +128,10 @@ class EgressFile:
                 "this.",
                 error,
             )
+            write_again(path)
             self._write_at(size_bytes, scar := b"\nbroken off here\n")
             return End(size_bytes + len(scar))
+        write_again(path, end.size_bytes)  # as the sync of what follows the anchor may have failed
         with contextlib.suppress(DamagedError):
             for line in _lines(path, self._secret, end):
                 end = line.end

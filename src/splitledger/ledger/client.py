@@ -5,7 +5,8 @@ as well, and so on round, until one answers. That may append a proposal twice, w
 
 A watch is believed only after a write has succeeded in the same cluster, so a member of a cluster
 that has been replaced is never followed. Every write tells us a position that exists. A watch that
-does not deliver it is stuck, whatever the cause, and is given up for another member's.
+does not deliver it is stuck, whatever the cause, and is given up for another member's. But etcd
+sends up to 1,000 entries as one line, so a watch is not stuck while parts of a line still arrive.
 
 What one member holds may be damaged. If two hold what no server would write, the ledger is spoilt.
 """
@@ -219,7 +220,10 @@ class EtcdLedger:
             timer = _WatchTimer()
             while True:
                 changes, waited_s = await _read_briefly(watch)
-                entries = _consecutive(changes, source, position)
+                if changes == []:
+                    timer.quiet_s = timer.overdue_s = 0
+                    continue
+                entries = _consecutive(changes or [], source, position)
                 position += len(entries)
                 if entries:
                     yield entries
@@ -249,10 +253,10 @@ class _WatchTimer:
             self._due, self.overdue_s = highest, 0
 
 
-async def _read_briefly(watch: Watch) -> tuple[list[Changes], float]:
-    """What the watch delivers within `RETRY_S`, and how long we waited for it."""
+async def _read_briefly(watch: Watch) -> tuple[list[Changes] | None, float]:
+    """The lines that the watch ends within `RETRY_S`, and the wait. None if no byte has come."""
     started = asyncio.get_running_loop().time()
-    changes: list[Changes] = []
+    changes = None
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(RETRY_S):
             changes = await watch.read()

@@ -171,6 +171,9 @@ class Gateway:
         added = await self._call("cluster/member/add", request, _Added)
         return added.member.id, added.members
 
+    async def add_voter(self, url: str) -> list[Peer]:
+        return (await self._call("cluster/member/add", {"peerURLs": [url]}, _Added)).members
+
     async def promote(self, peer_id: int) -> None:
         await self._call("cluster/member/promote", {"ID": str(peer_id)}, _Done)
 

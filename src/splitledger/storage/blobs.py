@@ -16,7 +16,7 @@ import msgspec
 
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.steps import Blob, digest
-from splitledger.storage.files import make_folder, sync_folder, write_durably
+from splitledger.storage.files import files_in, make_folder, sync_folder, write_durably
 
 log = logging.getLogger(__name__)
 
@@ -114,7 +114,7 @@ class BlobFiles:
         self._folder = make_folder(blob_folder(state))
         self._threads = ThreadPoolExecutor(8, "blobs")
         sync_folder(self._folder)  # a process that was killed may have left names unsynced
-        for draft in self._folder.glob("*.draft"):
+        for draft in files_in(self._folder, "*.draft"):
             draft.unlink()
 
     def found(self) -> Iterable[Blob]:

@@ -24,6 +24,8 @@ log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
+_PIECE_BYTES = 1 << 20
+
 
 def write_durably(path: Path, data: Buffer, is_shared: bool = False) -> None:
     """Replaces `path` whole or not at all. Another process may be writing one that `is_shared`."""
@@ -41,6 +43,21 @@ def write_durably(path: Path, data: Buffer, is_shared: bool = False) -> None:
     sync_folder(path.parent)
 
 
+def write_again(path: Path, start: int = 0) -> None:
+    """Makes durable what an earlier process left in a file, which nobody may be writing.
+
+    After a failed fsync, Linux keeps the pages in its cache and takes them for written. They read
+    well and every later fsync succeeds, but the disk gets them only if they are written again.
+    """
+    with path.open("r+b") as file:
+        file.seek(start)
+        while piece := file.read(_PIECE_BYTES):
+            file.seek(-len(piece), os.SEEK_CUR)
+            file.write(piece)
+        file.flush()
+        os.fsync(file.fileno())
+
+
 def with_checksum(line: bytes) -> bytes:
     return b"%b\n%b\n" % (line, digest(line).hex().encode())
 
@@ -53,6 +70,14 @@ def read_line(path: Path) -> bytes | None:
         return None
     line = content.partition(b"\n")[0]
     return line if content == with_checksum(line) else None
+
+
+def files_in(folder: Path, pattern: str) -> list[Path]:
+    """Unlike `glob`, it does not take a folder that cannot be read for an empty one."""
+    try:
+        return sorted(path for path in folder.iterdir() if path.match(pattern))
+    except FileNotFoundError:
+        return []
 
 
 def move_aside(paths: list[Path], state: Path, why: str) -> Path:
@@ -108,7 +133,8 @@ class PartFiles:
     """A party's parts of snapshots, as plain safetensors files. The log has their digests."""
 
     def __init__(self, state: Path, waits: Waits) -> None:
-        make_folder(part_path(state, 0).parent)
+        # A process that was killed may have left names unsynced.
+        sync_folder(make_folder(part_path(state, 0).parent))
         self._state = state
         self._waits = waits
 

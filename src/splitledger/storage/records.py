@@ -15,7 +15,7 @@ from pathlib import Path
 from splitledger.concurrency import Waits
 from splitledger.protocol.ports import DamagedError, Row
 from splitledger.protocol.steps import digest
-from splitledger.storage.files import insist, move_aside, sync_folder
+from splitledger.storage.files import files_in, insist, move_aside, sync_folder, write_again
 
 _SCHEMA = """
     PRAGMA journal_mode = WAL;
@@ -105,6 +105,9 @@ class SqliteRecords(RecordReader):
         with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
             if file.read(_WRITE_VERSION_AT + 1)[_WRITE_VERSION_AT:] not in _WRITE_VERSIONS:
                 raise DamagedError(f"{path}: its header is damaged")
+        # SQLite would write on behind a commit whose sync failed, and ignores all behind a hole.
+        with contextlib.suppress(FileNotFoundError):
+            write_again(Path(f"{path}-wal"))
         with contextlib.ExitStack() as unless_opened, _classified(path):
             self._writer = sqlite3.connect(path, check_same_thread=False)
             unless_opened.callback(self._writer.close)
@@ -137,7 +140,7 @@ class SqliteRecords(RecordReader):
 
 def record_files(state: Path) -> list[Path]:
     """The database comes last, as SQLite deletes a journal that it finds without one."""
-    return sorted(state.glob(f"{records_path(state).name}*"), reverse=True)
+    return files_in(state, f"{records_path(state).name}*")[::-1]
 
 
 def set_aside(state: Path) -> Path:

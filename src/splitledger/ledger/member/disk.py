@@ -24,14 +24,16 @@ from splitledger.config.node import NodeConfig
 from splitledger.ledger import layout
 from splitledger.ledger.layout import BOOTSTRAP_KEY, CARRIED_KEY, LOG_KEY, PROBE_KEY
 from splitledger.ledger.member.backup import Backup
-from splitledger.ledger.member.formats import Fields, RaftLog, files_in, read_raft_log
+from splitledger.ledger.member.formats import Fields, RaftLog, read_raft_log
 from splitledger.ledger.member.rules import Copy, Found
 from splitledger.protocol.ports import DamagedError
 from splitledger.storage.files import (
+    files_in,
     make_folder,
     read_line,
     sync_folder,
     with_checksum,
+    write_again,
     write_durably,
 )
 
@@ -59,32 +61,34 @@ class Disk:
         self._backup_path = self._state_dir / f"backup-{ledger}"
         self._generation = generation
         self._reached_path = Path(config.credentials) / f"reached-{ledger}"
-        self._ranks: dict[Path, tuple[int, ...]] = {}  # of the folders that were last read whole
+        self._ranks: dict[Path, tuple[int, ...]] = {}  # of the folders that have been read whole
         self._damaged: set[Path] = set()
 
     def read(self) -> Found:
         """Only while no etcd runs."""
-        copies: dict[Path, Copy | None] = {}
-        for folder in self._folders():
-            try:
-                copies[folder] = read_copy(folder)
-            except DamagedError as error:
-                log.warning("%s cannot be read, and counts as lost: %s", folder, error)
-                self._damaged.add(folder)
-        cut_short = [folder for folder, copy in copies.items() if copy and copy.is_cut_short]
-        for folder in cut_short:
-            log.warning("%s is damaged in the middle of its log, and counts as lost", folder)
-            self._damaged.add(folder)
-        self._ranks = {
-            folder: copy.rank if copy else ()
-            for folder, copy in copies.items()
-            if folder not in cut_short
-        }
-        best = max(filter(None, copies.values()), key=lambda copy: copy.rank, default=None)
+        copies = list(filter(None, map(self._read_folder, self._folders())))
+        cut_short = any(copy.is_cut_short for copy in copies)
+        best = max(copies, key=lambda copy: copy.rank, default=None)
         epoch = max(_number_in(self._epoch_path), best.epoch if best else 0)
         remembers = not cut_short if best else epoch > 0 and not self._damaged
         found = Found(best, epoch, remembers, _number_in(self._reached_path))
         return kept.added_to(found) if (kept := self.backup()) else found
+
+    def _read_folder(self, folder: Path) -> Copy | None:
+        """Also notes the folder's rank, or else that it is damaged."""
+        self._ranks.pop(folder, None)
+        try:
+            copy = read_copy(folder)
+        except DamagedError as error:
+            log.warning("%s cannot be read, and counts as lost: %s", folder, error)
+            self._damaged.add(folder)
+            return None
+        if copy and copy.is_cut_short:
+            log.warning("%s is damaged in the middle of its log, and counts as lost", folder)
+            self._damaged.add(folder)
+        else:
+            self._ranks[folder] = copy.rank if copy else ()
+        return copy
 
     @property
     def is_empty(self) -> bool:
@@ -111,10 +115,11 @@ class Disk:
             return False
 
     def note_epoch(self, epoch: int) -> None:
+        make_folder(self._state_dir)
         write_durably(self._epoch_path, with_checksum(b"%d" % epoch))
 
     def try_a_write(self) -> None:
-        write_durably(self._state_dir / "writable", with_checksum(b"0"))
+        write_durably(make_folder(self._state_dir) / "writable", with_checksum(b"0"))
 
     def note_reached(self, position: int) -> None:
         try:
@@ -125,15 +130,29 @@ class Disk:
 
     def fresh_folder(self) -> Path:
         """It first deletes all but the most recent copy, or failed starts would fill the disk."""
-        ranked = sorted(self._ranks, key=self._ranks.__getitem__)
-        for folder in ranked[-1:]:
-            _sync_tree(folder)
-        for folder in ranked[:-1]:
-            self._delete(folder)
+        if len(folders := self._folders()) > 1:
+            self._keep_the_most_recent(folders)
         folder = self._state_dir / f"{self._prefix}{secrets.token_hex(4)}"
         for level in (folder, folder / "member"):
             make_folder(level).chmod(0o700)  # etcd would make them too, but not sync their names
         return folder
+
+    def _keep_the_most_recent(self, folders: list[Path]) -> None:
+        for folder in folders:
+            if folder not in self._ranks and folder not in self._damaged:
+                with contextlib.suppress(OSError):  # it stays, and a join needs nothing from it
+                    self._read_folder(folder)
+        ranks = {folder: self._ranks[folder] for folder in folders if folder in self._ranks}
+        ranked = sorted(ranks, key=ranks.__getitem__)
+        if any(ranks[folder] for folder in ranked[:-1]):
+            # Its etcd may have ended at a failed sync, so only now does the disk have all of it.
+            _write_log_again(best := ranked[-1])
+            _sync_tree(best)
+            self._read_folder(best)
+            if self._ranks.get(best) != ranks[best]:
+                return
+        for folder in ranked[:-1]:
+            self._delete(folder)
 
     def clear_for(self, current: Path) -> None:
         """The etcd in `current` votes, and has caught up."""
@@ -163,9 +182,16 @@ def _number_in(path: Path) -> int:
 
 
 def _sync_tree(folder: Path) -> None:
-    for path in folder.rglob("*"):
+    for path in files_in(folder, "*"):
+        if path.is_dir():
+            _sync_tree(path)
         with contextlib.suppress(FileNotFoundError):
             sync_folder(path)
+
+
+def _write_log_again(folder: Path) -> None:
+    for path in files_in(folder / "member" / "wal", "*.wal"):
+        write_again(path)
 
 
 def read_copy(folder: Path) -> Copy | None:

@@ -4,8 +4,9 @@ etcd has no tool that shows what a disk holds without starting a member on it or
 entries that it does not yet know to be committed. The format is the same in 3.4 and 3.5. The
 `protobuf` library would need etcd's schemas compiled, for the few fields that we read.
 
-Each record's checksum also covers all the records before it. So whatever is read here is exactly
-what etcd had written at some moment. A power cut may tear the last write, which was never
+Each record's checksum covers its data, and the data of all the records before it. It covers neither
+the record's kind nor its length, so those must agree with the data. Whatever is read here is then
+exactly what etcd had written at some moment. A power cut may tear the last write, which was never
 acknowledged. If the reading ends before an earlier write does, the disk is damaged.
 """
 
@@ -19,6 +20,7 @@ from typing import NamedTuple
 import google_crc32c
 
 from splitledger.protocol.ports import DamagedError
+from splitledger.storage.files import files_in
 
 _WORD = struct.Struct("<Q")
 _ENTRY_RECORD, _STATE_RECORD = 2, 3
@@ -72,14 +74,6 @@ class RaftLog(NamedTuple):
     has_a_hole: bool  # it breaks off in what had been synced. Only a stopped etcd's can show that.
 
 
-def files_in(folder: Path, pattern: str) -> list[Path]:
-    """Unlike `glob`, it does not take a folder that cannot be read for an empty one."""
-    try:
-        return sorted(path for path in folder.iterdir() if path.match(pattern))
-    except FileNotFoundError:
-        return []
-
-
 def read_raft_log(folder: Path) -> RaftLog:
     """From its first entry on, as far as the first record that is torn or damaged."""
     segments = [path.read_bytes() for path in files_in(folder, "*.wal")]
@@ -91,14 +85,27 @@ def read_raft_log(folder: Path) -> RaftLog:
             checksum = google_crc32c.extend(checksum, record.blob(3))
             if checksum != record.number(2):
                 break
-            if record.number(1) == _ENTRY_RECORD:
-                _add(Fields(record.blob(3)), entries)
+            if entry := _entry_in(record):
+                _add(entry, entries)
             read_bytes = end
     return RaftLog(entries, _shows_a_sync(b"".join(segments)[read_bytes:]))
 
 
+def _entry_in(record: Fields) -> Fields | None:
+    """Raft's state has the same first three fields as an entry, but begins with a term.
+
+    An entry begins with its type, which is 0 unless it has data. No other record has a number in
+    field 3. A damaged length can make one record of two, whose checksum holds.
+    """
+    data = Fields(record.blob(3))
+    is_entry = data.number(3) > 0 and (data.number(1) == 0 or 4 in data.blobs)
+    if is_entry != (record.number(1) == _ENTRY_RECORD) or len(record.blobs.get(3, ())) > 1:
+        raise DamagedError("a record's kind or length does not fit its data")
+    return data if is_entry else None
+
+
 def _add(entry: Fields, entries: list[RaftEntry]) -> None:
-    if not 0 < (index := entry.number(3)) <= len(entries) + 1:
+    if (index := entry.number(3)) > len(entries) + 1:
         raise DamagedError("the log skips an entry")
     del entries[index - 1 :]  # which a later leader has overwritten
     is_request = entry.number(1) == 0

@@ -3,17 +3,24 @@
 etcd knows each process by a member ID, and commits on a majority of the IDs that vote. With four or
 five IDs that is three, and with three it would be two. So every cluster begins with an ID for each
 of the four members, whether or not all are there, and a member gives an ID up only once it has a
-newer one that votes:
+newer one that votes. Those three IDs must also be three members'. An earlier etcd may still run, on
+a machine that has been replaced, so its ID must be gone before the new one votes. In between, the
+member's vote is held by a *stand-in*: an ID under which no etcd ever runs.
 
-1. It *parks* its old ID, by giving that an address at which nothing listens. etcd does not let two
-   IDs have one address. A parked ID still counts towards the majority.
-2. It adds a learner at its own address, starts an etcd under that ID, and has it promoted.
-3. It removes the IDs that it has parked.
+1. The member *parks* its old ID, by giving that an address at which nothing listens. etcd does not
+   let two IDs have one address. A parked ID still votes, if its etcd runs.
+2. It adds a stand-in, and removes its other IDs.
+3. It adds a learner at its own address, starts an etcd under that ID, and has it promoted.
+4. It removes the stand-in.
 
 A request may land at any later time, also from a process that has died. Each names one ID, so a
 late one can park or remove only an ID that was already out of date.
+
+A process first finishes any step that an earlier one left half done. A sixth ID would raise the
+majority to four, which the other three members cannot reach.
 """
 
+import re
 from collections.abc import Mapping
 from typing import NamedTuple
 
@@ -27,22 +34,40 @@ class Admission(NamedTuple):
 
     urls: dict[str, str]  # of all the cluster's etcds, by a name. Ours has our own name.
     own: int
-    parked: list[int]  # our earlier IDs
+    parked: list[int]  # our stand-ins
 
 
 def url_of(member: Member) -> str:
     return f"https://{member.peer}"
 
 
+def _nowhere(number: int, port: int) -> str:
+    """It is an address, as etcd would try to look a name up."""
+    return f"https://127.{'.'.join(map(str, (number % (1 << 24)).to_bytes(3)))}:{port}"
+
+
 def _parking_url(name: str, member_id: int) -> str:
-    """Its port says whose ID it was. It is an address, as etcd would try to look a name up."""
-    host = ".".join(str(byte) for byte in (member_id % (1 << 24)).to_bytes(3))
-    return f"https://127.{host}:{1 + MEMBERS.index(name)}"
+    """Its port says whose ID it was."""
+    return _nowhere(member_id, 1 + MEMBERS.index(name))
+
+
+def _stand_in_url(name: str, parked: list[int]) -> str:
+    """Its port says whose it is, and its host says which IDs it has come to replace."""
+    return _nowhere(sum(parked), 1 + len(MEMBERS) + MEMBERS.index(name))
+
+
+def _parked(name: str, peers: list[Peer]) -> list[int]:
+    return [peer.id for peer in peers if peer.urls == [_parking_url(name, peer.id)]]
+
+
+def _stand_ins(name: str, peers: list[Peer]) -> list[int]:
+    shape = rf"https://127[.0-9]+:{1 + len(MEMBERS) + MEMBERS.index(name)}"
+    return [peer.id for peer in peers if re.fullmatch(shape, " ".join(peer.urls))]
 
 
 def _holder(peer: Peer, members: Mapping[str, Member]) -> str | None:
     for name, member in members.items():
-        if peer.urls in ([url_of(member)], [_parking_url(name, peer.id)]):
+        if peer.urls == [url_of(member)] or _parked(name, [peer]) or _stand_ins(name, [peer]):
             return name
     return None
 
@@ -55,21 +80,35 @@ def are_in_order(peers: list[Peer], members: Mapping[str, Member]) -> bool:
 
 
 async def be_admitted(name: str, members: Mapping[str, Member], through: Gateway) -> Admission:
-    """The first two of the steps above, up to the start of the etcd."""
+    """The steps above, up to the start of the etcd."""
     url, peers = url_of(members[name]), await through.peers()
     if not are_in_order(peers, members):
         raise MemberError("its cluster's members differ from those in the node file")
-    for member_id in [peer.id for peer in peers if peer.urls == [url]]:
-        peers = await through.readdress(member_id, _parking_url(name, member_id))
-    # A cluster has room for one learner. Once it is parked, its promotion leads to no removal.
-    # etcd 3.4 lists a learner as a voter once it is parked, and then it goes with the other IDs.
-    for peer in peers:
-        if peer.learner and peer.urls == [_parking_url(name, peer.id)]:
-            await through.remove(peer.id)
+    for old in [peer for peer in peers if peer.urls == [url]]:
+        for member_id in [] if old.learner else _stand_ins(name, peers):
+            await through.remove(member_id)
+        peers = await through.readdress(old.id, _parking_url(name, old.id))
+    await _replace_the_parked(name, peers, through)
     own, peers = await through.add_learner(url)
+    if _parked(name, peers):
+        raise MemberError("another process has been changing this member's ID at the same time")
     urls = {name if peer.id == own else f"id-{peer.id:x}": peer.urls[0] for peer in peers}
-    parked = [peer.id for peer in peers if peer.urls == [_parking_url(name, peer.id)]]
-    return Admission(urls, own, parked)
+    return Admission(urls, own, _stand_ins(name, peers))
+
+
+async def _replace_the_parked(name: str, peers: list[Peer], through: Gateway) -> None:
+    """Learners too, as etcd 3.4 no longer says which ID is a learner once it is parked.
+
+    An earlier stand-in will not do, because a request to remove it may be on its way.
+    """
+    if not (parked := _parked(name, peers)):
+        return
+    url = _stand_in_url(name, parked)
+    others = [peer for peer in peers if peer.urls != [url]]
+    if others == peers:
+        await through.add_voter(url)
+    for member_id in [*_stand_ins(name, others), *parked]:
+        await through.remove(member_id)
 
 
 async def require_taken(admission: Admission, at_its_address: Gateway) -> None:
