@@ -56,5 +56,5 @@ The simulator's oracle asked for three machines at every trim. It now accepts tw
   With a second disk emptied, one member lagging and one away, which is beyond the model, a bootstrap did drop the damaged entry without a word.
 - A hospital that waits for its mirror asks for no news, so it is retired after `retire_after_s` like any absent one. This was only read.
 - A hospital salvages records from the folder `damaged-TIME` with the latest time. After a second damage and a clock that jumped back, that is
-  the older folder, which costs a longer rebuild. This was only read.
+  the older folder, which costs a longer rebuild. This was only read, and [has since been fixed](bugs/damaged-records-not-taken-back.md).
 - Nothing limits the operator's snapshots. A hospital takes part in 10,000 at most, and can list about 6,500 for `export`. This was only read.

@@ -18,8 +18,9 @@ from splitledger.config.timing import LOOK_S
 from splitledger.errors import StartAgainError, is_passing
 from splitledger.protocol.ports import Args, DamagedError, R
 from splitledger.storage import room
-from splitledger.storage.files import exclusive
-from splitledger.storage.records import MalformedError, is_malformed, set_aside
+from splitledger.storage.blobs import blob_folder
+from splitledger.storage.files import exclusive, identity_of, lock_path, part_path
+from splitledger.storage.records import MalformedError, is_malformed, records_path, set_aside
 
 log = logging.getLogger(__name__)
 
@@ -64,12 +65,35 @@ def waiting_for(state: Path) -> str:
 async def live_in(state: Path, node: Callable[[Waits], Coroutine[Any, Any, None]]) -> None:
     """Runs a node in its state folder. If the machine or the records fail it, it starts again."""
     waits = Waits()
-    with exclusive(state):
+    with contextlib.ExitStack() as locks:
+        locks.enter_context(exclusive(state))
+        locked = {identity_of(lock_path(state))}
+
+        async def live(waits: Waits) -> None:
+            if identity_of(lock_path(state)) not in locked:  # it went with the folder
+                locks.enter_context(exclusive(state))
+                locked.add(identity_of(lock_path(state)))
+            await race(node(waits), _keep_watching_for_loss(state))
+
         await race(
-            _outlive_damage(state, node, waits),
+            _outlive_damage(state, live, waits),
             _publish(waits, waiting_path(state)),
             room.keep_watching(state),
         )
+
+
+async def _keep_watching_for_loss(state: Path) -> None:
+    """A node makes its files and folders as it starts, and from then on counts on having them."""
+    paths = lock_path(state), records_path(state), blob_folder(state), part_path(state, 0).parent
+    seen: dict[Path, object] = {}
+    while True:
+        await asyncio.sleep(LOOK_S)
+        for path in paths:
+            with contextlib.suppress(OSError, RuntimeError):  # the latter for want of a thread
+                found = await asyncio.to_thread(identity_of, path)
+                if seen.get(path) not in (None, found):
+                    raise StartAgainError(f"{path} has been deleted or replaced")
+                seen[path] = found
 
 
 async def _outlive_damage(

@@ -8,6 +8,7 @@ from unittest import mock
 import pytest
 
 from splitledger.concurrency import Waits
+from splitledger.errors import StartAgainError
 from splitledger.storage.ownership import own_records
 from splitledger.storage.records import records_path
 
@@ -75,3 +76,18 @@ def test_an_owner_that_cannot_be_read_is_not_replaced(state: Path) -> None:
     with failing, pytest.raises(OSError, match="I/O"):
         start(state, "hospital-1 of run first")
     assert (files(state), (state / "owner").read_bytes()) == (LEFT, whole)
+
+
+def test_a_folder_that_cannot_be_listed_is_not_taken_for_empty(state: Path) -> None:
+    """From Python 3.12 on, `glob` says nothing of the error."""
+    with (
+        mock.patch.object(Path, "glob", return_value=[]),
+        mock.patch.object(Path, "iterdir", side_effect=OSError(errno.EMFILE, "no descriptors")),
+        pytest.raises(OSError, match="no descriptors"),
+    ):
+        start(state, "hospital-1 of run first")
+
+
+def test_records_are_never_adopted_on_the_word_of_the_first_look(state: Path) -> None:
+    with mock.patch("splitledger.storage.ownership._take_over"), pytest.raises(StartAgainError):
+        start(state, "hospital-1 of run first")

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import re
 import shutil
+import sqlite3
 import subprocess
 from pathlib import Path
 
@@ -129,7 +131,8 @@ def test_a_compaction_of_entries_that_no_server_has_read_is_recovered_from(kits:
     asyncio.run(compact())
     kits.start(*kits.job.servers)
     wait_until(lambda: all(AWAITED_LOG in kits.waiting(name) for name in kits.job.servers))
-    recover(kits)
+    refusal = recover(kits, status=1)  # as nothing shows that no server had stored those entries
+    recover(kits, *re.findall(r"`(--accept-loss-after) (\d+)`", refusal)[0])
     kits.until_more_saved(HOSPITAL)
     assert_promises_kept(kits)
 
@@ -250,3 +253,35 @@ def test_a_run_that_loses_every_ledger_disk_stops_and_can_be_recovered(tmp_path)
     run = Run(RunFolder(root))
     run.assert_promises_kept()
     assert run.report["saved_steps"] == 120
+
+
+def test_a_server_takes_its_log_back_from_records_whose_index_is_damaged(kits: Kits) -> None:
+    """No other server has a log, and the ledger is trimmed. `recover` once cut the log at 0."""
+    until_all_serve(kits)
+    kill(kits, HOSPITAL)
+    written = asyncio.run(append(kits, 3))
+    wait_until(lambda: all(durable(kits, name) >= written for name in kits.job.servers))
+    kill(kits, *kits.job.servers)
+    asyncio.run(append(kits, 1, trim=written))
+    with contextlib.closing(sqlite3.connect(state(kits, "trunk-0") / "records.sqlite")) as records:
+        records.executescript("UPDATE records SET checksum = x'00' WHERE kind != 'log'")
+    for name in "trunk-1", "trunk-2":
+        (state(kits, name) / "records.sqlite").unlink()
+    kits.start(*kits.job.servers, HOSPITAL)
+    wait_until(lambda: any(state(kits, "trunk-0").glob("damaged-*")))
+    kits.until_more_saved(HOSPITAL)
+    assert all(each["generation"]["ends"] == [] for each in kits.status().values())
+
+
+def test_no_recovery_hides_that_every_disk_has_been_lost(kits: Kits) -> None:
+    servers, members = kits.job.servers, kits.job.members
+    for names, note in (servers, "stored-*-0"), (members, "reached-*-0"):
+        for name in names:
+            wait_until(lambda: list(kits.credentials(name).folder.glob(note)))  # noqa: B023
+    kill(kits, HOSPITAL, *servers, *members)
+    for name in (*servers, *members):
+        shutil.rmtree(state(kits, name))
+    kits.start(*servers, *members)
+    wait_until(lambda: all("the ledger" in kits.waiting(name) for name in servers))
+    assert "--accept-loss-after 0" in recover(kits, status=1)
+    assert "with 0 saved steps" in recover(kits, "--accept-loss-after", "0")

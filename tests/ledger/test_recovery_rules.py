@@ -37,6 +37,7 @@ class Server:
     generation: Generation = PRESENT
     unread: str = ""  # what it reads from the old ledger before it stops
     durable: int = 0
+    once_stored: int = 0
     silent_for: int = 0  # so many questions about its log
     then: Callable[[], None] = lambda: None  # as it fails to answer one
     has_heard: Generation | None = None
@@ -56,6 +57,8 @@ class Server:
         places = {name: Place(stage) for name, stage in self.stages.items()}
         return mock.Mock(
             **{name: getattr(self, name) for name in ("generation", "ready", "durable")},
+            once_stored=self.once_stored,
+            saved=0,
             position=len(self.log),
             chain_hash=self.log[: self.durable],
             roster=Roster({"trunk-0": Place(), "trunk-1": Place()} | places, 2),
@@ -71,13 +74,14 @@ class Alliance:
         self.generation, self.declared, self.took_s = PRESENT, [], 0.0
         self._folder, self._hearing = mock.Mock(authorities=folder), []
 
-    def recover(self, *without: str, start_s: float = 0) -> object:
+    def recover(self, *without: str, start_s: float = 0, **accepted: int) -> object:
         world = World(0)
         process = Process(world, "operator")
         self._folder.node.return_value.credentials = "credentials"
         stand_ins = dict.fromkeys(["Operator", "Authorities"], lambda *_: self)
         with mock.patch.multiple(recovery, Credentials=mock.Mock(), **stand_ins):
-            task = process.create_task(recovery.recover_ledger(self._folder, [*without], start_s))
+            work = recovery.recover_ledger(self._folder, [*without], start_s, **accepted)
+            task = process.create_task(work)
             world.run(lambda: task.done() or world.now_s > 1000)
             process.unwind()
         self.took_s = world.now_s
@@ -237,3 +241,25 @@ def test_nothing_is_declared_in_doubt(tmp_path, servers, without, error, words) 
 def test_a_folder_without_authorities_recovers_nothing(tmp_path: Path) -> None:
     with pytest.raises(BadInputError, match="authorities"):
         Alliance(tmp_path / "missing", Server("abc"), Server("abc")).recover()
+
+
+@pytest.mark.parametrize(
+    ("logs", "once_stored", "stored"), [(("abc", ""), 9, 9), (("a", ""), 0, 2)]
+)
+def test_what_had_been_stored_is_cut_off_only_by_name(tmp_path, logs, once_stored, stored) -> None:
+    end = len(logs[0])
+    alliance = Alliance(tmp_path, Server(logs[0]), Server(logs[1], once_stored=once_stored))
+    for accepted in {}, {"loss_after": end + 1}:
+        with pytest.raises(FatalError, match=f"up to position {stored},.*-loss-after {end}`"):
+            alliance.recover(**accepted)
+    assert not alliance.declared
+    assert alliance.recover(loss_after=end).generation == Generation((2, end))
+
+
+def test_a_log_that_is_lost_as_the_old_ledger_ends_is_not_cut_off(tmp_path: Path) -> None:
+    alliance = Alliance(tmp_path, Server("abc"), longest := Server("abcde", once_stored=5))
+    declare = alliance.declare
+    alliance.declare = lambda news: (setattr(longest, "log", ""), declare(news))[1]
+    with pytest.raises(FatalError, match="--accept-loss-after 3"):
+        alliance.recover()
+    assert [each.is_ending for each in alliance.declared] == [True]

@@ -2,16 +2,19 @@
 
 import itertools
 from pathlib import Path
+from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from splitledger.config.node import NodeConfig
 from splitledger.ledger.layout import Bootstrap
+from splitledger.ledger.member import etcd, process
 from splitledger.ledger.member.backup import Backup
 from splitledger.ledger.member.disk import Disk
 from splitledger.ledger.member.rules import BootstrapFrom, Copy, Found, Wait, decide
 from splitledger.protocol.generations import AWAITED_RECOVERY, FIRST_GENERATION, Generation
-from tests.ledger.rig import MEMBERS
+from tests.ledger.rig import MEMBERS, Rig
 
 EMPTY = Found()
 
@@ -144,3 +147,19 @@ def test_a_damaged_note_is_lost_and_never_another_position(tmp_path: Path) -> No
     for bit in range(8 * len(whole)):
         path.write_bytes((int.from_bytes(whole) ^ 1 << bit).to_bytes(len(whole)))
         assert member_disk(tmp_path, 0).read().reached == 0
+
+
+def test_a_member_looks_up_where_it_listens_only_once(tmp_path: Path) -> None:
+    """A failure of DNS at a later start of etcd would pass for a mistake in the node file."""
+    config = replace(Rig(tmp_path, 1).config("ledger-0"), listen="a:1", listen_peer="a:2")
+
+    def look_up(host: str) -> str:
+        return names[host]
+
+    names = {"a": "127.0.0.9", "127.0.0.9": "127.0.0.9"}
+    trust = mock.Mock(revocations=mock.Mock(generation=Generation()))
+    with mock.patch("socket.gethostbyname", look_up):
+        member = process._Member(config, trust, mock.Mock(), mock.Mock())
+        del names["a"]
+        flags = etcd.flags(member._config, tmp_path, etcd.Cluster({"ledger-0": ""}, None))
+    assert flags["listen-peer-urls"] == "https://127.0.0.9:2"

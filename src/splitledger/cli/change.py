@@ -135,6 +135,15 @@ def recover(
             help="Do not wait for this server or member. Steps that only it has recorded are lost.",
         ),
     ] = None,
+    accept_loss_after: Annotated[
+        int | None,
+        typer.Option(
+            metavar="POSITION",
+            min=0,
+            help="Go on even if the servers have lost the log after this position. The steps "
+            "that were saved there are lost for good.",
+        ),
+    ] = None,
 ) -> None:
     """Rebuild a ledger that is corrupt or has lost too many disks, from the trunk servers' logs."""
     numerics.pin()
@@ -143,7 +152,7 @@ def recover(
 
     folder = RunFolder(root)
     recovery = recover_run if folder.is_on_one_machine else recover_ledger
-    if status := asyncio.run(recovery(folder, without or [])):
+    if status := asyncio.run(recovery(folder, without or [], loss_after=accept_loss_after)):
         print(
             f"The ledger is recovered, with {status.saved:,} saved steps. Its generation "
             f"{status.generation.number} continues from position {status.generation.start:,} of "

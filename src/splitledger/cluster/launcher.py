@@ -56,14 +56,16 @@ async def launch(
             yield cluster
 
 
-async def recover_run(folder: RunFolder, without: list[str]) -> Status | None:
+async def recover_run(
+    folder: RunFolder, without: list[str], loss_after: int | None = None
+) -> Status | None:
     """`splitledger recover`, for a run on this machine that has stopped."""
     with _set_up(folder.job_file, folder, node_command) as cluster:
         if cluster.logbook.is_over:
             raise FatalError(
                 f"The run in {folder.root} has finished, so its ledger need not be recovered."
             )
-        return await cluster.recover(without)
+        return await cluster.recover(without, loss_after)
 
 
 async def prune_finished_run(
@@ -242,8 +244,10 @@ class Cluster:
 
         return await race(keep_running(), work)
 
-    async def recover(self, without: list[str]) -> Status | None:
-        status = await self.with_the_core(recover_ledger(self.folder, without, _START_S))
+    async def recover(self, without: list[str], loss_after: int | None) -> Status | None:
+        status = await self.with_the_core(
+            recover_ledger(self.folder, without, _START_S, loss_after)
+        )
         self.logbook.seen = None
         self.logbook.save(self.folder)
         return status

@@ -18,7 +18,7 @@ from splitledger.hospital.history_file import HistoryWriter
 from splitledger.hospital.metrics import MetricsFiles
 from splitledger.hospital.node import Hospital, HospitalPorts
 from splitledger.hospital.refusals import UntrainableError
-from splitledger.hospital.store import TABLES
+from splitledger.hospital.store import TABLES, worth_taking_back
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.approval import require_approved
@@ -80,7 +80,8 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
         async with own_records(state, f"{config.name} of run {config.run}", waits) as records:
             records.check()
             # Each of a hospital's records stands alone, so damage to one need cost no other.
-            if records.read("checkpoint", 0) is None and (whole := salvage(state, TABLES)):
+            is_new = records.read("checkpoint", 0) is None
+            if is_new and (whole := worth_taking_back(salvage(state, TABLES))):
                 await records.write(whole)
             await train_on(records, waits)
 

@@ -9,7 +9,7 @@ the job's epochs call for: see `scoring.py`.
 """
 
 import contextlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
 
@@ -18,7 +18,7 @@ from splitledger.hospital.state import MOST_SNAPSHOTS, HospitalState
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import Save, Score, encode
 from splitledger.protocol.models import HospitalModel
-from splitledger.protocol.ports import DamagedError, Records
+from splitledger.protocol.ports import DamagedError, Records, Row
 from splitledger.protocol.signatures import Signer
 from splitledger.protocol.steps import StepId, first_chain_hash, private_digest
 
@@ -124,6 +124,19 @@ class Store:
             self.checkpointed_steps, self.is_checkpoint_wanted = steps, False
         if snapshot is not None:
             self.last_snapshot = snapshot
+
+
+def worth_taking_back(set_aside: Iterable[list[Row]]) -> list[Row]:
+    """From records that were set aside at various times, whose order the clock may not show."""
+
+    def heard(stored: bytes) -> int:
+        return msgspec.msgpack.decode(stored, type=HospitalState).heard
+
+    rows = [row for folder in set_aside for row in folder]
+    states = [row for row in rows if row[0] in ("checkpoint", "snapshots")]
+    # An older checkpoint would hide a later snapshot, and may need history that has been pruned.
+    latest = max(states, key=lambda row: (heard(row[2]), row[0] == "checkpoint"), default=None)
+    return [row for row in rows if row[0] != "checkpoint" or row is latest]
 
 
 def _key(incarnation: int, sequence: int) -> int:

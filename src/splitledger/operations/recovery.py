@@ -11,7 +11,8 @@ steps that no server has, and comes back by itself.
    other servers copy what they lack from the one that has it.
 
 So it loses nothing that a server's disk holds, even if the old ledger comes back meanwhile. It may
-be cut short at any point and given again.
+be cut short at any point and given again. If the servers are known to have stored more than they
+now hold, it goes on only if the operator has accepted that loss.
 
 A log that is old or empty cannot say which servers have been added since. So every server that has
 an address must be heard, unless a log shows that it has left, or the operator goes without it.
@@ -47,9 +48,12 @@ Survey = Mapping[str, Status | None]
 
 
 async def recover_ledger(
-    folder: RunFolder, without: list[str], start_s: float = 0
+    folder: RunFolder, without: list[str], start_s: float = 0, loss_after: int | None = None
 ) -> Status | None:
-    """Returns None if the ledger works. The servers are given `start_s` to answer at all."""
+    """Returns None if the ledger works. The servers are given `start_s` to answer at all.
+
+    The operator has accepted the loss of the log after the position `loss_after`.
+    """
     config = folder.node(OPERATOR)
     if not folder.authorities.is_dir():
         raise BadInputError(
@@ -58,7 +62,7 @@ async def recover_ledger(
         )
     with exclusive(folder.authorities), contextlib.closing(Operator(config)) as operator:
         authorities = Authorities(folder.authorities, Credentials(Path(config.credentials)).job)
-        return await _Recovery(operator, authorities, without).run(start_s)
+        return await _Recovery(operator, authorities, without, loss_after).run(start_s)
 
 
 def _latest_roster(survey: Survey) -> Roster:
@@ -82,6 +86,7 @@ class _Recovery:
     _operator: Operator
     _authorities: Authorities
     _without: list[str]
+    _loss_after: int | None
 
     async def run(self, start_s: float) -> Status | None:
         old = self._authorities.generation
@@ -122,6 +127,7 @@ class _Recovery:
             if any(sign in words for sign in signs for words in said.values()) or all(
                 AWAITED_LOG in said.get(server, "") for server in statuses
             ):
+                self._require_no_loss(statuses, present)
                 return True
             if all(statuses[server].ready for server in _counted(statuses) if server in statuses):
                 return False
@@ -135,6 +141,21 @@ class _Recovery:
                 )
             await asyncio.sleep(2 * RETRY_S)
 
+    def _require_no_loss(self, statuses: dict[str, Status], present: Generation) -> None:
+        """A cut is final: a disk that turns up later cannot bring the rest of the log back."""
+        longest = max(statuses.values(), key=lambda status: status.position)
+        stored = max(present.start, *(status.once_stored for status in statuses.values()))
+        needed = stored if self._loss_after is None else min(stored, self._loss_after)
+        if longest.position < needed:
+            raise FatalError(
+                f"The trunk servers had stored the log up to position {stored:,}, but the longest "
+                f"log that they now hold ends at position {longest.position:,}, with "
+                f"{longest.saved:,} saved steps. So the ledger has not been replaced. They have "
+                "already taken what is whole from their folders `damaged-TIME`. If a disk or a "
+                "backup has a longer log, start a server with it and run the command again. To "
+                f"lose all later steps for good, add `--accept-loss-after {longest.position}`."
+            )
+
     async def _end(self, ending: Generation) -> int:
         """Returns the length of the longest log."""
         statuses = await self._until_all(
@@ -144,6 +165,7 @@ class _Recovery:
             "finished, so check that server and run the command again.",
             self._authorities.declare(ending),
         )
+        self._require_no_loss(statuses, ending)
         longest = max(statuses, key=lambda server: statuses[server].position)
         for server, status in statuses.items():
             while not await self._compare(server, status, longest):

@@ -460,6 +460,7 @@ class Status(Tagged, frozen=True):
     stopped: bool = False  # early, so that only the steps in flight are left
     whole: bool | None = None  # all that the job needs is on two machines. None unless counted.
     shortfall: Waiting = ""  # why it is not
+    once_stored: int = 0  # how much of the log some server is known to have had on its disk
 
 
 class Examine(Tagged, frozen=True):

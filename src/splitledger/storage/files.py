@@ -80,6 +80,15 @@ def files_in(folder: Path, pattern: str) -> list[Path]:
         return []
 
 
+def identity_of(path: Path) -> tuple[int, int] | None:
+    """It changes when the name comes to lead to another file, or to none."""
+    try:
+        found = path.stat()
+    except FileNotFoundError:
+        return None
+    return found.st_dev, found.st_ino
+
+
 def move_aside(paths: list[Path], state: Path, why: str) -> Path:
     """Into a new folder `WHY-TIME`, which is returned."""
     aside = make_folder(state / f"{why}-{time.time_ns()}")
@@ -104,7 +113,7 @@ async def insist(write: Callable[[], Awaitable[T]], waits: Waits) -> T:
 @contextlib.contextmanager
 def exclusive(folder: Path) -> Iterator[None]:
     """Keeps a second process out of `folder`. The lock dies with its holder, however that ends."""
-    lock = filelock.FileLock(make_folder(folder) / "lock")
+    lock = filelock.FileLock(lock_path(make_folder(folder)))
     try:
         lock.acquire(timeout=FOLDER_LOCK_S)
     except filelock.Timeout:
@@ -120,13 +129,17 @@ def exclusive(folder: Path) -> Iterator[None]:
 def is_in_use(folder: Path) -> bool:
     """Whether a process is in `exclusive` for it. This changes nothing in the folder."""
     try:
-        with (folder / "lock").open("rb") as lock:
+        with lock_path(folder).open("rb") as lock:
             fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
     except BlockingIOError:
         return True
     except (FileNotFoundError, NotADirectoryError, PermissionError):
         pass
     return False
+
+
+def lock_path(folder: Path) -> Path:
+    return folder / "lock"
 
 
 class PartFiles:

@@ -11,9 +11,10 @@ from collections.abc import AsyncIterator
 from pathlib import Path
 
 from splitledger.concurrency import Waits
+from splitledger.errors import StartAgainError
 from splitledger.protocol.ports import DamagedError
-from splitledger.storage.files import move_aside, read_line, with_checksum, write_durably
-from splitledger.storage.records import RecordReader, SqliteRecords, record_files
+from splitledger.storage.files import files_in, move_aside, read_line, with_checksum, write_durably
+from splitledger.storage.records import RecordImage, RecordReader, SqliteRecords, record_files
 
 log = logging.getLogger(__name__)
 
@@ -26,8 +27,10 @@ async def own_records(state: Path, own: str, waits: Waits) -> AsyncIterator[Sqli
     """Enter it before anything else in `state` is opened."""
     _take_over(state, own)
     with contextlib.closing(SqliteRecords(state, waits)) as records:
-        if records.read(*OWNER_KEY) is None:
+        if (owner := records.read(*OWNER_KEY)) is None:
             await records.write([(*OWNER_KEY, own.encode())])
+        elif owner != own.encode():
+            raise StartAgainError(f"its records belong to {owner.decode()}")
         yield records
 
 
@@ -45,7 +48,7 @@ def owned_by(state: Path, owner: str) -> list[Path]:
 
 
 def _written_in(state: Path) -> list[Path]:
-    return [*(each for name in _WRITTEN for each in state.glob(name)), *record_files(state)]
+    return [*(each for name in _WRITTEN for each in files_in(state, name)), *record_files(state)]
 
 
 def _take_over(state: Path, own: str) -> None:
@@ -64,6 +67,7 @@ def _take_over(state: Path, own: str) -> None:
 
 
 def _owner_on_record(state: Path) -> str | None:
-    with contextlib.suppress(DamagedError), contextlib.closing(RecordReader(state)) as records:
-        return (records.read(*OWNER_KEY) or b"").decode()
+    for reader in RecordReader, RecordImage:  # as the first takes a failed read for damage
+        with contextlib.suppress(DamagedError), contextlib.closing(reader(state)) as records:
+            return (records.read(*OWNER_KEY) or b"").decode()
     return None

@@ -1,7 +1,8 @@
 """Small records, in SQLite. Each carries a checksum, which SQLite's own pages do not.
 
 Trouble with the machine is an `OSError`, and only what is read and found wrong is a `DamagedError`.
-Damaged records are moved into a folder `damaged-TIME`, which nothing ever deletes.
+Damaged records are moved into a folder `damaged-TIME`, which nothing ever deletes, and the node
+then takes back what is whole of them.
 """
 
 import asyncio
@@ -13,9 +14,18 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from splitledger.concurrency import Waits
+from splitledger.errors import StartAgainError
 from splitledger.protocol.ports import DamagedError, Row
 from splitledger.protocol.steps import digest
-from splitledger.storage.files import files_in, insist, move_aside, sync_folder, write_again
+from splitledger.storage import sqlite_image
+from splitledger.storage.files import (
+    files_in,
+    identity_of,
+    insist,
+    move_aside,
+    sync_folder,
+    write_again,
+)
 
 _SCHEMA = """
     PRAGMA journal_mode = WAL;
@@ -35,6 +45,7 @@ _PASSING = (
     sqlite3.SQLITE_PROTOCOL,
     sqlite3.SQLITE_READONLY,
 )
+_PAGE_COUNT = slice(28, 32)  # in the file's header. If it is 0, the file's length counts.
 _WRITE_VERSION_AT = 18  # in the file's header. Any but these makes it read-only for good.
 _WRITE_VERSIONS = (b"", b"\0", b"\1", b"\2")
 
@@ -63,14 +74,13 @@ class RecordReader:
             row = self._reader.execute(query, (table, key)).fetchone()
         return None if row is None else self._checked(table, key, *row)
 
-    def rows(self, table: str | None = None, skip_damaged: bool = False) -> Iterator[Row]:
+    def rows(self, table: str | None = None) -> Iterator[Row]:
         """Every record of a table, or of all tables, in order of key and as of one moment."""
         where, values = ("WHERE kind = ?", [table]) if table else ("", [])
         query = f"SELECT kind, key, checksum, value FROM records {where} ORDER BY kind, key"
         with _classified(self._path):
             for kind, key, checksum, value in self._reader.execute(query, values):
-                if not skip_damaged or _is_whole(kind, key, checksum, value):
-                    yield kind, key, self._checked(kind, key, checksum, value)
+                yield kind, key, self._checked(kind, key, checksum, value)
 
     def check_pages(self) -> bool:
         """Looks for damage between the records. Returns whether their table has been made yet."""
@@ -95,24 +105,70 @@ class RecordReader:
         self._reader.close()
 
 
+class RecordImage(RecordReader):
+    """Records that nobody writes, read once and without an error. So their damage is real."""
+
+    def __init__(self, state: Path, mends_header: bool = False) -> None:
+        self._path = records_path(state)
+        if not self._path.exists() or self._path.stat().st_size > sqlite_image.LARGEST_BYTES:
+            _read_through(state)  # the best that can be done for records that are so large
+            super().__init__(state)
+            return
+        image = sqlite_image.read_image(self._path)
+        if mends_header:
+            first_page = _first_page()
+            image[: len(first_page)] = first_page
+        with _classified(self._path):
+            self._reader = sqlite3.connect(":memory:")
+            if image:
+                self._reader.deserialize(image)
+
+    def whole_rows(self, table: str) -> list[Row]:
+        """A damaged page ends a reading, so it reads from both ends."""
+        query, whole = "SELECT key, checksum, value FROM records WHERE kind = ? ORDER BY key", {}
+        for direction in "ASC", "DESC":
+            with contextlib.suppress(DamagedError), _classified(self._path):
+                for key, checksum, value in self._reader.execute(f"{query} {direction}", [table]):
+                    if _is_whole(table, key, checksum, value):
+                        whole[key] = value
+        return [(table, key, whole[key]) for key in sorted(whole)]
+
+
+def _first_page() -> bytearray:
+    """It has only the header and the schema, which are the same for all records."""
+    with contextlib.closing(sqlite3.connect(":memory:")) as empty:
+        empty.executescript(_SCHEMA)
+        page = bytearray(empty.serialize()[: empty.execute("PRAGMA page_size").fetchone()[0]])
+    page[_PAGE_COUNT] = bytes(4)
+    return page
+
+
+def _read_through(state: Path) -> None:
+    for path in record_files(state):
+        with path.open("rb") as file:
+            while file.read(1 << 20):
+                pass
+
+
 class SqliteRecords(RecordReader):
     """Writes on a thread of its own, so that neither the node nor its reads wait for an fsync."""
 
     def __init__(self, state: Path, waits: Waits) -> None:
         self._waits = waits
         self._thread = ThreadPoolExecutor(1, "records")
-        path = records_path(state)
+        path, journal = records_path(state), Path(f"{records_path(state)}-wal")
         with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
             if file.read(_WRITE_VERSION_AT + 1)[_WRITE_VERSION_AT:] not in _WRITE_VERSIONS:
                 raise DamagedError(f"{path}: its header is damaged")
         # SQLite would write on behind a commit whose sync failed, and ignores all behind a hole.
         with contextlib.suppress(FileNotFoundError):
-            write_again(Path(f"{path}-wal"))
+            write_again(journal)
         with contextlib.ExitStack() as unless_opened, _classified(path):
             self._writer = sqlite3.connect(path, check_same_thread=False)
             unless_opened.callback(self._writer.close)
             self._writer.executescript(_SCHEMA)
             sync_folder(state)
+            self._opened = {each: identity_of(each) for each in (path, journal)}
             super().__init__(state)
             unless_opened.pop_all()
 
@@ -122,6 +178,7 @@ class SqliteRecords(RecordReader):
 
     def _commit(self, rows: Sequence[Row], drop_below: tuple[str, int] | None) -> None:
         checked = [(table, key, _checksum(table, key, value), value) for table, key, value in rows]
+        self._require_in_place()
         with _classified(self._path), self._writer as writer:
             # Many rows a statement: each statement gives up the GIL and must win it back.
             for start in range(0, len(checked), 128):
@@ -131,6 +188,13 @@ class SqliteRecords(RecordReader):
                 writer.execute(f"INSERT OR REPLACE INTO records VALUES {marks}", values)
             if drop_below:
                 writer.execute("DELETE FROM records WHERE kind = ? AND key < ?", drop_below)
+        self._require_in_place()
+
+    def _require_in_place(self) -> None:
+        """SQLite goes on writing to a file that has been deleted, and calls that durable."""
+        for path, opened in self._opened.items():
+            if identity_of(path) != opened:
+                raise StartAgainError(f"{path} has been deleted or replaced")
 
     def close(self) -> None:
         self._thread.shutdown()
@@ -151,25 +215,21 @@ def set_aside(state: Path) -> Path:
 def is_malformed(state: Path) -> bool:
     """A second look, once the records are closed. It raises `OSError` while they cannot be read."""
     try:
-        with contextlib.closing(RecordReader(state)) as records:
+        with contextlib.closing(RecordImage(state)) as records:
             records.check()
     except DamagedError:
-        for path in record_files(state):
-            with path.open("rb") as file:
-                while file.read(1 << 20):
-                    pass
         return True
     return False
 
 
-def salvage(state: Path, tables: Sequence[str]) -> list[Row]:
-    """What is whole of these tables, in the records that were last set aside."""
-    rows: list[Row] = []
-    for aside in sorted(state.glob("damaged-*"))[-1:]:
-        for table in tables:
-            with contextlib.suppress(DamagedError), contextlib.closing(RecordReader(aside)) as old:
-                rows.extend(old.rows(table, skip_damaged=True))
-    return rows
+def salvage(state: Path, tables: Sequence[str]) -> Iterator[list[Row]]:
+    """What is whole of these tables, in each folder of records that were set aside."""
+    for aside in files_in(state, "damaged-*"):
+        with (
+            contextlib.suppress(DamagedError, NotADirectoryError),
+            contextlib.closing(RecordImage(aside, mends_header=True)) as old,
+        ):
+            yield [row for table in tables for row in old.whole_rows(table)]
 
 
 def _checksum(table: str, key: int, value: bytes) -> bytes:

@@ -27,11 +27,14 @@ from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles
 from splitledger.storage.log_end import LogEnd
 from splitledger.storage.ownership import own_records, server_of
+from splitledger.storage.records import salvage
 from splitledger.storage.room import Gauge
+from splitledger.storage.stored_note import StoredNote
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.upkeep import keep_up, watch
 from splitledger.trunk.forks import FORK_BYTES, ROUNDS_FORK_BYTES, ForkedTrunk
 from splitledger.trunk.keeper import Closing, Keeper, ServerPorts
+from splitledger.trunk.log.salvage import SALVAGED_TABLES, take_back
 from splitledger.trunk.server import TrunkServer
 
 log = logging.getLogger(__name__)
@@ -135,16 +138,21 @@ async def _live(
                 can_be_dialled=lambda: not network.trust.certificate_obstacle,
             )
             server = make(ports)
+            archive = server.archive
+            if records.read("checkpoint", 0) is None:
+                take_back(archive, salvage(state, SALVAGED_TABLES))
+            note = StoredNote(credentials.folder, config.run, generation.number)
+            archive.note_stored(note.position)
             network.trust.has_left = lambda name: name in server.archive.state.retired
             later = revocations.until_later_than(*generation.rank)
             await race(
                 run(server),
                 keep_up(network, waits) if is_open else watch(network, waits),
                 gauge.run(),
+                note.keep_noting(lambda: archive.once_stored),
                 later,
             )
             if revocations.generation == generation:  # the job is closed, and all of it is here
-                archive = server.archive
                 LogEnd(generation.number, archive.durable, archive.state.saved).write(state)
 
     async def serve(waits: Waits) -> None:

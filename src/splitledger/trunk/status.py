@@ -89,6 +89,7 @@ class Inspection:
             pruned=state.pruned,
             durable=self._archive.durable,
             chain_hash=chain_hash_at(self._archive.durable),
+            once_stored=self._archive.once_stored,
             waiting=self._waiting(),
             whole=None if shortfall is None else not shortfall,
             shortfall=shortfall or "",

@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import TypeVar
 
 import aiohttp
+from msgspec.structs import replace
 
 from splitledger.concurrency import Waits, now_s, race, stop
 from splitledger.config.node import NodeConfig
@@ -110,10 +111,12 @@ class _Member:
         by_address: aiohttp.ClientSession,
         to_own: aiohttp.ClientSession,
     ) -> None:
-        self._config, self._trust = config, trust
+        self._trust = trust
         generation = trust.revocations.generation
         self._program = etcd.find_etcd()
         listen_client, self._listen_peer = etcd.listen_addresses(config)
+        # As numbers, so that no later start of etcd rests on a name that is looked up again.
+        self._config = replace(config, listen=listen_client, listen_peer=self._listen_peer)
         self._own = Gateway(to_own, listen_client.replace("0.0.0.0:", "127.0.0.1:"))
         self._own_by_address = Gateway(by_address, config.members[config.name].client)
         self._others = {

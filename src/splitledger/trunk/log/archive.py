@@ -108,6 +108,7 @@ class Archive:
         self.generation = max(generation, checkpoint.generation, key=lambda each: each.rank)
         # A process that was killed may have left these in the page cache only, so write them again.
         self.durable = 0
+        self.once_stored = 0  # by some server, though no disk may have the log that far any more
 
     def _last_checkpoint(self, initial: State) -> Checkpoint:
         first = Checkpoint(initial, dict.fromkeys(initial.accounts, 0))
@@ -141,6 +142,9 @@ class Archive:
             self._stored.notify()
         return await self._stored.until(lambda: self.durable >= position, timeout_s)
 
+    def note_stored(self, position: int) -> None:
+        self.once_stored = max(self.once_stored, position)
+
     def _index(self, fact: Fact) -> None:
         if isinstance(fact, Closed):
             self._recent["rounds", fact.round.version] = encode(fact)
@@ -167,6 +171,7 @@ class Archive:
                 new = range(self.durable + 1, position + 1)
                 await self._write([("log", at, self._recent["log", at]) for at in new])
             self.durable = position
+            self.note_stored(position)
             self._stored.notify()
 
     async def _write_checkpoint(self) -> None:

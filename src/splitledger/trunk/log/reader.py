@@ -235,6 +235,7 @@ class LogReader:
                 self._note_failure(error)
                 await asyncio.sleep(RETRY_SOON_S)
             except TrimmedError as trimmed:
+                self._archive.note_stored(trimmed.through)
                 await self._copy_from_peers(trimmed.through)
             except LedgerBehindError as error:
                 self._halt(str(error))

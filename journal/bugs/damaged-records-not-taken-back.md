@@ -1,0 +1,20 @@
+# A server never took its log back from damaged records
+
+**How it showed.** One bit was flipped in a feed, which is only an index, while the other server's disk was lost. The
+whole log lay in `damaged-TIME`, and the run could not go on. A hospital did take records back, but only from the folder
+with the latest time, which is the wrong one after a clock jump.
+
+**Cause.** Any damage discarded all of a server's records, on the assumption that another server has the log.
+
+**Fix.** A node without a checkpoint reads all such folders, from images in memory. It replaces the first page, which
+has only the header and the schema, and reads each table from both ends. A server takes the entries that continue its
+hash chain (`trunk/log/salvage.py`). It leaves out a folder whose log `recover` went without. After a recovery, it must
+also leave out a folder whose checkpoint is damaged, as only that names the generation. A hospital takes the checkpoint
+that has heard the most.
+
+**Test.** `tests/ledger/test_recover.py::test_a_server_takes_its_log_back_from_records_whose_index_is_damaged`. In
+`tests/contracts/test_salvage.py`: `test_a_server_takes_back_what_continues_its_log` and
+`test_a_hospital_takes_back_its_latest_state_though_the_clock_has_jumped`.
+
+**Cost.** After damage, a server reads its whole log before it answers anybody, and holds that log in memory until its
+first write.

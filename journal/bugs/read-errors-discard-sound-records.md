@@ -1,0 +1,17 @@
+# Read errors that passed made servers set sound logs aside
+
+**How it showed.** One read in 2,000 failed for 40 s. Both trunk servers moved their whole logs to `damaged-TIME`,
+although no byte was wrong, and the run never went on.
+
+**Cause.** SQLite reports a failed read as a malformed database. The second look made thousands of reads through SQLite,
+and the reading that was to confirm it made about fifty.
+
+**Fix.** The second look reads the database and its journal into memory itself (`storage/sqlite_image.py`), where a
+failed read is an `OSError`. SQLite checks that image.
+
+**Test.** `tests/contracts/test_salvage.py::test_records_are_not_malformed_because_sqlite_cannot_read_them`. Two more
+tests there compare the image with what SQLite finds in damaged files.
+
+**Cost.** A second look takes twice the records' size in memory for a moment. SQLite accepts no image of more than 2 GB,
+so larger records are still judged on the disk. If those are wrongly set aside, the server takes back as much of the log
+as it can then read.

@@ -1,0 +1,51 @@
+"""Takes the log back from records that were set aside as damaged.
+
+The damage may have been in an index, and no other server may have the log. Each entry is stored
+with the chain hash up to it, so whatever continues the chain is the log, in whichever folder it is.
+The state and the indexes follow from the entries, as when they are copied from another server.
+"""
+
+import collections
+import logging
+from collections.abc import Iterable
+
+import msgspec
+
+from splitledger.protocol.generations import FIRST_GENERATION, Generation
+from splitledger.protocol.ports import Row
+from splitledger.protocol.steps import next_chain_hash
+from splitledger.trunk.log.archive import Archive, Checkpoint, Logged
+
+log = logging.getLogger(__name__)
+
+SALVAGED_TABLES = ("checkpoint", "log")
+
+
+def take_back(archive: Archive, set_aside: Iterable[list[Row]]) -> None:
+    """`set_aside` has the whole rows of each folder."""
+    found = collections.defaultdict[int, set[Logged]](set)  # by position
+    for rows in set_aside:
+        if _is_of(archive.generation, rows):
+            for _, position, value in (row for row in rows if row[0] == "log"):
+                found[position].add(msgspec.msgpack.decode(value, type=Logged))
+    state = archive.state
+    while True:
+        following = [
+            each.entry
+            for each in found.pop(state.position + 1, ())
+            if each.chain_hash == next_chain_hash(state.chain_hash, each.entry)
+        ]
+        if len(following) != 1:  # two would be of different logs, and either may be the wrong one
+            break
+        archive.extend(following)
+    if state.position:
+        log.warning("has taken back %d entries of the log from its damaged records", state.position)
+
+
+def _is_of(generation: Generation, rows: list[Row]) -> bool:
+    """Not if `recover` went without this log. Without a checkpoint, that may always be so."""
+    written_in = FIRST_GENERATION
+    for _, _, value in (row for row in rows if row[0] == "checkpoint"):
+        written_in = msgspec.msgpack.decode(value, type=Checkpoint).generation
+    end = max((position for table, position, _ in rows if table == "log"), default=0)
+    return written_in.number <= generation.number and generation.keeps(written_in, end)

@@ -1,0 +1,203 @@
+"""What a node makes of records that seem damaged, that are damaged, or that vanish under it."""
+
+import asyncio
+import contextlib
+import errno
+import random
+import shutil
+import sqlite3
+from collections.abc import Iterable
+from pathlib import Path
+from unittest import mock
+
+import filelock
+import pytest
+
+from splitledger.concurrency import Waits
+from splitledger.errors import StartAgainError
+from splitledger.hospital.state import HospitalState
+from splitledger.hospital.store import TABLES, worth_taking_back
+from splitledger.process import live_in
+from splitledger.protocol.accounts import Batches
+from splitledger.protocol.entries import NO_OP, encode
+from splitledger.protocol.generations import FIRST_GENERATION, Generation
+from splitledger.protocol.ports import DamagedError, Row
+from splitledger.storage.files import PartFiles, identity_of, make_folder
+from splitledger.storage.ownership import own_records
+from splitledger.storage.records import (
+    RecordImage,
+    RecordReader,
+    SqliteRecords,
+    is_malformed,
+    records_path,
+    salvage,
+    set_aside,
+)
+from splitledger.trunk.log.archive import Archive
+from splitledger.trunk.log.salvage import SALVAGED_TABLES, take_back
+from tests.trunk.lone import JOB, OPENING, chain_hash_of, encoded
+
+PAGE_BYTES = 4096
+ROWS = [("log", key, random.Random(key).randbytes(300)) for key in range(200)]
+LOG = [*encoded(*OPENING), *[NO_OP] * 7]
+
+
+def write(state: Path, rows: Iterable[Row]) -> Path:
+    with contextlib.closing(SqliteRecords(make_folder(state), Waits())) as records:
+        asyncio.run(records.write(list(rows)))
+    return state
+
+
+def is_sound(state: Path) -> bool:
+    with contextlib.suppress(DamagedError), contextlib.closing(RecordReader(state)) as records:
+        records.check()
+        return True
+    return False
+
+
+def test_records_are_not_malformed_because_sqlite_cannot_read_them(tmp_path: Path) -> None:
+    """It reports an I/O error in these words, and the next read may succeed."""
+    failed = sqlite3.DatabaseError("database disk image is malformed")
+    failed.sqlite_errorcode, connect = sqlite3.SQLITE_CORRUPT, sqlite3.connect
+
+    def failing(name: str, **options: bool) -> object:
+        broken = mock.Mock(execute=mock.Mock(side_effect=failed))
+        return connect(name, **options) if name == ":memory:" else broken
+
+    write(tmp_path, ROWS)
+    with mock.patch("sqlite3.connect", failing):
+        assert not is_malformed(tmp_path)
+        set_aside(tmp_path)
+        assert list(salvage(tmp_path, ["log"])) == [ROWS]
+
+
+def test_nothing_is_concluded_from_records_that_cannot_be_read(tmp_path: Path) -> None:
+    write(write(tmp_path, ROWS) / "damaged-1", ROWS)
+    with mock.patch.object(Path, "open", side_effect=OSError(errno.EIO, "I/O")):
+        for look in (lambda: is_malformed(tmp_path)), (lambda: list(salvage(tmp_path, ["log"]))):
+            with pytest.raises(OSError, match="I/O"):
+                look()
+
+
+def test_an_image_has_what_sqlite_finds_in_a_journal_that_is_torn_or_damaged(tmp_path) -> None:
+    live, left, chance = write(tmp_path / "live", ROWS[:50]), tmp_path / "left", random.Random(0)
+    with contextlib.closing(SqliteRecords(live, Waits())) as records:
+        for start in range(40, 200, 20):
+            asyncio.run(records.write(ROWS[start : start + 20], drop_below=("log", start // 4)))
+        journal, counts = (live / "records.sqlite-wal").read_bytes(), set()
+        for at in [*range(32), *chance.sample(range(len(journal)), 40), len(journal)]:
+            rest = chance.choice([b"", b"\xff" + journal[at + 1 :]])
+            shutil.copytree(live, left, dirs_exist_ok=True, ignore=shutil.ignore_patterns("*-shm"))
+            (left / "records.sqlite-wal").write_bytes(journal[:at] + rest)
+            with contextlib.closing(RecordImage(left)) as image:
+                image.check()
+                rows = list(image.rows())
+            with contextlib.closing(RecordReader(left)) as reader:
+                assert rows == list(reader.rows())
+            counts.add(len(rows))
+            shutil.rmtree(left)
+    assert len(counts) > 5
+
+
+def test_a_second_look_finds_all_damage_that_sqlite_finds(tmp_path: Path) -> None:
+    """Or a node would start again for ever."""
+    whole = records_path(write(tmp_path, ROWS[:30])).read_bytes()
+    places = [*range(18), *range(20, 120), *range(PAGE_BYTES - 150, PAGE_BYTES + 20)]
+    for at in places:
+        records_path(tmp_path).write_bytes(whole[:at] + bytes([whole[at] ^ 1]) + whole[at + 1 :])
+        assert is_malformed(tmp_path) != is_sound(tmp_path), at
+
+
+@pytest.mark.parametrize(("page", "most_lost"), [(0, 0), (8, 20)])
+def test_a_damaged_page_costs_only_its_own_records(tmp_path: Path, page, most_lost) -> None:
+    with records_path(write(tmp_path, ROWS)).open("r+b") as file:
+        file.seek(page * PAGE_BYTES)
+        file.write(bytes(PAGE_BYTES))
+    assert is_malformed(tmp_path)
+    set_aside(tmp_path)
+    (rows,) = salvage(tmp_path, ["log"])
+    assert set(rows) <= set(ROWS) and len(rows) >= len(ROWS) - most_lost
+
+
+def stored(entries: list[bytes], generation: Generation = FIRST_GENERATION) -> list[Row]:
+    """What a server writes who has read these."""
+    records = mock.Mock(read=lambda *_: None, write=mock.AsyncMock())
+    (archive := Archive(JOB, "run", records, generation)).extend(entries)
+    asyncio.run(archive._write_checkpoint())
+    return records.write.call_args.args[0]
+
+
+def lacking(rows: list[Row], table: str, key: int) -> list[Row]:
+    return [row for row in rows if row[:2] != (table, key)]
+
+
+LATER = Generation((6,))
+
+
+@pytest.mark.parametrize(
+    ("folders", "generation", "taken"),
+    [
+        (lambda: [lacking(stored(LOG), "checkpoint", 0)], FIRST_GENERATION, 10),
+        (lambda: [lacking(stored(LOG), "log", 5)], FIRST_GENERATION, 4),
+        (lambda: [lacking(stored(LOG), "log", 5), stored(LOG[:6])], FIRST_GENERATION, 10),
+        (lambda: [stored(LOG[:4]), lacking(stored([b"x", *LOG]), "log", 1)], FIRST_GENERATION, 4),
+        (lambda: [stored(LOG), stored([*LOG[:4], b"another"])], FIRST_GENERATION, 4),
+        (lambda: [stored(LOG[:6])], LATER, 6),
+        (lambda: [stored(LOG[:7])], LATER, 0),  # `recover` went without it
+        (lambda: [stored(LOG, LATER)], LATER, 10),
+        (lambda: [lacking(stored(LOG, LATER), "checkpoint", 0)], LATER, 0),
+        (lambda: [stored(LOG, LATER)], FIRST_GENERATION, 0),
+    ],
+    ids=range(10),
+)
+def test_a_server_takes_back_what_continues_its_log(tmp_path, folders, generation, taken) -> None:
+    for number, rows in enumerate(folders()):
+        write(tmp_path / f"damaged-{number}", rows)
+    archive = Archive(JOB, "run", mock.Mock(read=lambda *_: None), generation)
+    take_back(archive, salvage(tmp_path, SALVAGED_TABLES))
+    assert (archive.state.position, archive.state.chain_hash) == (taken, chain_hash_of(LOG[:taken]))
+
+
+def having_heard(facts: int) -> bytes:
+    return encode(HospitalState(Batches(9), [b"weights"], b"chain hash", heard=facts))
+
+
+@pytest.mark.parametrize("checkpoint_is_whole", [True, False])
+def test_a_hospital_takes_back_its_latest_state_though_the_clock_has_jumped(
+    tmp_path: Path, checkpoint_is_whole: bool
+) -> None:
+    latest = [("snapshots", 1, having_heard(50)), ("checkpoint", 0, having_heard(50))]
+    latest = latest[: 1 + checkpoint_is_whole]
+    earlier = [("snapshots", 0, having_heard(5)), ("checkpoint", 0, having_heard(20))]
+    write(tmp_path / "damaged-1", latest), write(tmp_path / "damaged-2", earlier)
+    assert set(worth_taking_back(salvage(tmp_path, TABLES))) == {*latest, earlier[0]}
+
+
+@pytest.mark.parametrize("lost", ["records.sqlite", "records.sqlite-wal"])
+def test_no_write_to_a_deleted_file_is_called_durable(tmp_path: Path, lost: str) -> None:
+    with contextlib.closing(SqliteRecords(tmp_path, Waits())) as records:
+        asyncio.run(records.write(ROWS[:1]))
+        (tmp_path / lost).unlink()
+        with pytest.raises(StartAgainError):
+            asyncio.run(records.write(ROWS[1:2]))
+
+
+@pytest.mark.parametrize("lost", ["", "records.sqlite", "snapshots"])
+def test_an_idle_node_that_loses_its_files_starts_again(tmp_path: Path, lost: str) -> None:
+    state, starts = tmp_path / "state", []
+
+    async def node(waits: Waits) -> None:
+        async with own_records(state, "its owner", waits):
+            starts.append(parts := PartFiles(state, waits))
+            if len(starts) == 1:
+                while looks.call_args_list.count(mock.call(state / "snapshots")) < 2:
+                    await asyncio.sleep(0.01)
+                (state / lost).rename(tmp_path / "lost")
+                await asyncio.Event().wait()
+            await parts.write(0, b"part")
+            with pytest.raises(filelock.Timeout):
+                filelock.FileLock(state / "lock").acquire(timeout=0)
+
+    with mock.patch("splitledger.process.identity_of", wraps=identity_of) as looks:
+        asyncio.run(asyncio.wait_for(live_in(state, node), 60))
+    assert len(starts) == 2
