@@ -1,7 +1,10 @@
 """A node keeps what is its own in a state folder, and moves aside what is another's."""
 
 import asyncio
+import contextlib
 import errno
+import shutil
+import sqlite3
 from pathlib import Path
 from unittest import mock
 
@@ -9,6 +12,7 @@ import pytest
 
 from splitledger.concurrency import Waits
 from splitledger.errors import StartAgainError
+from splitledger.storage.files import with_checksum
 from splitledger.storage.ownership import own_records
 from splitledger.storage.records import records_path
 
@@ -91,3 +95,15 @@ def test_a_folder_that_cannot_be_listed_is_not_taken_for_empty(state: Path) -> N
 def test_records_are_never_adopted_on_the_word_of_the_first_look(state: Path) -> None:
     with mock.patch("splitledger.storage.ownership._take_over"), pytest.raises(StartAgainError):
         start(state, "hospital-1 of run first")
+
+
+def test_a_node_starts_after_it_was_killed_as_it_made_its_records(tmp_path: Path) -> None:
+    """Until its first write is over, SQLite has a journal that only a writer can roll back."""
+    (state := tmp_path / "state").mkdir()
+    with contextlib.closing(sqlite3.connect(records_path(tmp_path))) as making:
+        making.executescript("PRAGMA cache_size = 1; BEGIN; CREATE TABLE t (value)")
+        making.execute("INSERT INTO t VALUES (zeroblob(100000))")
+        for path in tmp_path.glob("records.*"):
+            shutil.copy(path, state)
+    (state / "owner").write_bytes(with_checksum(OWN.encode()))
+    assert [start(state, OWN), start(state, OWN)] == [None, OWN.encode()]
