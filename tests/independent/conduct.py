@@ -468,6 +468,7 @@ def memory(evidence: Evidence, *_):
             draft = re.sub(r"\.[0-9a-f]{8}\.draft\Z", ".draft", name)  # `serve` may write one too
             is_list = evidence.revoked and draft in ("/core.draft", "/edge.draft")  # of the revoked
             is_list = is_list or (_recovered_s(evidence) and draft == "/generation.draft")
+            is_list = is_list or re.fullmatch(rf"/stored-{evidence.run}-\d+\.draft", name)
             if line["path"] == "/proc/self/comm":  # a fork names itself
                 continue
             if not inside or not (is_list or TRUNK_FILE.fullmatch(name.removeprefix("/"))):
