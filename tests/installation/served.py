@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 from pathlib import Path
 from typing import Any
@@ -48,6 +49,19 @@ class Served(Kits):
         for name in names or self.job.nodes:
             os.killpg(self.processes[name].pid, signal.SIGKILL)
             self.processes[name].wait()
+
+    def enrol_servers(self, *names: str) -> None:
+        """The other nodes keep their node files."""
+        subnet = self.hosts["trunk-0"].rpartition(".")[0]
+        self.hosts |= {name: f"{subnet}.{50 + int(name[-1])}" for name in names}
+        self.provision("--trial")
+        self.serve(*names)
+
+    def replace_disk(self, name: str) -> None:
+        self.kill(name)
+        for folder in "nodes", "jobs":
+            shutil.rmtree(self.kit(name) / folder)
+        self.serve(name)
 
     def write(self, name: str, *lines: str) -> Path:
         path = self.home / f"{name}.toml"

@@ -9,6 +9,7 @@ from typing import Any
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from splitledger.concurrency import Waits, race
 from splitledger.config.folder import OPERATOR, RunFolder
@@ -16,17 +17,21 @@ from splitledger.config.job import MEMBERS
 from splitledger.console.terminal import jobs as shown
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials, read_key
-from splitledger.installation import duties, serving, steward
+from splitledger.installation import duties, leaving, serving, steward
 from splitledger.installation.children import Exit
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.installation.desk import Desk
+from splitledger.installation.folders import lay_out
 from splitledger.operations.provision import provision
 from splitledger.protocol.entries import encode
 from splitledger.protocol.messages import QueueNews
 from splitledger.protocol.notices import (
     Began,
+    Dismissed,
     Ended,
+    Enrolled,
+    Grown,
     Offer,
     Plan,
     Reached,
@@ -209,3 +214,100 @@ def test_a_server_that_does_not_know_one_job_is_still_told_of_the_others(lonely:
         node.contacts._hand = mock.AsyncMock(side_effect=DeclinedError("not-found"))
         await node.contacts._compare("trunk-1")
         assert node.contacts._hand.call_count == 2
+
+
+def test_a_server_keeps_every_closed_job_and_runs_only_those_that_have_it(lonely: Lonelies) -> None:
+    @played
+    async def _() -> None:
+        node = lonely("trunk-2")
+        server = node.as_server()
+        await node.hears_that_first_has_finished()
+        job = await node.hears_that_a_job_has_begun(servers=2)
+        assert not server._duties()
+        await node.hears("trunk-0", Grown(job.run, 3))
+        assert server._duties() == [duties.Duty(job.run, job.attempt)]
+        await node.hears("trunk-0", Ended(job.run, job.attempt, "", (SITE,), final_position=9))
+        other = await node.hears_that_a_job_has_begun(servers=2)
+        other = await node.hears("trunk-0", Ended(other.run, other.attempt, "broken", (SITE,)))
+        assert [each.name for each in server._kept()] == ["first", job.name, other.name]
+        assert [*lay_out(node.copy, other).servers] == [*SERVERS]
+        await node.hears(OPERATOR, Dismissed(node.first, "trunk-2", has_left=True))
+        assert not server._kept()
+
+
+def test_a_job_is_listed_while_one_machine_holds_it_and_again_when_a_server_is_to_leave(
+    lonely: Lonelies,
+) -> None:
+    @played
+    async def _() -> None:
+        node = lonely("trunk-0")
+        server = node.as_server()
+        await node.hears_that_first_has_finished()
+        node.contacts.waiting |= dict.fromkeys(SERVERS[1:], "")
+
+        async def listed_once_checked() -> str:
+            await server._note_whole(server._keeping(node.copy.queue.jobs[0]))
+            return server._describe_repairs()
+
+        assert not await listed_once_checked()
+        node.contacts._absent |= {"trunk-2", "trunk-3"}
+        assert not await listed_once_checked()
+        await node.hears(OPERATOR, Dismissed(node.first, "trunk-1", has_left=False))
+        assert "checked and repaired: first" in server._describe_repairs()
+        assert "a second machine" in await listed_once_checked()
+        for name in SERVERS[2:]:  # by operators who did not know of each other
+            await node.hears(OPERATOR, Dismissed(node.first, name, has_left=False))
+        assert "a second machine" in await listed_once_checked()
+
+
+def test_a_server_is_listed_until_it_has_the_code_of_every_closed_job(lonely: Lonelies) -> None:
+    @played
+    async def _() -> None:
+        node = lonely("trunk-2")
+        server = node.as_server()
+        node.contacts.waiting |= dict.fromkeys(SERVERS, "")
+        job = await node.hears_that_a_job_has_begun()
+        await node.hears("trunk-0", Ended(job.run, job.attempt, "", (SITE,), final_position=9))
+        for is_here in False, True:
+            node.contacts.fetch_code = mock.AsyncMock(return_value=is_here)
+            await server._fetch_code()
+            assert (f"the code of: {job.name}" in server._describe_repairs()) != is_here
+
+
+def test_a_node_counts_the_servers_that_have_come_and_not_those_that_have_left(
+    lonely: Lonelies,
+) -> None:
+    @played
+    async def _() -> None:
+        node = lonely(SITE)
+        addresses = node.copy.config.servers
+        node.copy.config = replace(node.copy.config, servers=dict([*addresses.items()][:2]))
+        for server in SERVERS[2:]:
+            await node.hears(server, Enrolled(node.first, addresses[server]))
+        await node.hears("trunk-1", Enrolled(node.first, "elsewhere:1"))
+        assert node.copy.servers == addresses
+        node.contacts.waiting |= dict.fromkeys(SERVERS[2:], "")
+        assert node.copy.survive_a_loss(SERVERS[2:]) and not node.contacts.has_heard_all
+        for server in SERVERS[:2]:
+            await node.hears(OPERATOR, Dismissed(node.first, server, has_left=True))
+        assert node.contacts.has_heard_all and node.contacts.servers == [*SERVERS[2:]]
+
+
+def test_a_drain_waits_for_an_answer_that_each_server_gives_after_it_was_told(
+    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(leaving, "LOOK_S", 0)
+
+    @played
+    async def _() -> None:
+        node, clear = lonely(SITE), dict.fromkeys(SERVERS[1:], "")
+        await node.hears(OPERATOR, Dismissed(node.first, "trunk-0", has_left=False))
+        answers = [clear, clear | {"trunk-2": "a repair"}, {"trunk-1": "", "trunk-2": ""}, clear]
+
+        async def compare_with_all() -> list[str]:
+            node.contacts.waiting |= (answer := answers.pop(0))
+            return [*answer]
+
+        node.contacts.compare_with_all = compare_with_all
+        await leaving._until_repaired(node.copy, node.contacts, {})
+        assert not answers

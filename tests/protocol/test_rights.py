@@ -2,7 +2,7 @@
 
 import pytest
 
-from splitledger.protocol.entries import Mark, Order, Retire, Stop
+from splitledger.protocol.entries import Add, Drain, Mark, Order, Retire, Stop
 from splitledger.protocol.messages import Fetch, Message, Probe, Store
 from splitledger.protocol.rights import may_open, may_propose
 from splitledger.protocol.steps import Blob
@@ -30,7 +30,9 @@ def test_who_may_open(opening: Message, callers: list[str]) -> None:
     ("order", "callers"),
     [
         (Mark(0), ["operator"]),
-        (Retire("trunk-1"), ["operator"]),
+        (Retire("trunk-1"), ["trunk-0", "operator"]),
+        (Add("trunk-2", "host:1"), ["trunk-0", "operator"]),
+        (Drain("trunk-1", 0), ["operator"]),
         (Retire("hospital-1"), ["trunk-0", "operator"]),
         (Stop(), ["trunk-0", "operator"]),
     ],

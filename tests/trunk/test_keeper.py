@@ -9,7 +9,7 @@ from splitledger.protocol.messages import AskSnapshots, FetchLog, Message
 from splitledger.protocol.ports import DeclinedError
 from splitledger.trunk.keeper import Closing, Keeper, ServerPorts
 from tests.protocol.scripts import A
-from tests.trunk.lone import T0, Lone, alone, started
+from tests.trunk.lone import T0, T1, T2, Lone, alone, started
 
 
 async def kept(server: Lone, closing: Closing, name: str = T0) -> asyncio.Task[None]:
@@ -38,3 +38,25 @@ async def test_only_a_caller_that_is_answered_keeps_a_closed_job_open(server: Lo
     await keeps_asking(server, A, AskSnapshots())
     assert keeper.done()
     await keeper
+
+
+@alone
+async def test_later_servers_hold_a_closed_job_where_its_own_are_too_few(server: Lone) -> None:
+    def holders(*servers: str, leaving: tuple[str, ...] = (), at: int = 1) -> set[str]:
+        server.peers.share_among({name: f"host-{name}:1" for name in servers}, leaving)
+        return {*server.peers.machines.spread(server.peers.keepers(at))[:3]}
+
+    own, later = [T0, T1, T2], [f"trunk-{number}" for number in range(5, 9)]
+    assert holders(*own, *later) == {*own}
+    assert holders(T0, T1, later[0]) == {T0, T1, later[0]} and T2 not in server.peers.others()
+    assert holders(*own, later[0], leaving=(T1,)) == {T0, T2, later[0]}
+    assert T1 in server.peers.ring(0)  # as the others copy from it
+    assert set().union(*(holders(T0, *later, at=n) for n in range(20))) == {T0, *later}
+
+
+@alone
+async def test_a_later_server_that_is_absent_is_made_up_for(server: Lone) -> None:
+    server.peers.give_up(["trunk-5"])
+    server.peers.share_among({T0: "a:1", "trunk-5": "b:1"}, ())
+    server.hears_of(T0)
+    assert server.peers.is_absent("trunk-5")

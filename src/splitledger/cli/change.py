@@ -1,6 +1,7 @@
 """The commands that change a live run: who is in it, whether it trains, and what it keeps."""
 
 import asyncio
+import functools
 from typing import Annotated
 
 import typer
@@ -8,6 +9,7 @@ import typer
 from splitledger.cli.arguments import LiveRun
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.names import name_problem
+from splitledger.config.node import role_of
 from splitledger.errors import BadInputError
 from splitledger.learning import numerics
 
@@ -84,9 +86,14 @@ def admit(
 @app.command(rich_help_panel=_PANEL)
 def retire(root: LiveRun, node: Annotated[str, typer.Argument(metavar="NODE")]) -> None:
     """Remove a hospital or a trunk server that will never return. This cannot be undone."""
+    from splitledger.installation import leaving
     from splitledger.operations import orders
 
-    orders.give(RunFolder(root), orders.retire, node)
+    folder = RunFolder(root)
+    if role_of(node) == "trunk" and (copy := asyncio.run(leaving.installation_of(folder))):
+        asyncio.run(leaving.retire(copy, node))
+    else:
+        orders.give(folder, orders.retire, node)
     print(f"{node} is retired.")
 
 
@@ -94,10 +101,11 @@ def retire(root: LiveRun, node: Annotated[str, typer.Argument(metavar="NODE")]) 
 def add_server(root: LiveRun, server: Server) -> None:
     """Add a trunk server to the run. No other node needs to be restarted."""
     from splitledger.cluster.machine import free_address
+    from splitledger.installation import leaving
     from splitledger.operations import orders
 
     folder = RunFolder(root)
-    address = folder.node(OPERATOR).servers.get(server)
+    address = leaving.kit_of(folder).node(OPERATOR).servers.get(server)
     if not (address or folder.is_on_one_machine):
         raise BadInputError(
             f"Put {server} under `[hosts]` in the alliance file, and run `splitledger provision` "
@@ -116,12 +124,20 @@ def drain(
     ] = 600,
 ) -> None:
     """Move a trunk server's data to the other servers, and remove it from the run permanently."""
+    from splitledger.installation import leaving
     from splitledger.operations import orders
 
+    @functools.cache
+    def has_begun() -> None:
+        print(f"{server} is draining.", flush=True)
+
     folder = RunFolder(root)
-    orders.give(folder, orders.drain, server)
-    print(f"{server} is draining.", flush=True)
-    orders.give(folder, orders.until_drained, server, wait_s, extra_s=wait_s)
+    if copy := asyncio.run(leaving.installation_of(folder)):
+        asyncio.run(leaving.drain(copy, server, wait_s, has_begun))
+    else:
+        orders.give(folder, orders.drain, server)
+        has_begun()
+        orders.give(folder, orders.until_drained, server, wait_s, extra_s=wait_s)
     print(f"{server} has left. Its machine can be turned off.")
 
 
@@ -209,5 +225,5 @@ def _how_to_start(folder: RunFolder) -> str:
     return (
         "`splitledger run` starts it automatically."
         if folder.is_on_one_machine
-        else "Start it on its machine with `splitledger start KIT`."
+        else "Start it on its machine with `splitledger start KIT` or `splitledger serve KIT`."
     )

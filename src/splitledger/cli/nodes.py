@@ -81,6 +81,8 @@ def trunk(
     closed_at: Annotated[int | None, typer.Option(hidden=True)] = None,
     reached: Annotated[int, typer.Option(hidden=True)] = 0,
     without: Annotated[list[str] | None, typer.Option(hidden=True)] = None,
+    among: Annotated[list[str] | None, typer.Option(hidden=True)] = None,
+    leaving: Annotated[list[str] | None, typer.Option(hidden=True)] = None,
     whole: Annotated[bool, typer.Option("--whole", hidden=True)] = False,
 ) -> None:
     """Run a trunk server."""
@@ -92,7 +94,8 @@ def trunk(
 
         with asyncio.Runner(loop_factory=WakefulLoop) as runner:  # for the leases
             config = replace(config, listen=listen or config.listen)
-            closing = Closing(closed_at or 0, reached, without or [], whole)
+            servers = dict(each.split("=", 1) for each in among or [])
+            closing = Closing(closed_at or 0, reached, without or [], whole, servers, leaving or [])
             runner.run(run_server(config, None if closed_at is None else closing))
 
 

@@ -19,4 +19,5 @@ and none of a job's code. `protocol/notices.py` and `protocol/queue.py` say what
     consent.py   a site's answer to a job, and the label privacy that its jobs have spent
     offers.py    from a job file to what the sites are offered
     commands.py  `submit`, and the other commands
+    leaving.py   how a trunk server leaves all the jobs
 """

@@ -9,7 +9,6 @@ it again. To the ledger a backup is only that member's old disk, which may come 
 import asyncio
 import collections
 import contextlib
-import functools
 import shutil
 from pathlib import Path
 
@@ -22,7 +21,6 @@ from splitledger.installation.folders import folder_of, lay_out
 from splitledger.ledger.member.backup import Backup
 from splitledger.ledger.member.disk import Disk
 from splitledger.ledger.member.rules import QUORUM
-from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import BackupRank, CompareBackup, Content, Done
 from splitledger.protocol.ports import Channel
 from splitledger.protocol.queue import Queue, Queued
@@ -63,10 +61,8 @@ async def restore(copy: Copy, contacts: Contacts, job: Queued) -> bool:
     """Returns whether a member with a new disk has its backup now, or knows that there is none."""
     if not (job.reached.position and own_disk(copy, job).is_empty):
         return True
-    servers = copy.config.servers
-    are_enough = functools.partial(Machines.at(servers).survive_a_loss, among=servers)
     # The queue comes first, as it shows whether the job has gone on since a backup was made.
-    return are_enough(await contacts.compare_with_all()) and are_enough(
+    return copy.survive_a_loss(await contacts.compare_with_all()) and copy.survive_a_loss(
         await compare(copy, contacts, job)
     )
 

@@ -20,7 +20,6 @@ from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.installation.folders import fetch_trunk, folder_of, lay_out, policy_of
 from splitledger.operations.operator import Operator
-from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import Revoked
 from splitledger.protocol.notices import Cancelled, LeftOut, Offer, Removed, Statement
 from splitledger.protocol.queue import NO_START, Queued
@@ -163,7 +162,7 @@ async def approve(copy: Copy, name: str, digest: str | None) -> Queued:
             if not await contacts.fetch_code(job.plan, folder := folder_of(copy, job).code):
                 raise FatalError(f"No trunk server that answers has the code of job {name}.")
             code.require_as_claimed(job.plan, folder)
-        await _say(copy, contacts, consent.answer(copy, job, "approved"))
+        await say(copy, contacts, consent.answer(copy, job, "approved"))
         lay_out(copy, job := copy.queue.by_run[job.run])
         return job
 
@@ -174,7 +173,7 @@ async def decline(copy: Copy, name: str) -> Queued:
         await contacts.compare_with_all()
         if (job := _offered(copy, name)).has_final_snapshot:
             raise BadInputError(f"Job {name} has ended, so there is nothing to decline.")
-        await _say(copy, contacts, consent.answer(copy, job, "declined"))
+        await say(copy, contacts, consent.answer(copy, job, "declined"))
         return copy.queue.by_run[job.run]
 
 
@@ -198,7 +197,7 @@ async def leave_out(copy: Copy, name: str, sites: list[str]) -> list[str]:
                 f"`splitledger cancel DIR {name}`."
             )
         for site in sites:  # also those that an earlier command may have told too few servers of
-            await _say(copy, contacts, LeftOut(job.run, site))
+            await say(copy, contacts, LeftOut(job.run, site))
         return sites
 
 
@@ -206,7 +205,7 @@ async def cancel(copy: Copy, name: str) -> Queued:
     """Returns when the job has ended."""
     async with up_to_date(copy) as contacts:
         if (job := job_named(copy, name)).is_cancelled or not job.is_over:
-            await _say(copy, contacts, Cancelled(job.run, job.attempt, job.is_waiting))
+            await say(copy, contacts, Cancelled(job.run, job.attempt, job.is_waiting))
         until_s = now_s() + 2 * STOPPING_S + ORDER_PATIENCE_S
         while not (job := copy.queue.by_run[job.run]).is_over:
             if now_s() > until_s:
@@ -232,7 +231,7 @@ async def retry(copy: Copy, name: str) -> Queued:
         if job.has_no_site:
             raise BadInputError(f"No site takes part in job {name}. Submit it under a new name.")
         attempt = copy.queue.next_attempt if job.is_over else job.attempt
-        await _say(copy, contacts, Offer(job.run, attempt, job.plan))
+        await say(copy, contacts, Offer(job.run, attempt, job.plan))
         return copy.queue.by_run[job.run]
 
 
@@ -253,28 +252,27 @@ async def remove(copy: Copy, name: str, is_confirmed: bool) -> None:
                 f"job {name}. Nothing is removed. Run the command again when more servers answer."
             )
         if is_confirmed:
-            await _say(copy, contacts, Removed(job.run, job.attempt))
+            await say(copy, contacts, Removed(job.run, job.attempt))
 
 
 async def revoke(place: Path, lists: Revoked) -> dict[str, bool] | None:
     """Which servers have the lists now, for all their jobs. None if none of them runs `serve`."""
     copy = open_copy(place)
     with contextlib.closing(Operator(copy.config, QUEUE)) as operator:
-        for job in copy.queue.jobs:
-            operator.network.learn(job.plan.servers if job.plan else {})
+        operator.network.learn(copy.servers)
         if not any((has_heard := await operator.revoke(lists)).values()):
             return None
     await asyncio.sleep(2 * LOOK_S)  # for the jobs' processes to read them
     return has_heard
 
 
-async def _say(copy: Copy, contacts: Contacts, statement: Statement) -> None:
+async def say(copy: Copy, contacts: Contacts, statement: Statement) -> None:
     _require_kept(copy, holders := await contacts.say(statement))
     _warn_of_silence(copy, holders, "continues as before until this command reaches it")
 
 
 def _warn_of_silence(copy: Copy, answering: list[str], so_it: str) -> None:
-    if silent := sorted(copy.config.servers.keys() - answering):
+    if silent := sorted(copy.servers.keys() - answering):
         log.warning(
             "%s did not answer. A server that is only cut off %s.", ", ".join(silent), so_it
         )
@@ -282,8 +280,7 @@ def _warn_of_silence(copy: Copy, answering: list[str], so_it: str) -> None:
 
 def _require_kept(copy: Copy, holders: list[str]) -> None:
     """Like a saved step, a notice must be on two machines."""
-    servers = copy.config.servers
-    if not Machines.at(servers).survive_a_loss(servers.keys() & holders, among=servers):
+    if not copy.survive_a_loss(holders):
         takers = f"only {', '.join(holders)} has" if holders else "no trunk server has"
         raise FatalError(
             f"The command is recorded here, but {takers} stored it, so it may still take effect or "

@@ -72,6 +72,7 @@ class Contacts(contextlib.ExitStack):
         own.require_valid(config.name)
         self.network = network or TlsNetwork(own, config.servers, proxy=config.proxy, job=QUEUE)
         self.callback(self.network.close)
+        self.network.learn(copy.servers)
         self.saved: dict[str, int] = {}  # the most steps that any server has told of, by run
         self.waiting: dict[str, str] = {}  # what each server last said that it waits for
         self._copy, self._name = copy, config.name
@@ -85,30 +86,28 @@ class Contacts(contextlib.ExitStack):
 
     @property
     def servers(self) -> list[str]:
-        for job in self._copy.queue.jobs:
-            self.network.learn(job.plan.servers if job.plan else {})
-        return [server for server in self.network.servers if server != self._name]
+        self.network.learn(known := self._copy.servers)
+        return [each for each in self.network.servers if each in known and each != self._name]
 
     @property
     def absent(self) -> tuple[str, ...]:
         """The servers that have failed to answer for so long that they may be gone for good."""
-        return tuple(sorted(self._absent))
+        return tuple(sorted(self._absent.intersection(self.servers)))
 
     @property
     def silent(self) -> list[str]:
         """The servers that have never answered this process."""
-        return sorted(self._copy.config.servers.keys() - self.waiting.keys() - {self._name})
+        return sorted(self.servers - self.waiting.keys())
 
     @property
     def has_heard_another(self) -> bool:
         """Of a server. Alone, its copy may be so old that it would begin a cancelled job."""
-        servers = self._copy.config.servers
-        return Machines.at(servers).survive_a_loss([self._name, *self.waiting], among=servers)
+        return self._copy.survive_a_loss([self._name, *self.waiting])
 
     @property
     def has_heard_all(self) -> bool:
         """Whether this copy has every notice that was on two machines when this process began."""
-        machines = Machines.at(servers := self._copy.config.servers)
+        machines = Machines.at(servers := self._copy.servers)
         return machines.count(self.silent) <= min(1, max(0, machines.count(servers) - 2))
 
     async def say(self, statement: Statement) -> list[str]:
@@ -117,9 +116,15 @@ class Contacts(contextlib.ExitStack):
         return await self.with_each(lambda server: self._hand(server, notice))
 
     async def compare_with_all(self) -> list[str]:
-        return await self.with_each(self._compare)
+        """Also with the servers of which it only now hears."""
+        asked = self.servers
+        answered = await self.with_each(self._compare)
+        new = [server for server in self.servers if server not in asked]
+        return answered + await self.with_each(self._compare, new) if new else answered
 
-    async def with_each(self, talk: Callable[[str], Awaitable[object]]) -> list[str]:
+    async def with_each(
+        self, talk: Callable[[str], Awaitable[object]], servers: list[str] | None = None
+    ) -> list[str]:
         """Returns the servers with which that went well."""
 
         async def tried(server: str) -> bool:
@@ -128,7 +133,7 @@ class Contacts(contextlib.ExitStack):
                 return True
             return False
 
-        servers = self.servers
+        servers = servers or self.servers
         return list(itertools.compress(servers, await asyncio.gather(*map(tried, servers))))
 
     async def keep_comparing(self) -> None:

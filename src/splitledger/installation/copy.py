@@ -9,6 +9,7 @@ import contextlib
 import itertools
 import logging
 import time
+from collections.abc import Collection
 from pathlib import Path
 
 import msgspec
@@ -22,6 +23,7 @@ from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials, read_key
 from splitledger.protocol import notices
 from splitledger.protocol.entries import encode
+from splitledger.protocol.machines import Machines
 from splitledger.protocol.notices import Answer, Key, Notice, Offer, Statement, key_of, rank_of
 from splitledger.protocol.queue import Queue, Queued
 from splitledger.protocol.steps import digest, private_digest
@@ -54,6 +56,27 @@ class Copy:
         self._authorities = core.der, edge.der
         self.queue = self._read_queue()
         self.read_again()
+
+    @property
+    def enrolled(self) -> dict[str, str]:
+        """The address of every trunk server that there has ever been. The node file knows best."""
+        own = self.config.servers
+        return own | self.queue.enrolled | self.queue.planned | own
+
+    @property
+    def servers(self) -> dict[str, str]:
+        """Those that have not left. An operator's key must not leave a node with nobody to ask."""
+        enrolled, gone = self.enrolled, self.queue.gone
+        return {name: at for name, at in enrolled.items() if name not in gone} or enrolled
+
+    @property
+    def staying(self) -> list[str]:
+        return [name for name in self.servers if name not in self.queue.leaving]
+
+    def survive_a_loss(self, holders: Collection[str]) -> bool:
+        """Whether these are on two machines that stay, if the installation ever had two."""
+        staying, enrolled = {*holders}.intersection(self.staying), self.enrolled
+        return Machines.at(enrolled).survive_a_loss(staying, among=enrolled)
 
     def since(self, count: int) -> list[Notice]:
         return [notice for key, notice in self.held.items() if self._numbers[key] > count]

@@ -54,7 +54,9 @@ class Duty(NamedTuple):
     attempt: int
     is_closed: bool = False
     reached: tuple[int, int] = (0, 0)  # the generation and position of a closed job's log
-    without: tuple[str, ...] = ()  # the absent servers, for whose replicas it must make up
+    servers: tuple[str, ...] = ()  # that share a closed job's replicas
+    without: tuple[str, ...] = ()  # those that are absent, for whose replicas it must make up
+    leaving: tuple[str, ...] = ()  # and those that still answer, but are about to go
 
 
 class Node:
@@ -259,6 +261,7 @@ class Party(Node):
         super().__init__(copy, contacts, log_format)
         self._lacking: dict[str, float] = {}  # by run: how long its next turn at refilling is
         self._turn = "", -math.inf  # whose it is, and until when
+        self._with_code: set[str] = set()  # the runs whose code was here at the last look
         self._scrubbed_s: dict[Duty, float] = {}
         self._begun = "", -math.inf  # the last job to run here, and since when
 
@@ -304,7 +307,10 @@ class Party(Node):
             try:
                 if job.plan:
                     code.require_well_formed(job.plan)
-                    await self._contacts.fetch_code(job.plan, folder_of(self._copy, job).code)
+                    if not code.is_here(job.plan, folder := folder_of(self._copy, job).code):
+                        self._with_code.discard(job.run)
+                    if await self._contacts.fetch_code(job.plan, folder):
+                        self._with_code.add(job.run)
             except BadInputError as error:
                 self._tell(f"code of {job.run}", str(error))
         await asyncio.sleep(LOOK_S)

@@ -120,7 +120,7 @@ def _node_file(copy: Copy, job: Queued, plan: Plan, folder: RunFolder) -> NodeCo
         history=beside(own.history, _UP.history(name)),
         egress=beside(own.egress, _UP.egress(name)),
         mirror=own.mirror and from_here(own.mirror),
-        servers=plan.servers,
+        servers=_servers_of(copy, job, plan),
         admitted={},
         scans=None,
     )
@@ -134,6 +134,14 @@ def _node_file(copy: Copy, job: Queued, plan: Plan, folder: RunFolder) -> NodeCo
     policy = replace(own.policy or Policy(), share_scores=False, share_evaluation=False)
     kits = os.path.relpath(copy.node_file, here)
     return replace(config, policy=replace(policy, model_code=approved), policy_from=kits)
+
+
+def _servers_of(copy: Copy, job: Queued, plan: Plan) -> dict[str, str]:
+    """Every server keeps a closed job, and may be the last to do so."""
+    queue = copy.queue
+    is_closed = any(each.run == job.run for each in queue.closed)
+    names = [name for name in copy.servers if is_closed or queue.runs_on(job, name)]
+    return plan.servers | {name: copy.servers[name] for name in names}
 
 
 def _write(path: Path, content: bytes) -> None:
@@ -167,7 +175,7 @@ async def inherit(copy: Copy, start: Inheritance, heir: Credentials) -> bool:
     config = lay_out(copy, earlier)
     part = await asyncio.to_thread(read, part_path(Path(config.state), start.snapshot))
     if part is None and not is_hospital:
-        part = await fetch_trunk(config, start)
+        part = await fetch_trunk(replace(config, servers=copy.servers), start)
     if part:
         await asyncio.to_thread(write_private, heir.start, part)
     return bool(part)

@@ -23,7 +23,6 @@ from splitledger.learning.network.user_code import code_digest, copy_code, is_co
 from splitledger.operations.operator import Operator
 from splitledger.operations.provision import tried
 from splitledger.protocol.entries import TRUNK
-from splitledger.protocol.machines import Machines
 from splitledger.protocol.notices import JOB_NAME, Inheritance, Plan
 from splitledger.protocol.queue import Queued
 from splitledger.protocol.snapshots import usual_snapshot
@@ -78,7 +77,11 @@ def _check_fit(copy: Copy, path: Path, job: Job) -> None:
             f"{path}: `trunk_servers` is {job.trunk_servers}, but the alliance has {len(servers)}. "
             "Lower it, or remove it to use them all."
         )
-    if not Machines.at(servers).survive_a_loss(job.servers, among=servers):
+
+
+def _check_machines(copy: Copy, path: Path, job: Job) -> None:
+    """Only with a queue that is up to date, which says which servers have left."""
+    if not copy.survive_a_loss(job.servers):
         raise BadInputError(
             f"{path}: `trunk_servers` is {job.trunk_servers}, which puts all the job's servers on "
             "one machine, whose loss would lose saved steps. Raise it, or remove it."
@@ -86,6 +89,7 @@ def _check_fit(copy: Copy, path: Path, job: Job) -> None:
 
 
 async def plan_of(copy: Copy, path: Path, name: str, job: Job, digest: str, draft: Path) -> Plan:
+    _check_machines(copy, path, job)
     start = None
     if job.start:
         earlier, start = await _inheritance(copy, path, job, job.start)

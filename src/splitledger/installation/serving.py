@@ -23,10 +23,10 @@ from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.installation.desk import Desk
 from splitledger.installation.duties import Duty, LostStartError, Member, Party
-from splitledger.installation.folders import folder_of, policy_of
+from splitledger.installation.folders import folder_of, lay_out, policy_of
 from splitledger.installation.steward import keep_jobs_going, tell_how_far
 from splitledger.installation.wishes import Wishes
-from splitledger.protocol.notices import MOST_WORDS, ServerReport, SiteReport
+from splitledger.protocol.notices import MOST_WORDS, Enrolled, ServerReport, SiteReport
 from splitledger.protocol.queue import Queued
 from splitledger.storage.files import exclusive
 from splitledger.storage.log_end import LogEnd
@@ -57,9 +57,18 @@ class _Site(Party):
     ) -> None:
         super().__init__(copy, contacts, log_format)
         self._metrics_file = metrics_file
+        self._laid_out: object = None
 
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
-        return [*super()._chores(), self._answer]
+        return [*super()._chores(), self._answer, self._note_addresses]
+
+    async def _note_addresses(self) -> None:
+        """The site's commands look for a closed job's servers in that job's node file."""
+        closed = list(filter(self._takes_part_in, self._copy.queue.closed))
+        if (known := ([job.run for job in closed], self._copy.servers)) != self._laid_out:
+            for job in closed:
+                lay_out(self._copy, job)
+            self._laid_out = known
 
     def _takes_part_in(self, job: Queued) -> bool:
         is_retired = Duty(job.run, job.attempt) in self._given_up
@@ -158,27 +167,38 @@ class _Server(Party):
         return True
 
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
-        return [*super()._chores(), self._keep_jobs_going, self._desk.try_the_disk]
+        return [*super()._chores(), self._keep_jobs_going, self._desk.try_the_disk, self._enrol]
+
+    async def _enrol(self) -> None:
+        """The nodes that were provisioned before this server learn of it from the queue."""
+        config, queue = self._copy.config, self._copy.queue
+        is_known = self._name in (*queue.by_run[config.run].job.servers, *queue.enrolled)
+        if not is_known and (address := config.servers.get(self._name)):
+            await self._contacts.say(Enrolled(config.run, address))
 
     async def _keep_jobs_going(self) -> None:
         await keep_jobs_going(self._copy, self._contacts, self._desk)
 
     def _is_in(self, job: Queued) -> bool:
-        """A server that was added to the first job is in no job file."""
-        has_left = Duty(job.run, job.attempt) in self._given_up
-        return (job.plan is None or self._name in job.job.servers) and not has_left
+        return self._copy.queue.runs_on(job, self._name) and not self._has_left(job)
+
+    def _has_left(self, job: Queued) -> bool:
+        return Duty(job.run, job.attempt) in self._given_up or self._name in self._copy.queue.gone
 
     def _kept(self) -> list[Queued]:
-        """Also a job that has saved steps, and waits to go on."""
-        return list(filter(self._is_in, self._copy.queue.closed))
+        """Also a job that waits to go on, and a job that ran before this server was enrolled."""
+        return [job for job in self._copy.queue.closed if not self._has_left(job)]
 
     def _keeping(self, job: Queued) -> Duty:
         """The job is checked again whenever a server tells of more log, or comes, or goes."""
         reached = job.reached.generation, job.reached.position
-        return Duty(job.run, job.attempt, True, reached, self._contacts.absent)
+        servers, leaving = sorted(self._copy.servers), sorted(self._copy.queue.leaving)
+        return Duty(
+            job.run, job.attempt, True, reached, (*servers,), self._contacts.absent, (*leaving,)
+        )
 
     def _wants_code_of(self, job: Queued) -> bool:
-        return not job.is_removed
+        return not job.is_removed and self._name not in self._copy.queue.gone
 
     def _duties(self) -> list[Duty]:
         open_duties = [duty for duty in super()._duties() if self._is_in(self._job(duty))]
@@ -213,7 +233,12 @@ class _Server(Party):
             return f"{', '.join(unheard)}, before it checks and repairs the earlier jobs"
         names = ", ".join(job.name for job in self._desk.backups.lacking())
         unsaved = names and f"the ledger members' backups, to finish the repair of: {names}"
-        return "; ".join(filter(None, [super()._describe_repairs(), unsaved]))
+        bare = [job.name for job in self._kept() if job.plan and job.run not in self._with_code]
+        uncopied = f"a copy of the code of: {', '.join(bare)}" if bare else ""
+        present = self._copy.servers.keys() - self._contacts.absent
+        is_alone = self._kept() and not self._copy.survive_a_loss(present)
+        alone = "a trunk server on a second machine, to hold the earlier jobs" if is_alone else ""
+        return "; ".join(filter(None, [super()._describe_repairs(), unsaved, uncopied, alone]))
 
     async def _check_code(self, job: Queued) -> None:
         await asyncio.to_thread(code.discard_if_damaged, job.plan, folder_of(self._copy, job).code)
@@ -236,8 +261,10 @@ class _Server(Party):
         ends = "--closed-at", final_position, "--reached", job.reached.position
         closing = ends if duty.is_closed else ()
         without = [f"--without={server}" for server in duty.without]
+        among = [f"--among={server}={self._copy.enrolled[server]}" for server in duty.servers]
+        among += [f"--leaving={server}" for server in duty.leaving]
         whole = ["--whole"] if duty.is_closed and self._is_whole(duty) else []
-        return ["--listen", self.inbox_of(job.label), *closing, *without, *whole]
+        return ["--listen", self.inbox_of(job.label), *closing, *among, *without, *whole]
 
     async def _report(self, duty: Duty, error: str) -> None:
         job, error = self._job(duty), error[:MOST_WORDS]

@@ -10,7 +10,6 @@ sites that still have work do. That destroys nothing, and `splitledger retry` ta
 import asyncio
 import contextlib
 import math
-from collections.abc import Callable
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -26,15 +25,15 @@ from splitledger.installation.copy import Copy
 from splitledger.installation.desk import Desk
 from splitledger.installation.folders import folder_of, lay_out
 from splitledger.operations.operator import Operator
-from splitledger.protocol.entries import Retire, Stop
+from splitledger.protocol.entries import Add, Retire, Stop
 from splitledger.protocol.messages import Done, Propose, Status
-from splitledger.protocol.notices import MOST_WORDS, Began, Ended, Reached
+from splitledger.protocol.notices import MOST_WORDS, Began, Ended, Grown, Reached
 from splitledger.protocol.queue import CANCELLED, NO_SITE, PLACES_AHEAD, Queued
 from splitledger.storage.log_end import LogEnd
 
 
 async def keep_jobs_going(copy: Copy, contacts: Contacts, desk: Desk) -> None:
-    while True:
+    while copy.config.name not in copy.queue.gone:
         queue = copy.queue
         ready = (job for job in queue.ready if code.is_here(job.plan, folder_of(copy, job).code))
         if contacts.has_heard_another and (job := next(ready, None)):
@@ -73,6 +72,11 @@ async def _see_out(copy: Copy, contacts: Contacts, job: Queued, desk: Desk) -> N
         if not is_past() and copy.queue.by_run[job.run].place == job.place:
             await contacts.say(Began(job.run, job.attempt, copy.queue.next_place + PLACES_AHEAD))
 
+    async def tell_of_servers(status: Status) -> None:
+        now, count = copy.queue.by_run[job.run], len(status.roster.places)
+        if count > len(now.roster) and not _to_add(copy, now, status):
+            await contacts.say(Grown(job.run, count))
+
     async def keep_telling() -> None:
         """Every node writes each notice to its disk, so news is told only as it doubles."""
         start = job.reached.position
@@ -83,6 +87,7 @@ async def _see_out(copy: Copy, contacts: Contacts, job: Queued, desk: Desk) -> N
             if watch.now and watch.now.ready:
                 desk.saved[job.run] = end.saved
                 await take_the_lead()
+                await tell_of_servers(watch.now)
             else:
                 desk.saved.pop(job.run, None)
             has_doubled = end.position - start > 2 * (known.position - start)
@@ -90,13 +95,19 @@ async def _see_out(copy: Copy, contacts: Contacts, job: Queued, desk: Desk) -> N
                 await tell_how_far(copy, contacts, job, end)
 
     with _asking(lay_out(copy, job)) as operator:
-        watch = _Watch(copy.config.name, operator, lambda: copy.queue.by_run[job.run])
+        watch = _Watch(copy, operator, job.run)
         with desk.waits.on(lambda: watch.awaited):
             ended = await race(until_past(), keep_telling(), watch.until_ended())
     desk.saved.pop(job.run, None)
     await tell_how_far(copy, contacts, job, _end_in(watch.last))
     if ended:
         await contacts.say(ended)
+
+
+def _to_add(copy: Copy, job: Queued, status: Status) -> Add | None:
+    """A deserted job takes in every server, as its replicas may be on any of them."""
+    address = copy.enrolled.get(server := status.roster.next_name)
+    return Add(server, address) if address and copy.queue.is_deserted(job) else None
 
 
 def _end_in(status: Status | None) -> LogEnd:
@@ -106,20 +117,23 @@ def _end_in(status: Status | None) -> LogEnd:
 class _Watch:
     """Watches one attempt at one job, to find out when and how that attempt ends."""
 
-    def __init__(self, name: str, operator: Operator, job: Callable[[], Queued]) -> None:
+    def __init__(self, copy: Copy, operator: Operator, run: str) -> None:
         self.last: Status | None = None  # the furthest that this server's process has reported
         self.now: Status | None = None  # its latest answer
         self.awaited = ""  # before the job can be declared finished
-        self._name, self._operator, self._job = name, operator, job
+        self._copy, self._name, self._operator, self._run = copy, copy.config.name, operator, run
         self._since_s: dict[object, float] = {}
 
     async def until_ended(self) -> Ended:
         while True:
-            status, job = await self._operator.inspect(self._name), self._job()
+            status = await self._operator.inspect(self._name)
+            job = self._copy.queue.by_run[self._run]
             self.now = status
             if status and _end_in(status) >= _end_in(self.last):
                 self.last = status
             is_in_job = self.last or self._name in job.job.servers  # or it knows nothing of it
+            if status and (order := _to_add(self._copy, job, status)):
+                await self._propose(order)
             if status and status.ready:
                 await self._give_orders(job, status)
             if status and status.finished:
@@ -138,19 +152,25 @@ class _Watch:
     async def _give_orders(self, job: Queued, status: Status) -> None:
         away = [site for site in _unretired(status) if job.stays_away(site) and not status.finished]
         orders: list[Retire | Stop] = [] if job.has_no_site else [*map(Retire, away)]
+        gone = self._copy.queue.gone.intersection(status.roster.at("added", "serving", "draining"))
+        orders += [Retire(server) for server in sorted(gone) if status.roster.may_retire(server)]
         if job.is_cancelled and status.steps_left and not status.stopped:
             orders.append(Stop())
         for order in orders:
-            with contextlib.suppress(ClosedError):  # its process has yet to be started anew
-                await self._operator.ask(self._name, Propose(order), Done)
+            await self._propose(order)
+
+    async def _propose(self, order: Add | Retire | Stop) -> None:
+        with contextlib.suppress(ClosedError):  # its process has yet to be started anew
+            await self._operator.ask(self._name, Propose(order), Done)
 
     def _failure(self, job: Queued, status: Status | None) -> str | None:
         if job.is_cancelled and self._has_held("cancelled", STOPPING_S):
             return CANCELLED
         if job.has_no_site:
             return NO_SITE
-        errors = job.server_errors
-        if 2 * len(errors) > len(job.job.servers):
+        gone = self._copy.queue.gone
+        errors = {name: error for name, error in job.server_errors.items() if name not in gone}
+        if errors and 2 * len(errors) > len({*job.roster} - gone):
             why = (
                 f"most of its trunk servers keep stopping with an error. {min(errors)} says: "
                 f"{errors[min(errors)]}"

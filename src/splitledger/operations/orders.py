@@ -104,10 +104,10 @@ async def retire(operator: Operator, node: str) -> None:
     if not any(node in (*each.saved_by_hospital, *each.roster.places) for each in known):
         raise BadInputError(f"The run has no hospital or trunk server {node}. Check the name.")
     if not await operator.retire(node):
-        raise BadInputError(_on_one_machine(node))
+        raise BadInputError(on_one_machine(node))
 
 
-def _on_one_machine(server: str) -> str:
+def on_one_machine(server: str) -> str:
     return (
         f"Without {server}, all trunk servers would be on one machine, whose loss would lose saved "
         "steps. First put a server on another machine under `[hosts]` in the alliance file, run "
@@ -136,13 +136,10 @@ async def drain(operator: Operator, server: str) -> None:
             f"{server} is not serving. Name one of {', '.join(roster.at('serving'))}."
         )
     if not statuses.get(server):
-        raise FatalError(
-            f"{server} does not answer. Start it, or, if it will never return, run `splitledger "
-            f"retire DIR {server}`."
-        )
+        raise unanswered_drain(server)
     staying = [name for name in roster.at("serving") if name != server]
     if roster.machines.count(staying) < roster.fewest_machines > 1:
-        raise BadInputError(_on_one_machine(server))
+        raise BadInputError(on_one_machine(server))
     where = " on different machines" if roster.fewest_machines > 1 else ""
     too_few = (
         f"Fewer than {FEWEST_STAYING} servers that answer would remain{where}. Add or start a "
@@ -159,7 +156,14 @@ async def drain(operator: Operator, server: str) -> None:
         raise FatalError(too_few)
 
 
-async def until_drained(operator: Operator, server: str, wait_s: float) -> None:
+def unanswered_drain(server: str) -> FatalError:
+    return FatalError(
+        f"{server} does not answer. Start it, or, if it will never return, run `splitledger "
+        f"retire DIR {server}`."
+    )
+
+
+async def until_drained(operator: Operator, server: str, wait_s: float | None) -> None:
     leaving = operator.until(lambda now: now.roster.stage_of(server) != "draining")
     try:
         after = await asyncio.wait_for(leaving, wait_s)

@@ -29,6 +29,7 @@ JOB_NAME = r"^(?![0-9a-f]{8,12}\Z)[A-Za-z0-9][A-Za-z0-9_-]{0,63}\Z"
 MOST_WORDS = 500  # characters
 
 RunId = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{8,12}\Z", max_length=12)]
+ServerName = Annotated[str, msgspec.Meta(pattern=r"^trunk-[0-9]{1,3}\Z")]
 Words = Annotated[str, msgspec.Meta(max_length=MOST_WORDS)]
 FullDigest = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 Certificate = Annotated[bytes, msgspec.Meta(max_length=1024)]
@@ -102,6 +103,14 @@ class Removed(Tagged, frozen=True):
     attempt: Number
 
 
+class Dismissed(Tagged, frozen=True):
+    """A trunk server is to leave the installation for good. `run` is the first job's."""
+
+    run: RunId
+    server: ServerName
+    has_left: bool  # until then it still answers, so that the others can copy what it holds
+
+
 # What a site says. It crosses the boundary, so there is no place in it for a text.
 
 
@@ -121,6 +130,20 @@ class SiteReport(Tagged, frozen=True):
 
 
 # What a trunk server says.
+
+
+class Enrolled(Tagged, frozen=True):
+    """Where a server is that the first node files did not name. `run` is the first job's."""
+
+    run: RunId
+    address: Address
+
+
+class Grown(Tagged, frozen=True):
+    """Servers have been added to a job's log, and are to start their processes for it."""
+
+    run: RunId
+    servers: Annotated[int, msgspec.Meta(ge=0, le=1000)]  # that were ever in it
 
 
 class Began(Tagged, frozen=True):
@@ -160,8 +183,11 @@ Statement = (
     | LeftOut
     | Cancelled
     | Removed
+    | Dismissed
     | Answer
     | SiteReport
+    | Enrolled
+    | Grown
     | Began
     | ServerReport
     | Reached
@@ -169,9 +195,9 @@ Statement = (
 )
 
 _MAY_SAY: dict[str, tuple[type[Statement], ...]] = {
-    "operator": (Offer, LeftOut, Cancelled, Removed),
+    "operator": (Offer, LeftOut, Cancelled, Removed, Dismissed),
     "hospital": (Answer, SiteReport),
-    "trunk": (Began, ServerReport, Reached, Ended),
+    "trunk": (Enrolled, Grown, Began, ServerReport, Reached, Ended),
 }
 
 
@@ -232,7 +258,8 @@ Key = tuple[str, str, str]  # the run, the kind of statement, and whom it is abo
 
 
 def key_of(statement: Statement, author: str) -> Key:
-    about = author if isinstance(statement, Answer | SiteReport | ServerReport) else ""
+    about = author if isinstance(statement, Answer | SiteReport | ServerReport | Enrolled) else ""
+    about = statement.server if isinstance(statement, Dismissed) else about
     about = statement.site if isinstance(statement, LeftOut) else about
     kind = statement.says if isinstance(statement, Answer) else type(statement).__name__
     return statement.run, kind, about
@@ -254,6 +281,10 @@ def rank_of(statement: Statement) -> tuple[tuple[int, ...], bytes]:
             rank = not statement.failure, statement.final_position, statement.attempt
         case Reached():
             rank = statement.generation, statement.position
-        case Answer() | LeftOut():
+        case Dismissed():
+            rank = (statement.has_left,)
+        case Grown():
+            rank = (statement.servers,)
+        case Answer() | LeftOut() | Enrolled():
             rank = ()
     return rank, encode(statement)

@@ -18,7 +18,10 @@ from splitledger.protocol.notices import (
     Answer,
     Began,
     Cancelled,
+    Dismissed,
     Ended,
+    Enrolled,
+    Grown,
     Key,
     LeftOut,
     Offer,
@@ -57,6 +60,7 @@ class Queued:
     removal: Removed | None = None
     is_removed: bool = False  # unless that removal has come too late
     lacks_its_start: bool = False
+    grown_to: int = 0  # servers, if some have been added
     sites: dict[str, SiteReport] = field(default_factory=dict)
     servers: dict[str, ServerReport] = field(default_factory=dict)
     # These three may be of an earlier attempt.
@@ -92,6 +96,11 @@ class Queued:
         """A final snapshot ends the job for every attempt."""
         last = self.last_ended
         return last if last and (last.attempt == self.attempt or last.final_position) else None
+
+    @property
+    def roster(self) -> list[str]:
+        """The servers that were ever in its log. The others only keep the job once it is closed."""
+        return [f"trunk-{number}" for number in range(max(self.grown_to, self.job.trunk_servers))]
 
     @property
     def label(self) -> str:
@@ -160,6 +169,8 @@ class Queued:
                 self.left_out.add(about)
             case Removed():
                 self.removal = statement
+            case Grown():
+                self.grown_to = statement.servers
             case Began():
                 self.last_begun = statement
             case Reached():
@@ -185,6 +196,13 @@ class Queue:
             jobs[run]._note(about, statement)
         self.jobs = sorted(jobs.values(), key=lambda each: (each.attempt, each.run))
         self.by_run = jobs
+        self.enrolled = {key[2]: it.address for key, it in said.items() if isinstance(it, Enrolled)}
+        self.planned = {
+            name: at for job in self.jobs if job.plan for name, at in job.plan.servers.items()
+        }
+        dismissed = [each for each in said.values() if isinstance(each, Dismissed)]
+        self.gone = {each.server for each in dismissed if each.has_left}
+        self.leaving = {each.server for each in dismissed} - self.gone
         self._settle_removals()
         begun = [each for each in self.jobs if each.has_begun]
         self._latest = max(begun, key=lambda each: each.place)  # in a tie, the earliest offer
@@ -233,6 +251,14 @@ class Queue:
     @property
     def next_place(self) -> int:
         return 1 + self._latest.place
+
+    def is_deserted(self, job: Queued) -> bool:
+        """All its own servers have left, so it can go on only with those that have kept it."""
+        return self.gone.issuperset(job.roster)
+
+    def runs_on(self, job: Queued, server: str) -> bool:
+        """A server of the first job may be started before it is added."""
+        return job.plan is None or server in job.roster or self.is_deserted(job)
 
     def heirs_of(self, job: Queued) -> list[Queued]:
         """The jobs that start from it, and need it to make up for a lost disk."""

@@ -2,6 +2,7 @@
 
 from splitledger.config.node import role_of
 from splitledger.protocol.entries import (
+    Add,
     Evaluation,
     Join,
     NoScore,
@@ -70,8 +71,8 @@ def may_propose(name: str, entry: Proposal | Order) -> bool:
             return name == entry.step.id.hospital
         case Part():
             return name == entry.party
-        case Retire() if role_of(name) == "trunk":  # a site that has declined the job
-            return role_of(entry.node) == "hospital"
+        case Retire() | Add() if role_of(name) == "trunk":  # for one that has declined, or has left
+            return True
         case Stop() if role_of(name) == "trunk":  # a job that the operator has cancelled
             return True
         case _:

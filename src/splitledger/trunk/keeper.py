@@ -8,8 +8,8 @@ the same, so its lost replicas must still be replaced.
 import asyncio
 import functools
 import itertools
-from collections.abc import Callable, Collection
-from dataclasses import dataclass
+from collections.abc import Callable, Collection, Mapping
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
@@ -69,6 +69,8 @@ class Closing:
     reached: int  # the furthest position in its log that any server has told of
     absent: Collection[str]  # servers, for whose replicas this one must make up
     is_whole: bool  # this server has lately been found to hold all, and is only to answer others
+    servers: Mapping[str, str] = field(default_factory=dict)  # the addresses of all that remain
+    leaving: Collection[str] = ()  # servers that still answer, but whose replicas do not count
 
 
 class Keeper:
@@ -105,6 +107,7 @@ class Keeper:
         """Serves a closed job until this server holds all of it, and nobody needs it."""
         needed_until_s, absent, answering = now_s() + CLOSED_FOR_PEERS_S, closing.absent, 0
         self._peers.give_up(absent)
+        self._peers.share_among(closing.servers, closing.leaving)
 
         async def answer(channel: Channel, opening: Message) -> None:
             """A caller that is turned away must not keep it, as the next process may do better."""

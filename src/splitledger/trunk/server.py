@@ -13,7 +13,7 @@ from splitledger.config.timing import (
 )
 from splitledger.protocol import messages
 from splitledger.protocol.budget import Budget, bytes_for_passes
-from splitledger.protocol.entries import Begin, NoScore, Order, Proposal, Retire, Score, encode
+from splitledger.protocol.entries import Add, Begin, NoScore, Order, Proposal, Retire, Score, encode
 from splitledger.protocol.messages import Done, Message, Propose
 from splitledger.protocol.models import TrunkModel
 from splitledger.protocol.occupancy import Occupancy
@@ -237,7 +237,8 @@ class TrunkServer(Keeper):
         if not may_propose(channel.peer, entry):
             raise DeclinedError("forbidden")
         is_wanted = role_of(channel.peer) != "hospital" or await self._screen(channel.peer, entry)
-        if not self._reader.ready or (is_wanted and not await self._reader.propose(entry)):
+        is_able = self._reader.ready or isinstance(entry, Add)  # all the others may have left
+        if not is_able or (is_wanted and not await self._reader.propose(entry)):
             raise DeclinedError("not-ready")
         # A hospital's last `Score` may choose the best epoch, and the run may end right after it.
         is_score = isinstance(entry, Score | NoScore)

@@ -5,17 +5,23 @@ comes, the last one stands. It is only ever advice on whom to ask first.
 
 The *ring* is the servers in the roster's order, with the first following the last. A server
 that is not ready, or has lately been slow, is *suspected*: it still counts, but is asked last.
+
+A closed job's log can name no new server, and retire none. So `serve` says which servers there are.
+Those that the log does not name are *spares*. They come last in the ring, and so hold replicas only
+where the job has fewer than three machines of its own left.
 """
 
 import logging
 import math
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable, Mapping
 
 from splitledger.concurrency import now_s
 from splitledger.config.timing import ABSENT_S, SUSPECT_S, timing
+from splitledger.protocol.machines import Machines
 from splitledger.protocol.messages import Health, Heartbeat
 from splitledger.protocol.ports import Network
 from splitledger.protocol.roster import Roster
+from splitledger.protocol.steps import digest
 
 log = logging.getLogger(__name__)
 
@@ -23,7 +29,6 @@ log = logging.getLogger(__name__)
 class Peers:
     def __init__(self, name: str, roster: Roster, network: Network) -> None:
         self.name = name
-        self.machines = roster.machines
         self.coordinator = ""  # the sender of the last heartbeat
         self.ready: list[str] = []  # the servers that take steps, in the order of the ring
         self._roster = roster
@@ -32,6 +37,18 @@ class Peers:
         self._heard_s = -math.inf
         self._missed_since_s: dict[str, float] = {}
         self._suspected_until_s: dict[str, float] = {}  # its own disk may be slow too
+        self._hosts: dict[str, str] = {}  # of all the servers that keep a closed job
+        self._leaving: Collection[str] = ()
+
+    @property
+    def machines(self) -> Machines:
+        logged = self._roster.machines
+        return Machines(self._hosts | logged.hosts) if self._hosts else logged
+
+    def share_among(self, servers: Mapping[str, str], leaving: Collection[str]) -> None:
+        """Of a closed job. `servers` has their addresses, and any other server is gone for good."""
+        self._network.learn(servers)
+        self._hosts, self._leaving = Machines.at(servers).hosts, leaving
 
     def note(self, coordinator: str, heartbeat: Heartbeat) -> None:
         self.coordinator, self._healths = coordinator, heartbeat.servers
@@ -39,7 +56,7 @@ class Peers:
         self._network.learn(heartbeat.addresses)  # for a server that has yet to read of them
         ready = [server for server, health in self._healths.items() if health.ready]
         self.ready = [server for server in ready if not self.is_draining(server)]
-        missed = self._roster.places.keys() - self._healths.keys()
+        missed = {*self._roster.places, *self._hosts} - self._healths.keys()
         self._missed_since_s = {name: self._missed_since_s.get(name, now_s()) for name in missed}
 
     def give_up(self, servers: Iterable[str]) -> None:
@@ -54,7 +71,17 @@ class Peers:
             start if isinstance(start, str) else f"trunk-{roster.first_for(start)}"
         )
         ordered = servers[first:] + servers[:first]
-        return [server for server in ordered if server == self.name or roster.counts(server)]
+        ring = [server for server in ordered if server == self.name or roster.counts(server)]
+        return self._with_spares(ring, start) if self._hosts else ring
+
+    def _with_spares(self, ring: list[str], start: int | str) -> list[str]:
+        """A server that knows of fewer spares than the others only holds more."""
+        spares = [each for each in self._hosts if self._roster.stage_of(each) in (None, "added")]
+        spares.sort(key=lambda server: digest(f"{start} {server}".encode()))
+        return [each for each in ring if each not in spares and not self._is_gone(each)] + spares
+
+    def _is_gone(self, server: str) -> bool:
+        return bool(self._hosts) and server not in self._hosts and server != self.name
 
     def keepers(self, start: int | str) -> list[str]:
         """The ring without those that are draining: where new replicas go."""
@@ -65,6 +92,7 @@ class Peers:
         self._network.learn(self._roster.addresses)
         gone = {self.name, *self._roster.at("drained", "retired")}
         known = dict.fromkeys([*self.ring(self.name), *self._network.servers])
+        gone.update(filter(self._is_gone, known))
         return self.best_first(server for server in known if server not in gone)
 
     def best_first(self, servers: Iterable[str]) -> list[str]:
@@ -80,7 +108,7 @@ class Peers:
         return {name: self._healths[name].occupant for name in self.ready if name != self.name}
 
     def is_draining(self, server: str) -> bool:
-        return self._roster.stage_of(server) == "draining"
+        return self._roster.stage_of(server) == "draining" or server in self._leaving
 
     def is_live(self, server: str) -> bool:
         return server == self.name or server in self._healths

@@ -1,0 +1,175 @@
+"""`drain` and `retire` for a trunk server of an installation, which leaves all its jobs at once.
+
+The running job's own log must let the server go first, since that job may be unable to spare it.
+The queue then says that the server is dismissed. Every closed job makes its replicas again without
+that server, and every later job retires it.
+"""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+
+from splitledger.concurrency import race
+from splitledger.config.folder import OPERATOR, RunFolder
+from splitledger.config.timing import LOOK_S, ORDER_PATIENCE_S
+from splitledger.errors import BadInputError, ClosedError, FatalError
+from splitledger.identity.credentials import Credentials
+from splitledger.installation import commands
+from splitledger.installation.contacts import Contacts
+from splitledger.installation.copy import Copy
+from splitledger.installation.folders import lay_out
+from splitledger.operations import orders
+from splitledger.operations.operator import Operator
+from splitledger.protocol.notices import Dismissed
+
+log = logging.getLogger(__name__)
+
+
+def kit_of(folder: RunFolder) -> RunFolder:
+    """A later job's folder lies in the kit."""
+    is_later = Credentials(Path(folder.node(OPERATOR).credentials)).job
+    return RunFolder(folder.root.resolve().parent.parent) if is_later else folder
+
+
+async def installation_of(folder: RunFolder) -> Copy | None:
+    """None if the nodes run one job by themselves, without `serve`."""
+    if folder.is_on_one_machine:
+        return None
+    copy = commands.open_copy(kit_of(folder).root, "operator", "remove a trunk server")
+    with Contacts(copy, copy.config.answers_egress_path) as contacts:
+        return copy if copy.held or await contacts.compare_with_all() else None
+
+
+async def retire(copy: Copy, server: str) -> None:
+    async with commands.up_to_date(copy) as contacts:
+        _require_known(copy, server)
+
+        async def from_the_job(operator: Operator) -> None:
+            if (await operator.newest()).roster.stage_of(server) not in (None, "drained"):
+                await orders.retire(operator, server)
+
+        if copy.queue.running and not _can_spare(copy, server):  # which only a trial allows
+            await _order(copy, contacts, from_the_job)
+            log.warning("%s leaves only this job, as later jobs need a second machine.", server)
+            return
+        _require_spared(copy, contacts, server)
+        await _order(copy, contacts, from_the_job)
+        await commands.say(copy, contacts, Dismissed(copy.config.run, server, has_left=True))
+
+
+async def drain(copy: Copy, server: str, wait_s: float, has_begun: Callable[[], None]) -> None:
+    """Returns once no job needs the server."""
+    async with commands.up_to_date(copy) as contacts:
+        _require_known(copy, server)
+        _require_spared(copy, contacts, server)
+        has_left = server in copy.queue.gone
+        if not (has_left or server in contacts.waiting):
+            raise orders.unanswered_drain(server)
+        awaited: dict[str, str] = {}
+        try:
+            async with asyncio.timeout(ORDER_PATIENCE_S + wait_s):
+                if not has_left:
+                    await _hand_over(copy, contacts, server, awaited, has_begun)
+        except TimeoutError:
+            why = "".join(f" {name} is waiting for {words}." for name, words in awaited.items())
+            raise FatalError(
+                f"{server} is still needed, so keep its machine on.{why} Run this command again."
+            ) from None
+        await commands.say(copy, contacts, Dismissed(copy.config.run, server, has_left=True))
+
+
+async def _hand_over(
+    copy: Copy,
+    contacts: Contacts,
+    server: str,
+    awaited: dict[str, str],
+    has_begun: Callable[[], None],
+) -> None:
+    async def from_the_job(operator: Operator) -> None:
+        if (await operator.newest()).roster.counts(server):
+            await orders.drain(operator, server)
+            has_begun()
+            await orders.until_drained(operator, server, wait_s=None)
+
+    while True:
+        drained_from = _running(copy)
+        await _order(copy, contacts, from_the_job, patience_s=None)
+        await commands.say(copy, contacts, Dismissed(copy.config.run, server, has_left=False))
+        has_begun()
+        await _until_repaired(copy, contacts, awaited)
+        if _running(copy) in (drained_from, None):
+            return
+
+
+async def _until_repaired(copy: Copy, contacts: Contacts, awaited: dict[str, str]) -> None:
+    """A server is handed what it lacks after it has answered, so only a later answer counts."""
+    told: set[str] = set()
+    while True:
+        answered = await contacts.compare_with_all()
+        awaited.clear()
+        for name in copy.staying:
+            if name not in told.intersection(answered):
+                awaited[name] = "you to start or retire it, as it does not answer"
+            elif contacts.waiting[name]:
+                awaited[name] = contacts.waiting[name]
+        if not awaited:
+            return
+        told.update(answered)
+        await asyncio.sleep(2 * LOOK_S)
+
+
+async def _order(
+    copy: Copy,
+    contacts: Contacts,
+    order: Callable[[Operator], Awaitable[None]],
+    patience_s: float | None = ORDER_PATIENCE_S,
+) -> None:
+    """Gives it to the running job, if there is one, and for as long as that job runs."""
+    if (job := copy.queue.running) is None:
+        return
+
+    async def give() -> None:
+        with contextlib.closing(Operator(lay_out(copy, job))) as operator:
+            try:
+                await order(operator)
+            except ClosedError:  # the job has just ended, or is only now beginning
+                await asyncio.sleep(2 * LOOK_S)
+                await give()
+
+    async def until_past() -> None:
+        while _running(copy) == (job.run, job.attempt):
+            await asyncio.sleep(2 * LOOK_S)
+            await contacts.compare_with_all()
+
+    try:
+        await asyncio.wait_for(race(give(), until_past()), patience_s)
+    except TimeoutError:
+        raise FatalError(
+            f"Job {job.name} did not answer, so this command may or may not take effect. Check the "
+            "job with `splitledger status`, or cancel it. It is safe to run the command again."
+        ) from None
+
+
+def _running(copy: Copy) -> tuple[str, int] | None:
+    return (job.run, job.attempt) if (job := copy.queue.running) else None
+
+
+def _require_known(copy: Copy, server: str) -> None:
+    if server not in copy.enrolled:
+        raise BadInputError(f"The alliance has no trunk server {server}. Check the name.")
+
+
+def _can_spare(copy: Copy, server: str) -> bool:
+    return copy.survive_a_loss([name for name in copy.staying if name != server])
+
+
+def _require_spared(copy: Copy, contacts: Contacts, server: str) -> None:
+    if not _can_spare(copy, server):
+        raise BadInputError(orders.on_one_machine(server))
+    if not copy.survive_a_loss(contacts.waiting.keys() - {server}):
+        raise FatalError(
+            f"Too few trunk servers other than {server} answer, so {server} is still needed. Start "
+            "servers on two other machines, and run the command again."
+        )
