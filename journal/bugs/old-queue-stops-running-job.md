@@ -13,7 +13,7 @@ counts. Servers may still begin different jobs in the seconds before either job 
 
 **Test.** `tests/protocol/test_queue.py`, `test_a_job_that_an_old_copy_begins_waits_behind_the_running_job` and
 `test_a_job_that_was_cancelled_while_it_waited_never_runs_whoever_begins_it`. Also `tests/installation/test_duties.py`,
-`test_a_job_that_has_reached_the_ledger_outranks_what_an_old_copy_begins`.
+`test_only_a_job_that_has_reached_the_ledger_outranks_what_an_old_copy_begins`.
 `tests/protocol/test_queue_schedules.py` plays the rules with random notices, partitions and old copies.
 
 **Cost.** `Cancelled` has a new field, and each job has one more notice. A job that an old copy has begun in vain still

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import io
 import shutil
 from collections.abc import Callable, Coroutine, Iterator
 from pathlib import Path
@@ -11,13 +12,14 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from splitledger.cli import jobs as cli
 from splitledger.concurrency import Waits, race
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import MEMBERS
 from splitledger.console.terminal import jobs as shown
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials, read_key
-from splitledger.installation import duties, leaving, serving, steward
+from splitledger.installation import commands, duties, leaving, serving, steward
 from splitledger.installation.children import Exit
 from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
@@ -40,7 +42,8 @@ from splitledger.protocol.notices import (
     signed,
 )
 from splitledger.protocol.ports import DeclinedError
-from splitledger.protocol.queue import Queued
+from splitledger.protocol.queue import CANCELLED, Queued
+from splitledger.protocol.roster import Place, Roster
 from splitledger.storage.files import make_folder
 from splitledger.storage.ownership import own_records
 from tests.clusters import write_job
@@ -166,15 +169,22 @@ def test_errors_that_are_slow_to_come_count_unless_steps_are_saved_between_them(
         assert (mock.call(duty, "late") in member._report.call_args_list) != saves_steps
 
 
-def test_a_job_that_has_reached_the_ledger_outranks_what_an_old_copy_begins(
-    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch
+def ready(**more: object) -> mock.Mock:
+    """The status of a server's own process."""
+    usual = {"ready": True, "closed": False, "finished": False, "stopped": False}
+    status = mock.Mock(durable=0, saved=0, retired=[], snapshots=[], **usual | more)
+    status.generation.number, status.saved_by_hospital = 0, {}
+    status.roster = Roster({name: Place() for name in SERVERS[:2]}, 2)
+    return status
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_only_a_job_that_has_reached_the_ledger_outranks_what_an_old_copy_begins(
+    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch, is_closed: bool
 ) -> None:
     monkeypatch.setattr(steward, "LOOK_S", 0)
-    ready = mock.Mock(ready=True, finished=False, durable=0, saved=0, retired=[])
-    ready.generation.number, ready.saved_by_hospital, ready.snapshots = 0, {}, []
-    ready.roster.places = dict.fromkeys(SERVERS[:2])
-    ready.roster.at.return_value = []
-    monkeypatch.setattr(steward.Operator, "inspect", mock.AsyncMock(return_value=ready))
+    inspect = mock.AsyncMock(return_value=ready(closed=is_closed))
+    monkeypatch.setattr(steward.Operator, "inspect", inspect)
 
     @played
     async def _() -> None:
@@ -184,12 +194,45 @@ def test_a_job_that_has_reached_the_ledger_outranks_what_an_old_copy_begins(
         job = await node.hears_that_a_job_has_begun()
 
         async def until_looked_twice() -> None:
-            while desk.saved.__setitem__.call_count < 2:
+            while desk.saved.__setitem__.call_count + desk.saved.pop.call_count < 2:
                 await asyncio.sleep(0)
 
         await race(steward._see_out(node.copy, node.contacts, job, desk), until_looked_twice())
         await node.hears("trunk-1", Began(earlier.run, earlier.attempt, job.place + 5))
-        assert node.copy.queue.running.run == job.run
+        assert node.copy.queue.running.run == (earlier if is_closed else job).run
+
+
+@pytest.mark.parametrize("had_stopped", [False, True])
+def test_a_job_that_trains_on_after_a_cancellation_and_is_then_stopped_has_finished(
+    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch, had_stopped: bool
+) -> None:
+    monkeypatch.setattr(steward, "LOOK_S", 0)
+    monkeypatch.setattr(steward._Watch, "_end_of_log", mock.AsyncMock(return_value=9))
+
+    @played
+    async def _() -> None:
+        node, operator = lonely("trunk-0"), mock.AsyncMock()
+        await node.hears("trunk-0", Ended(node.first, 0, CANCELLED, (SITE,)))
+        await node.hears(OPERATOR, Offer(node.first, 1, None))
+        await node.hears("trunk-0", Began(node.first, 1, 1))
+        ends = ready(stopped=had_stopped), ready(stopped=True, finished=True)
+        operator.inspect.side_effect = [ready(closed=True), *ends]
+        ended = await steward._Watch(node.copy, operator, node.first).until_ended()
+        assert ended.failure == (CANCELLED if had_stopped else "")
+
+
+@pytest.mark.parametrize("shortfall", ["", "two machines are not known to hold the log"])
+def test_an_operator_is_shown_the_repair_of_the_running_job(
+    alliance: RunFolder, monkeypatch: pytest.MonkeyPatch, shortfall: str
+) -> None:
+    counted = {"trunk-0": None, "trunk-1": mock.Mock(shortfall=shortfall)}
+    monkeypatch.setattr(commands, "look", mock.AsyncMock(return_value=({}, {})))
+    monkeypatch.setattr(commands.Operator, "survey", mock.AsyncMock())
+    monkeypatch.setattr(commands.Operator, "counted", mock.AsyncMock(return_value=counted))
+    with contextlib.redirect_stdout(io.StringIO()) as printed:
+        cli.jobs(alliance.root)
+    assert ("job first: waiting for" in printed.getvalue()) == bool(shortfall)
+    assert shortfall in printed.getvalue()
 
 
 def test_a_count_that_no_server_has_confirmed_is_shown_as_a_lower_bound(lonely: Lonelies) -> None:

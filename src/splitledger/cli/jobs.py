@@ -68,7 +68,9 @@ def jobs(
         print(json.dumps([shown.as_json(copy, job, saved) for job in chosen]))
     else:
         lines = shown.in_full(copy, chosen[0], saved) if name else shown.listed(copy, saved)
-        print(*map(one_line, [*lines, *describe_waiting(waiting)]), sep="\n")
+        print(*map(one_line, lines), sep="\n", flush=True)
+        for line in describe_waiting(waiting | asyncio.run(commands.running_repair(copy))):
+            print(one_line(line))
 
 
 @app.command(rich_help_panel=_PANEL)

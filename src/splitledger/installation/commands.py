@@ -93,6 +93,19 @@ async def look(copy: Copy, name: str | None = None) -> tuple[dict[str, int], dic
         return contacts.saved, contacts.waiting
 
 
+async def running_repair(copy: Copy) -> dict[str, str]:
+    """What the running job lacks of being whole. Only an operator may have that counted."""
+    if not (job := copy.queue.running) or role_of(copy.config.name) != "operator":
+        return {}
+    shortfall = "no count can be made, as no trunk server answers for it"
+    config = lay_out(copy, job)
+    with contextlib.closing(Operator(config)) as operator, contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(ORDER_PATIENCE_S):
+            counted = await operator.counted(await operator.survey())
+            shortfall = next((each.shortfall for each in counted.values() if each), shortfall)
+    return {f"job {job.name}": shortfall and f"enough replicas to be whole: {shortfall}"}
+
+
 async def _keep_start(copy: Copy, job: Queued) -> None:
     """An operator's `replay` looks for the first weights where the servers keep theirs."""
     if job.plan and (start := job.plan.start):

@@ -84,7 +84,7 @@ async def _see_out(copy: Copy, contacts: Contacts, job: Queued, desk: Desk) -> N
             await asyncio.sleep(LOOK_S)
             known, end = copy.queue.by_run[job.run].reached, _end_in(watch.last)
             contacts.saved[job.run] = max(end.saved, contacts.saved.get(job.run, 0))
-            if watch.now and watch.now.ready:
+            if watch.now:
                 desk.saved[job.run] = end.saved
                 await take_the_lead()
                 await tell_of_servers(watch.now)
@@ -119,16 +119,19 @@ class _Watch:
 
     def __init__(self, copy: Copy, operator: Operator, run: str) -> None:
         self.last: Status | None = None  # the furthest that this server's process has reported
-        self.now: Status | None = None  # its latest answer
+        self.now: Status | None = None  # its latest answer, if it has the ledger
         self.awaited = ""  # before the job can be declared finished
         self._copy, self._name, self._operator, self._run = copy, copy.config.name, operator, run
         self._since_s: dict[object, float] = {}
+        self._has_gone_on = False  # in this attempt, so no earlier one has stopped the log
 
     async def until_ended(self) -> Ended:
         while True:
             status = await self._operator.inspect(self._name)
             job = self._copy.queue.by_run[self._run]
-            self.now = status
+            # The process that kept the job while it was closed may answer a last time.
+            self.now = status if status and status.ready and not status.closed else None
+            self._has_gone_on |= bool(self.now and not self.now.stopped)
             if status and _end_in(status) >= _end_in(self.last):
                 self.last = status
             is_in_job = self.last or self._name in job.job.servers  # or it knows nothing of it
@@ -138,7 +141,7 @@ class _Watch:
                 await self._give_orders(job, status)
             if status and status.finished:
                 if end := await self._end_of_log(job, status):
-                    is_cut_short = status.stopped and _was_cancelled(job)
+                    is_cut_short = status.stopped and _was_cancelled(job, self._has_gone_on)
                     return _ended(job, status, CANCELLED if is_cut_short else "", end)
             elif is_in_job and (failure := self._failure(job, status)):
                 return _ended(job, self.last, failure)
@@ -233,9 +236,10 @@ def _unretired(status: Status) -> list[str]:
     return [site for site in status.saved_by_hospital if site not in status.retired]
 
 
-def _was_cancelled(job: Queued) -> bool:
+def _was_cancelled(job: Queued, has_gone_on: bool) -> bool:
     """A log that was stopped stays so, also if the job is tried again for its final snapshot."""
-    return job.is_cancelled or bool(job.last_ended and job.last_ended.failure == CANCELLED)
+    was_before = job.last_ended is not None and job.last_ended.failure == CANCELLED
+    return job.is_cancelled or (was_before and not has_gone_on)
 
 
 def _awaited(job: Queued, status: Status | None) -> list[str]:

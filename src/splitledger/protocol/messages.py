@@ -461,6 +461,7 @@ class Status(Tagged, frozen=True):
     whole: bool | None = None  # all that the job needs is on two machines. None unless counted.
     shortfall: Waiting = ""  # why it is not
     once_stored: int = 0  # how much of the log some server is known to have had on its disk
+    closed: bool = False  # it is `ready` without the ledger, as the job has given that up
 
 
 class Examine(Tagged, frozen=True):

@@ -93,6 +93,7 @@ class Inspection:
             waiting=self._waiting(),
             whole=None if shortfall is None else not shortfall,
             shortfall=shortfall or "",
+            closed=self._reader.has_closed_log,
             metric=state.metric,
             score_by_hospital={
                 name: account.score.value

@@ -38,6 +38,9 @@ def describe(
             state = "ready" if status.ready else "not ready"
             held = f"{status.held_bytes >> 20} of {job.trunk_memory_mib} MiB"
             yield f"{name}: {stage}{state}, at log position {status.position:,}, using {held}"
+    for name, status in statuses.items():
+        if status and status.closed and name not in newest.roster.places:
+            yield f"{name}: keeps this closed job, at log position {status.position:,}"
     for name in statuses if not newest.ready else ():  # whose log may be old or empty
         if name not in newest.roster.places and not statuses[name]:
             yield f"{name}: does not answer, and may have been added"

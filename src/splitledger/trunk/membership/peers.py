@@ -87,6 +87,15 @@ class Peers:
         """The ring without those that are draining: where new replicas go."""
         return [server for server in self.ring(start) if not self.is_draining(server)]
 
+    @property
+    def holders(self) -> list[str]:
+        """The servers that may hold replicas. Unlike the ring, it need not have this server."""
+        return self.ring(0) if self._hosts else self._roster.at("serving", "draining")
+
+    @property
+    def staying(self) -> list[str]:
+        return [server for server in self.holders if not self.is_draining(server)]
+
     def others(self) -> list[str]:
         """All that it has an address for, even if the log has yet to name them, the best first."""
         self._network.learn(self._roster.addresses)

@@ -76,7 +76,7 @@ class Census:
         if not (counted := await self._count(only_checked=True)):
             return "no count can be made, as the server that was asked is behind the log"
         short, answers = counted
-        silent = [name for name in self._asked() if name not in answers]
+        silent = [name for name in self._peers.holders if name not in answers]
         hiding = list(filter(self._may_hide_a_step, silent))
         if not (any(short) or hiding):
             return ""
@@ -133,7 +133,7 @@ class Census:
         if not (counted := await self._count(only_checked=False)):
             return None
         short, answers = counted
-        machines, staying = self._peers.machines, self._state.roster.at("serving")
+        machines, staying = self._peers.machines, self._peers.staying
         able, until_s, made = answers.keys() & staying, now_s() + CENSUS_S, 0
         with contextlib.suppress(DeclinedError):  # the others would find no room either
             for blob, holders in reversed(short.blobs.items()):
@@ -150,7 +150,7 @@ class Census:
         """A server's word for a file that it has not read since it started may be mistaken."""
 
         def trusted(answers: Answers) -> Answers:
-            staying = self._state.roster.at("serving")
+            staying = self._peers.staying
             there = (name for name in staying if name in answers)
             return {n: answers[n] for n in there if answers[n].is_checked or not only_checked}
 
@@ -171,7 +171,7 @@ class Census:
         """None unless this server has read all that made the others keep or delete a blob."""
         if not (self._reader.ready and self._state.terms):
             return None
-        asked = list(filter(self._peers.is_live, self._asked()))
+        asked = list(filter(self._peers.is_live, self._peers.holders))
         said = zip(asked, await every(map(self._holdings_of, asked)), strict=True)
         answers = {server: holdings for server, holdings in said if holdings}
         furthest = max((holdings.durable for holdings in answers.values()), default=0)
@@ -179,9 +179,6 @@ class Census:
             lambda: self._state.position >= furthest, ANSWER_S
         )
         return answers if is_current else None
-
-    def _asked(self) -> list[str]:
-        return self._state.roster.at("serving", "draining")
 
     async def _holdings_of(self, server: str) -> Holdings | None:
         if server == self._peers.name:
@@ -233,7 +230,7 @@ class Census:
     async def _short(
         self, blobs: Iterable[Blob], parts: int, position: int, answers: Answers
     ) -> _Short:
-        staying = self._state.roster.at("serving")
+        staying = self._peers.staying
 
         @functools.cache
         def are_few(*holders: str) -> bool:
@@ -273,7 +270,7 @@ class Census:
         state = self._state
         while True:
             await asyncio.sleep(4 * LOOK_S)
-            missed_s = set(map(self._peers.missed_since_s, self._asked())) - {math.inf}
+            missed_s = set(map(self._peers.missed_since_s, self._peers.holders)) - {math.inf}
             if missed_s and self._reader.ready:
                 joined = ((name, of) for name, of in state.accounts.items() if of.incarnation)
                 ahead = state.in_flight - 1
@@ -288,7 +285,7 @@ class Census:
             *(f"{count:,} {names[kind]}{'s' * (count > 1)}" for kind, count in kinds.items()),
             *(["a part of a snapshot"] if short.parts else []),
         ]
-        has_several = self._peers.machines.count(self._state.roster.at("serving")) > 1
+        has_several = self._peers.machines.count(self._peers.staying) > 1
         places = "machines" if has_several else "disks"
         return f"two {places} are not known to hold {', '.join(things)}"
 
