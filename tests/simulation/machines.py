@@ -16,6 +16,7 @@ from splitledger.config.policy import Policy
 from splitledger.errors import FatalError, StartAgainError
 from splitledger.hospital.home import PrunedError
 from splitledger.hospital.node import Hospital, HospitalPorts
+from splitledger.protocol import messages
 from splitledger.protocol.entries import Begin
 from splitledger.protocol.models import Scores
 from splitledger.protocol.ports import Args, DamagedError, Departure, HistoryLine, R
@@ -114,6 +115,7 @@ class Machine:
         self.slowed_until_s = 0.0  # when the last work that began while they were slow will end
         self.is_gone = self.is_superseded = False
         self.has_a_valid_certificate = True
+        self.free_bytes = 1 << 40  # as its gauge reads
         self._alliance, self._world, self._oracle = alliance, alliance.world, alliance.oracle
         self._applied = 0  # how many times a hospital's weights have changed
         self._outages = 0
@@ -243,6 +245,7 @@ class Machine:
             passes=self.passes(process),
             rounds=workers,
             waits=self.disk.waits,
+            disk=lambda: messages.Disk(0, self.free_bytes),
             can_be_dialled=lambda: self.has_a_valid_certificate,
         )
         model = TrunkHashes(alliance.overflows)

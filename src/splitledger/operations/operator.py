@@ -169,12 +169,26 @@ class Operator:
     async def snapshot(self) -> int:
         """Marks a snapshot, and returns its number. Once all is trained, that is the final one."""
         async with self._marking:
-            status = await self.until(lambda _: True)
+            status = await self._as_of_now()
             number = len(status.snapshots)
             if number and status.snapshots[-1].final:
                 return number - 1
             await self.propose(Mark(number), lambda status: len(status.snapshots) > number)
             return number
+
+    async def _as_of_now(self) -> Status:
+        """A server may be ready and yet seconds behind, so this has one read the log to its end."""
+
+        async def ask(server: str) -> Status:
+            while True:
+                status = await self.ask(server, Inspect(reads_on=True), Status)
+                if status and status.ready:
+                    self._position = max(self._position, status.position)
+                    return status
+                await asyncio.sleep(RETRY_S)
+
+        await self.until(lambda _: True)  # which learns of the servers that were added
+        return await race(*map(ask, self.network.servers))
 
     async def snapshot_numbered(self, number: int) -> Snapshot:
         """As it stands now."""

@@ -198,6 +198,7 @@ class Health(msgspec.Struct, frozen=True, array_like=True):
     durable: Number  # how much of the log is on its disk
     ready: bool
     occupant: str = ""  # a site that leaves no memory for the others: see `occupancy.py`
+    has_room: bool = True  # on its disk: see `trunk/membership/reserve.py`
 
 
 class Request(msgspec.Struct, frozen=True, array_like=True):
@@ -423,6 +424,7 @@ class Inspect(Tagged, frozen=True):
 
     seen: tuple[Number, Digest] | None = None
     counts: bool = False  # whether the job is whole, which takes some seconds
+    reads_on: bool = False  # the server is ready only if it has first read the log to its end
 
 
 class Inventory(Tagged, frozen=True):

@@ -16,7 +16,13 @@ import msgspec
 
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.steps import Blob, digest
-from splitledger.storage.files import files_in, make_folder, sync_folder, write_durably
+from splitledger.storage.files import (
+    files_in,
+    make_folder,
+    read_from_disk,
+    sync_folder,
+    write_durably,
+)
 
 log = logging.getLogger(__name__)
 
@@ -134,7 +140,9 @@ class BlobFiles:
         self._threads.shutdown()
 
     def _read(self, blob: Blob) -> tuple[bytes, bytes]:
-        data = blob_path(self._state, blob).read_bytes()
+        path = blob_path(self._state, blob)
+        is_new = blob.kind == "gradient"  # and on a step's path
+        data = path.read_bytes() if is_new else read_from_disk(path)
         return data, digest(data)
 
     def _write(self, blob: Blob, data: Buffer) -> None:

@@ -142,6 +142,13 @@ def lock_path(folder: Path) -> Path:
     return folder / "lock"
 
 
+def read_from_disk(path: Path) -> bytes:
+    """A copy in the page cache could hide for months that the disk's own has decayed."""
+    with contextlib.suppress(OSError), path.open("rb") as file:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    return path.read_bytes()
+
+
 class PartFiles:
     """A party's parts of snapshots, as plain safetensors files. The log has their digests."""
 
@@ -153,7 +160,7 @@ class PartFiles:
 
     async def read(self, snapshot: int) -> bytes | None:
         try:
-            return await asyncio.to_thread(part_path(self._state, snapshot).read_bytes)
+            return await asyncio.to_thread(read_from_disk, part_path(self._state, snapshot))
         except OSError:
             return None
 

@@ -9,12 +9,13 @@ import shutil
 from pathlib import Path
 
 from splitledger.concurrency import now_s
-from splitledger.config.timing import ROOM_EVERY_S, ROOM_NOTICE_S
+from splitledger.config.timing import RETRY_S, ROOM_EVERY_S, ROOM_NOTICE_S
 from splitledger.protocol.messages import Disk
 
 log = logging.getLogger(__name__)
 
 LEAST_FREE_BYTES = 2 << 30
+_FASTEST_BYTES_S = 1 << 30  # at which a disk fills, so a fuller one is looked at more often
 _READINGS = 30  # over which the rate is taken, as pruning makes the room come and go
 
 
@@ -33,7 +34,8 @@ class Gauge:
             with contextlib.suppress(OSError, RuntimeError):  # the latter for want of a thread
                 usage = await asyncio.to_thread(shutil.disk_usage, self._folder)
                 self._latest = Disk(usage.used, usage.free)
-            await asyncio.sleep(ROOM_EVERY_S)
+            lasts_s = self._latest.free_bytes / _FASTEST_BYTES_S if self._latest else math.inf
+            await asyncio.sleep(min(ROOM_EVERY_S, max(RETRY_S, lasts_s)))
 
 
 async def keep_watching(folder: Path) -> None:

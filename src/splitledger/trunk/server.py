@@ -35,6 +35,7 @@ from splitledger.trunk.coordination.election import Election
 from splitledger.trunk.keeper import Closing, Keeper, ServerPorts
 from splitledger.trunk.log.feeds import Feeds
 from splitledger.trunk.membership.lifecycle import Lifecycle
+from splitledger.trunk.membership.reserve import Reserve
 from splitledger.trunk.membership.stranding import Stranding
 from splitledger.trunk.passes.admission import Admission
 from splitledger.trunk.passes.proposals import Proposals
@@ -66,7 +67,8 @@ class TrunkServer(Keeper):
         # The coordinator. Each part is given only parts that are made before it.
         self._attendance = Attendance(state)
         self._attachment = attachment = Attachment(
-            archive, reader, peers, self._attendance, self._credits_to_offer, self._occupant
+            *(archive, reader, peers, self._attendance, self._credits_to_offer, self._occupant),
+            self._has_room,
         )
         self._election = Election(state, reader, peers, attachment, network)
         self._stranding = Stranding(state, peers, lambda: reader.ready, waits)
@@ -80,6 +82,7 @@ class TrunkServer(Keeper):
             model, weights_bytes, peers, replicas, blobs, network, workers, waits
         )
         self._rounds = Rounds(job.round_steps, archive, reader, peers, replicas, versions, sums)
+        self._reserve = Reserve(peers, versions, ports.disk, waits)
         self._pruning = Pruning(job.disks.history_mib, state, reader, versions, waits)
 
         # Steps.
@@ -134,6 +137,7 @@ class TrunkServer(Keeper):
                 self._lifecycle.run(),
                 self._election.run(),
                 self._stranding.run(),
+                self._reserve.run(),
                 self._coordinate_when_elected(),
             )
 
@@ -262,7 +266,7 @@ class TrunkServer(Keeper):
     def _credits_to_offer(self) -> int:
         state, peers = self._state, self._peers
         # A server that has had no coordinator cannot tell, and must not hold up its next one.
-        if self._stranding.is_stranded and self._attachment.is_in_touch:
+        if (self._stranding.is_stranded or peers.lack_room) and self._attachment.is_in_touch:
             return 0
         own = Means(
             self._credits,
@@ -273,6 +277,9 @@ class TrunkServer(Keeper):
             coordinates=len(peers.ready) if peers.coordinator == self._name else 0,
         )
         return offer(own, self._job.lease_s or LONGEST_LEASE_S, state.staleness_steps)
+
+    def _has_room(self) -> bool:
+        return self._reserve.has_room()
 
     def _occupant(self) -> str:
         return self._occupancy.occupant(now_s())

@@ -60,6 +60,8 @@ class Inspection:
     async def status(self, request: Inspect) -> Status:
         state, chain_hash_at = self._archive.state, self._archive.chain_hash_at
         was_ready = self._reader.ready  # and so able to tell that a log ends too soon
+        if request.reads_on and not self._reader.has_closed_log:
+            was_ready = await self._reader.read_to_the_end()
         if request.seen and await self._reader.contradicts(*request.seen):
             raise DeclinedError("forked")
         shortfall = await self._shortfall() if request.counts and self._shortfall else None

@@ -45,6 +45,7 @@ class Attachment:
     _attendance: Attendance
     _credits: Callable[[], int]  # how many this server offers just now
     _occupant: Callable[[], str] = str  # of its memory, if there is one
+    _has_room: Callable[[], bool] = lambda: True  # on its disk
 
     def __post_init__(self) -> None:
         self._election = 0
@@ -195,7 +196,7 @@ class Attachment:
             elif answer.result() == self._peers.name:
                 running.append(request)
         return Report(
-            Health(archive.durable, ready, self._occupant()),
+            Health(archive.durable, ready, self._occupant(), self._has_room()),
             credits=self._offered,
             waiting=waiting,
             running=running,

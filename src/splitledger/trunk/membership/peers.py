@@ -17,7 +17,7 @@ from collections.abc import Collection, Iterable, Mapping
 
 from splitledger.concurrency import now_s
 from splitledger.config.timing import ABSENT_S, SUSPECT_S, timing
-from splitledger.protocol.machines import Machines
+from splitledger.protocol.machines import FEWEST_MACHINES, Machines
 from splitledger.protocol.messages import Health, Heartbeat
 from splitledger.protocol.ports import Network
 from splitledger.protocol.roster import Roster
@@ -115,6 +115,21 @@ class Peers:
     def occupants(self) -> dict[str, str]:
         """Of the other servers that take steps: see `protocol/occupancy.py`."""
         return {name: self._healths[name].occupant for name in self.ready if name != self.name}
+
+    @property
+    def lack_room(self) -> bool:
+        """Too few of the live servers have room for more steps: see `reserve.py`."""
+        if all(health.has_room for health in self._healths.values()):
+            return False
+        keepers, healths = self.keepers(0), self._healths
+        roomy = [server for server in keepers if server in healths and healths[server].has_room]
+        return not self.machines.are_enough(roomy, FEWEST_MACHINES, keepers)
+
+    @property
+    def is_spared(self) -> bool:
+        """This server is short of room, and the others can do without it."""
+        own = self._healths.get(self.name)
+        return own is not None and not own.has_room and not self.lack_room
 
     def is_draining(self, server: str) -> bool:
         return self._roster.stage_of(server) == "draining" or server in self._leaving

@@ -252,6 +252,8 @@ class Replicas:
         return True
 
     async def _store_here(self, blob: Blob, data: Buffer) -> bool:
+        if self._peers.is_spared:
+            return False
         try:
             await self._blobs.write(blob, data)
         except OSError:

@@ -174,7 +174,7 @@ class Repair:
         return self._is_chosen([each for each in holders if not self._peers.is_draining(each)])
 
     async def _refill(self, blob: Blob, shard: tuple[str, ...] = ()) -> None:
-        if self._blobs.holds(blob):
+        if self._blobs.holds(blob) or self._peers.is_spared:
             return
         data = await self._replicas.fetch(blob, shard) or await self._own_part(blob)
         if data and not self._blobs.holds(blob):  # as it does if its own replica has now read well

@@ -1,0 +1,45 @@
+"""What is kept for good is read from the disk, as a copy in the page cache would hide its decay."""
+
+import asyncio
+import contextlib
+import os
+from pathlib import Path
+
+import pytest
+
+from splitledger.concurrency import Waits
+from splitledger.protocol.steps import Blob, digest
+from splitledger.storage.blobs import BlobFiles, BlobStore
+from splitledger.storage.files import PartFiles
+
+DATA, DECAYED = b"some numbers", b"some nunbers"
+
+
+@pytest.fixture(autouse=True)
+def disk_that_has_decayed(monkeypatch: pytest.MonkeyPatch) -> None:
+    """A file keeps what was written until its pages are dropped from the cache."""
+
+    def drop(descriptor: int, offset: int, size: int, advice: int) -> None:
+        if (offset, size, advice) == (0, 0, os.POSIX_FADV_DONTNEED):
+            path = Path(f"/proc/self/fd/{descriptor}").resolve()
+            if path.suffix == ".safetensors":
+                path.write_bytes(DECAYED)
+
+    monkeypatch.setattr(os, "posix_fadvise", drop)
+
+
+def test_a_sum_that_has_decayed_under_the_cache_is_in_doubt(tmp_path: Path) -> None:
+    async def is_doubted(blobs: BlobStore) -> bool:
+        await blobs.write(blob := Blob("sum", "1", digest(DATA)), DATA)
+        return await blobs.read(blob) is None and blobs.doubts(blob)
+
+    with contextlib.closing(BlobFiles(tmp_path)) as files:
+        assert asyncio.run(is_doubted(BlobStore(files)))
+
+
+def test_a_part_is_read_as_it_is_on_the_disk(tmp_path: Path) -> None:
+    async def read_back(parts: PartFiles) -> bytes | None:
+        await parts.write(0, DATA)
+        return await parts.read(0)
+
+    assert asyncio.run(read_back(PartFiles(tmp_path, Waits()))) == DECAYED

@@ -1,0 +1,52 @@
+"""Disks that fill up leave a way out, in simulated time."""
+
+from tests.simulation.outsiders import Operator
+from tests.simulation.test_lost_servers import training_on
+from tests.simulation.test_recoveries import run_for, saves_within
+
+
+def test_training_leaves_the_last_room_on_two_machines_to_a_snapshot() -> None:
+    with training_on(*"ab") as alliance:
+        replay, short = alliance.oracle.replay, alliance.servers[1]
+        run_for(alliance, 1)
+        short.free_bytes = 1 << 20
+        run_for(alliance, 2)
+        decided = len(replay.outcomes)
+        (operator := Operator(alliance)).is_calm = True
+        operator.prune()
+        run_for(alliance, 10)
+        assert len(replay.outcomes) == decided and replay.pruned
+        assert "MiB free on the disk of trunk-1" in short.says()
+        short.free_bytes = 1 << 30
+        assert saves_within(alliance, 2)
+
+
+def test_a_server_that_can_be_spared_leaves_its_last_room_to_the_log() -> None:
+    """Or replicas would take what is freed, and it could never write down a `Prune`."""
+    with training_on(*"abc") as alliance:
+        short = alliance.servers[2]
+        short.free_bytes = 1 << 20
+        run_for(alliance, 1)
+        before = set(short.disk.blobs.visible)
+        run_for(alliance, 2)
+        assert saves_within(alliance, 1) and set(short.disk.blobs.visible) <= before
+
+
+def test_a_server_that_lags_does_not_pass_the_last_snapshot_off_as_a_new_one() -> None:
+    with training_on(*"abcd") as alliance:
+        *current, lagging = (server.host for server in alliance.servers)
+        (operator := Operator(alliance)).is_calm = True
+        numbers = []
+
+        async def snapshot(connection) -> None:
+            numbers.append(await connection.snapshot())
+
+        def give(after_s: float) -> None:
+            operator._begin(operator._give(snapshot))
+            run_for(alliance, after_s)
+
+        alliance.wires.cuts.update((member.host, lagging) for member in alliance.members)
+        give(after_s=0.5)
+        alliance.wires.slowness.update(dict.fromkeys(current, 10))
+        give(after_s=5)
+        assert numbers == [0, 1]
