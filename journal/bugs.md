@@ -804,7 +804,7 @@ before it had noted that marker as durable. It then waited for that for good. It
 - **Cause.** The mirror copied a part only within its marker's record. The damage took that record and spared the part's file, so the
   mirror passed over the snapshot, and the hospital still let the servers prune past it.
 - **Fix.** If the marker is damaged, the mirror keeps the part's file instead.
-- **Left.** If both are damaged in the seconds before they are mirrored, and the steps before them are pruned, that part is lost.
+- **Left,** and [mended since](bugs/a-damaged-part-was-never-mirrored.md). If both were damaged before they were mirrored, that part was lost.
 
 **A hospital left the wrong server.** One slow path holds up a site's payloads to other servers too. The site left whichever server
 first had six slow payloads in a row, which was the one that it used most. In the simulator it left three sound servers and ended on
@@ -992,5 +992,5 @@ This and the next two seeds failed on bd379ef, and none lost a step. We checked 
 
 | seeds | symptom | what we know |
 |---|---|---|
-| 11073350, 11073761, 21088424 | A hospital finishes without the file of its part of a snapshot. | In each, the hospital's disk was wiped or damaged, in a job that prunes its history. A hospital checks those files only when it starts. We have not found the step at which the file is left out. |
+| 11073350, 11073761, 21088424 | A hospital finishes without the file of its part of a snapshot. | In each, the hospital's disk was wiped or damaged, in a job that prunes its history. A hospital checks those files only when it starts. These three are [mended now](bugs/a-damaged-part-was-never-mirrored.md). |
 | 21087375 | A job of 40 hospitals has not finished 90 s after the last fault. | We have not looked into it. |

@@ -34,6 +34,6 @@ steps are enough: an outcome is written only for an open step, so the feed can b
   not have the versions, so before a rebuild, and when it is fenced, a hospital reads on for outcomes alone.
 - A hospital that has finished must still complete its history when it starts.
 
-**Limits.** If the history's own folder is lost, damaged or put back from a copy, lines may be missing or
-repeated. The hospital warns where it can tell, and `verify` fails. A hospital that is retired or superseded
+**Limits.** If the history itself is lost, damaged or put back from a copy, lines may be missing or
+repeated. Damage to the record alone [is mended](bugs/a-damaged-progress-file-repeated-outcomes.md). The hospital warns where it can tell, and `verify` fails. A hospital that is retired or superseded
 has its steps refused without the log naming them, so they are in its history but not in `log`.

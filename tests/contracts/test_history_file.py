@@ -173,7 +173,35 @@ def test_a_step_whose_outcome_it_will_not_hear_is_not_called_refused(tmp_path: P
     assert told(tmp_path) == ["0 submitted"]
 
 
-def test_a_history_that_will_lack_an_outcome_says_so(tmp_path: Path, caplog) -> None:
+@pytest.mark.parametrize("harm", ["newest", "both", "deleted"])
+def test_a_damaged_record_of_progress_gives_no_step_two_outcomes_or_none(tmp_path, harm) -> None:
+    progress = tmp_path / "history.progress"
+    feed = [saved(step(0)), saved(step(1)), saved(step(2)), Joined(A, 2, b"", b"", 64)]
+
+    async def live() -> None:
+        async with started(tmp_path) as history:
+            history.submitted(step(0))
+            history.submitted(step(1))
+            await history.sync()
+            history.hear(feed[0])
+            history.submitted(step(2))
+            history.submitted(step(3))
+        slots = bytearray(progress.read_bytes())
+        for start in (0,) if harm == "newest" else (0, 1 << 18):
+            slots[start + 25] ^= 1
+        progress.write_bytes(b"" if harm == "deleted" else slots)
+        async with started(tmp_path) as history:
+            assert history.left_open(1) == ((step(1),) if harm == "newest" else ())
+        async with started(tmp_path) as history:
+            for fact in feed:
+                history.hear(fact)
+
+    asyncio.run(live())
+    outcomes = [line for line in told(tmp_path) if "submitted" not in line]
+    assert outcomes == ["0 saved", "1 saved", "2 saved", "3 refused"]
+
+
+def test_a_history_that_is_behind_the_state_folder_says_so(tmp_path: Path, caplog) -> None:
     async def live() -> None:
         async with started(tmp_path) as history:
             history.submitted(step(0))

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import threading
 from collections.abc import Awaitable, Callable
 from pathlib import Path
@@ -10,13 +11,14 @@ from unittest import mock
 import pytest
 
 from splitledger.concurrency import Signal, Waits
+from splitledger.config.node import load_node
 from splitledger.errors import StartAgainError
 from splitledger.hospital import mirror
 from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import Store
 from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import encode
-from splitledger.storage.mirror import MirrorFolder
+from splitledger.storage.mirror import MirrorDisk, MirrorFolder
 from splitledger.storage.records import SqliteRecords
 
 SITE = "hospital-0"
@@ -162,3 +164,41 @@ def test_a_call_that_is_given_up_on_ends_by_itself_and_holds_up_no_exit(tmp_path
         answers.set()
         thread.join()
     assert thread.daemon
+
+
+def test_the_bare_point_of_a_disk_that_is_not_mounted_is_no_mirror(tmp_path: Path) -> None:
+    (point := tmp_path / "mnt").mkdir()
+    mounted, is_mount = {point}, os.path.ismount
+
+    def files(root: Path = point) -> MirrorFolder:
+        return MirrorFolder(root, "run", SITE, MirrorDisk(tmp_path / "state", tmp_path / "note"))
+
+    with mock.patch("os.path.ismount", lambda path: path in mounted or is_mount(path)):
+        asyncio.run(files().names())
+        mounted.clear()
+        for call in files().names(), files().write("checkpoint-1", b""):
+            with pytest.raises(OSError, match="is not mounted"):
+                asyncio.run(call)
+        mounted.add(point)
+        asyncio.run(files().names())
+        (other := tmp_path / "named-instead").mkdir()
+        asyncio.run(files(other).names())
+
+
+def test_a_link_into_the_state_folder_is_no_mirror(tmp_path: Path) -> None:
+    (state := tmp_path / "state").mkdir()
+    (link := tmp_path / "link").symlink_to(state)
+    with pytest.raises(OSError, match="into the state folder"):
+        asyncio.run(MirrorFolder(link, "run", SITE, MirrorDisk(state, tmp_path / "note")).names())
+
+
+def test_a_node_file_is_read_without_a_look_at_the_mirror(tmp_path: Path) -> None:
+    """Its share may hang."""
+    path = tmp_path / "node.toml"
+    path.write_text(
+        f'name="{SITE}"\nrun="r"\njob="job.toml"\ncredentials="keys"\nstate="state"\n'
+        'mirror="config/../hung/mirror"\nservers={}\n'
+    )
+    with mock.patch("os.lstat", wraps=os.lstat) as lstat:
+        assert load_node(path).mirror == str(tmp_path / "hung/mirror")
+    assert lstat.called and not [call for call in lstat.call_args_list if "hung" in str(call)]

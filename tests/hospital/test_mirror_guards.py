@@ -24,6 +24,8 @@ class Share:
         self.written: list[str] = []
         self.is_down = False
         self.visits = 0
+        self.unreadable = set[str]()
+        self.write_s = 0.0
 
     async def names(self) -> list[str]:
         self.visits += 1
@@ -33,9 +35,12 @@ class Share:
         return list(self.files)
 
     async def read(self, name: str) -> bytes:
+        if name in self.unreadable:
+            raise OSError("input/output error")
         return self.files[name]
 
     async def write(self, name: str, data: bytes) -> None:
+        await asyncio.sleep(self.write_s)
         self.files[name] = data
         self.written.append(name)
 
@@ -156,3 +161,56 @@ async def test_without_a_mirror_steps_are_waived_only_if_the_job_says_so(machine
         await site.saves_a_step()
         await asyncio.sleep(4 * MIRROR_EVERY_S)
         assert site.waived == waived
+
+
+@alone
+async def test_a_snapshot_is_waived_also_in_a_job_that_does_not_bound_its_history(
+    machine: Lone,
+) -> None:
+    site = Site(machine, Share(), Disks())
+    site.store.state.parts[2] = b"digest"
+    await site.store.checkpoint(2)
+    for _ in range(2):
+        await site.mirror.finish()
+        await site.mirror.waive_the_rest()
+    assert [call.args[0].snapshots for call in site.home.waive.await_args_list] == [3]
+
+
+@alone
+async def test_a_snapshot_that_no_checkpoint_names_is_a_checkpoint_itself(machine: Lone) -> None:
+    _, share = await mirrored(machine)
+    del share.files["checkpoint-1"]
+    with pytest.raises(StartAgainError):
+        await Site(new := Lone(machine.process), share).mirror.consult()
+    assert Site(new, share).store.state.heard == 1
+
+
+@alone
+async def test_a_file_that_cannot_be_read_holds_up_no_other(machine: Lone) -> None:
+    """Nor is it taken for damaged: the hospital does not give up while it cannot read it."""
+    _, share = await mirrored(machine)
+    share.unreadable = {"snapshot-0"}
+    with pytest.raises(StartAgainError):
+        await asyncio.wait_for(Site(new := Lone(machine.process), share).mirror.consult(), 60)
+    site = Site(new, share)
+    assert site.store.state.heard == 1 and site.store.checkpoint_at(1)
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(site.mirror.consult(), 60)
+
+
+@alone
+async def test_the_last_copy_to_a_slow_share_is_completed(machine: Lone) -> None:
+    site, share = await mirrored(machine)
+    share.files.clear()
+    share.write_s = 1.5 * MIRROR_EVERY_S
+    await site.mirror.finish()
+    assert len(share.files) == 4
+
+
+@alone
+async def test_a_hospital_says_so_if_it_ends_without_its_last_copy(machine: Lone) -> None:
+    site, share = await mirrored(machine)
+    share.is_down = True
+    with mock.patch("splitledger.hospital.mirror.log") as log:
+        await site.mirror.finish()
+    assert "may lack the final snapshot" in log.warning.call_args.args[0]

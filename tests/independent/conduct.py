@@ -28,8 +28,8 @@ _SAYINGS = re.compile(
     rf"\[(Ask {_STEP} N (True|False) N N N S|Recompute N N (True|False)|Activations N"
     rf"|FeatureGradient|Vote {_STEP} N N D D S"
     r"|Follow N N D|AskRevoked|AskSnapshots|Failure R"
-    rf"|Propose \[(Refuse {_STEP} R|Part N H N D|Waive H N"
-    rf"|Join H N D {_STEPS} (None|\[K C P D\]) N) S\])\]"
+    rf"|Propose \[(Refuse {_STEP} R|Part N H N D|Waive H N N"
+    rf"|Join H N D {_STEPS} (None|\[K C P D\]) N (True|False)) S\])\]"
 )
 _IPV6_TRIAL = ["::1", 0]  # which urllib3 binds and closes when it is imported, as by pydicom
 _SCORE = "[Propose [Score H N N N S]]"  # only if its policy allows

@@ -85,6 +85,7 @@ class Reading:
         self._counts: Counter[str] = Counter()
         self._needs: dict[str, dict[int, int]] = defaultdict(dict)
         self._waived: Counter[str] = Counter()
+        self._mirrored: dict[str, int | None] = {}  # snapshots, or None without a mirror
         # For each of the coordinator's prunings, the steps that each hospital had then waived.
         self.waived_by: dict[int, dict[str, int]] = {}
         self.left_with: dict[str, int] = {}  # how many batches each may train in all, by a `Stop`
@@ -172,11 +173,12 @@ class Reading:
 
     def _join(self, hospital: str, incarnation: int, nonce: str, left_open: list, *rest) -> None:
         if hospital not in self.retired and incarnation == self.cursors[hospital][0] + 1:
-            _, studies, _ = rest
+            _, studies, has_mirror, _ = rest
             if incarnation == 1:
                 if studies > 4 * self.studies[hospital]:
                     return
                 self.studies[hospital] = studies or self.studies[hospital]
+            self._mirrored[hospital] = 0 if has_mirror else None
             for step in left_open:
                 self._decide(step, None)
             self.cursors[hospital] = (incarnation, 0)
@@ -257,7 +259,9 @@ class Reading:
             checkpoint = max((each for each in needs if each <= checkpoint), default=checkpoint)
         needs[checkpoint] = min(self._counts[hospital] + 1, self._steps_of(hospital))
 
-    def _waive(self, hospital: str, steps: int, _: str) -> None:
+    def _waive(self, hospital: str, steps: int, snapshots: int, _: str) -> None:
+        if (mirrored := self._mirrored.get(hospital)) is not None:
+            self._mirrored[hospital] = max(mirrored, min(snapshots, len(self.snapshots)))
         needs = self._needs[hospital].items()
         self._waived[hospital] = max(self._waived[hospital], steps)
         self._needs[hospital] = {checkpoint: until for checkpoint, until in needs if until > steps}
@@ -275,6 +279,9 @@ class Reading:
             return
         through = self.snapshots[: number + 1]
         if len(through) > number and not any(map(self.awaited, through)):
+            counts = map(self._mirrored.get, through[-1].parts.keys() - self.retired)
+            if any(count is not None and count <= number for count in counts):
+                return
             read = (step.save.version for step in self.saved[through[-1].steps :])
             self.pruned = max(self.pruned, min([through[-1].rounds, *read]))
             self._count("prune", self.pruned)

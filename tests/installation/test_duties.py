@@ -5,6 +5,7 @@ import contextlib
 import io
 import shutil
 from collections.abc import Callable, Coroutine, Iterator
+from functools import partial
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -17,6 +18,8 @@ from splitledger.concurrency import Waits, race
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import MEMBERS
 from splitledger.console.terminal import jobs as shown
+from splitledger.hospital.mirror import Seals
+from splitledger.hospital.state import HospitalState
 from splitledger.identity.certificates import Certificate
 from splitledger.identity.credentials import Credentials, read_key
 from splitledger.installation import commands, duties, leaving, serving, steward
@@ -26,6 +29,7 @@ from splitledger.installation.copy import Copy
 from splitledger.installation.desk import Desk
 from splitledger.installation.folders import lay_out
 from splitledger.operations.provision import provision
+from splitledger.protocol.accounts import Batches
 from splitledger.protocol.entries import encode
 from splitledger.protocol.messages import QueueNews
 from splitledger.protocol.notices import (
@@ -44,6 +48,7 @@ from splitledger.protocol.notices import (
 from splitledger.protocol.ports import DeclinedError
 from splitledger.protocol.queue import CANCELLED, Queued
 from splitledger.protocol.roster import Place, Roster
+from splitledger.protocol.steps import private_digest
 from splitledger.storage.files import make_folder
 from splitledger.storage.ownership import own_records
 from tests.clusters import write_job
@@ -106,6 +111,37 @@ def lonely(alliance: RunFolder, tmp_path: Path) -> Iterator[Lonelies]:
 
 def played(story: Callable[[], Coroutine[Any, Any, None]]) -> None:
     asyncio.run(story())
+
+
+def test_a_finished_job_is_started_again_while_its_mirror_lacks_anything(
+    lonely: Lonelies, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+) -> None:
+    for pause in "LOOK_S", "ENDED_SCRUB_S", "FAILED_APART_S", "FAILING_APART_S":
+        monkeypatch.setattr(serving, pause, 0)
+
+    @played
+    async def _() -> None:
+        node, share = lonely(SITE), tmp_path / "share"
+        node.copy.config = replace(node.copy.config, mirror=str(share))
+        await node.hears_that_first_has_finished()
+
+        async def is_started() -> bool:
+            site = serving._Site(node.copy, node.contacts, "text", None)
+            assert site._check_mirrors in site._chores()
+            await site._check_mirrors()
+            return bool(site._duties())
+
+        assert not await is_started()  # as it could not write there
+        folder = make_folder(share / f"{node.first}.{SITE}")
+        seals = Seals(node.first, SITE, partial(private_digest, node.copy.credentials.secret()))
+        state = HospitalState(Batches(2), [], b"", parts={0: b""}, final_snapshot=0)
+        state.versions[0] = 1
+        for name in "checkpoint-9", "snapshot-0":
+            assert await is_started()
+            (folder / name).write_bytes(seals.on(name, encode(state)) + encode(state))
+        assert not await is_started()
+        (folder / "snapshot-0").write_bytes(b"rotten")
+        assert await is_started()
 
 
 def test_the_last_job_to_finish_is_listed_and_repaired_as_a_closed_job(lonely: Lonelies) -> None:

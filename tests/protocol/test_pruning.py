@@ -4,9 +4,11 @@ import pytest
 
 from splitledger.protocol import rounds
 from splitledger.protocol.accounts import Account, Batches
-from splitledger.protocol.entries import TRUNK, Mark, Part, Prune, Refused, Retire, Waive
+from splitledger.protocol.entries import TRUNK, Join, Mark, Part, Prune, Refused, Retire, Waive
+from splitledger.protocol.screening import could_count
 from splitledger.protocol.state import State
 from tests.protocol.scripts import DIGEST, A, B, close, kinds, land, save, step
+from tests.signing import honest
 
 
 @pytest.fixture(autouse=True)
@@ -75,3 +77,27 @@ def test_a_full_account_never_notes_a_later_version_than_a_step_read() -> None:
         account.note_need(version)
     account.waive(9)
     assert list(account.needs) == [3]
+
+
+def complete_snapshot(state: State, number: int) -> None:
+    parts = (Part(number, name, state.accounts[name].incarnation, DIGEST) for name in (A, B))
+    land(state, Mark(number), Part(number, TRUNK, 0, DIGEST), *parts)
+
+
+def test_an_operator_prunes_only_to_a_snapshot_that_every_mirror_has(state: State) -> None:
+    land(state, Join(A, 2, DIGEST, (), has_mirror=True), Waive(A, 3, snapshots=9))
+    complete_snapshot(state, 0)
+    assert kinds(state, Prune(0), Waive(B, 0, 1), Prune(0)) == []
+    assert could_count(state, A, honest(waive := Waive(A, 0, snapshots=1)))
+    assert kinds(state, waive, Prune(0)) == ["Rearranged"]
+    assert not could_count(state, A, honest(Waive(A, 0, snapshots=9)))
+
+
+@pytest.mark.parametrize("way_out", [Retire(A), Join(A, 4, DIGEST, ()), Waive(A, 3, 1)])
+def test_a_hospital_that_starts_again_must_vouch_for_its_mirror_again(state, way_out) -> None:
+    land(state, Join(A, 2, DIGEST, (), has_mirror=True))
+    complete_snapshot(state, 0)
+    land(state, Waive(A, 3, 1), Join(A, 3, DIGEST, (), has_mirror=True), Prune(0))
+    assert not state.pruned
+    land(state, way_out, Prune(0))
+    assert state.pruned == 3

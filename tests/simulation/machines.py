@@ -16,6 +16,7 @@ from splitledger.config.policy import Policy
 from splitledger.errors import FatalError, StartAgainError
 from splitledger.hospital.home import PrunedError
 from splitledger.hospital.node import Hospital, HospitalPorts
+from splitledger.hospital.snapshots import LostPartError
 from splitledger.protocol import messages
 from splitledger.protocol.entries import Begin
 from splitledger.protocol.models import Scores
@@ -25,6 +26,7 @@ from splitledger.trunk.keeper import ServerPorts
 from splitledger.trunk.server import TrunkServer
 from tests.signing import AUTHORITY, secret_of, voucher_of
 from tests.simulation.disk import Disk, FakeBlobFiles, FakeMirror, FakeParts, FakeRecords
+from tests.simulation.exposure import Exposure
 from tests.simulation.ledger import FakeLedger
 from tests.simulation.members import Member, members_in
 from tests.simulation.model import HospitalHashes, Overflows, TrunkHashes
@@ -122,7 +124,10 @@ class Machine:
         self._task: asyncio.Task[None] | None = None
         alliance.oracle.disks[name].append(self.disk)
         if self.has_mirror:
-            alliance.oracle.mirrors[name].append(self.mirror)
+            own = Exposure(RUN, name, self.mirror, alliance.oracle.disks[name])
+            exposure = alliance.oracle.mirrors.setdefault(name, own)
+            self.mirror = exposure.mirror
+            exposure.settle()
 
     def start(self) -> None:
         self._alliance.wires.dark.discard(self.host)
@@ -137,7 +142,7 @@ class Machine:
         if power:
             self._alliance.wires.dark.add(self.host)
             self.disk.lose_power()
-            if self.has_mirror:
+            if self.has_mirror and len(self._oracle.disks[self.name]) == 1:  # or a twin writes on
                 self.mirror.lose_power()
         self._end_process()
 
@@ -206,6 +211,12 @@ class Machine:
             self._world.seen["node started again after a passing error"] += 1
             self.go_down(power=False)
             self._world.after(2 * Waits.NOTICE_S, self.come_up)
+        elif isinstance(cause, LostPartError) and self._may_have_lost_something():
+            self._world.seen["hospital finished without a part"] += 1
+            self._oracle.lacking_parts.add(self.name)
+            self._oracle.check_nothing_open(self.name, self.host)
+        elif isinstance(cause, LostPartError):
+            self._world.require(False, f"snapshots: {self.host} has lost a part: {cause}")
         elif excuse := isinstance(cause, FatalError) and self._excuse(cause):
             self._world.seen[excuse] += 1
             if not isinstance(cause, PrunedError):
@@ -219,8 +230,7 @@ class Machine:
         words = str(cause)
         if "retired" in words and self.name in self._oracle.replay.retired:
             return "retired node stopped"
-        is_lost = self.name in self._alliance.lost_disks and self._oracle.is_exposed(self.name)
-        if isinstance(cause, PrunedError) and is_lost:
+        if isinstance(cause, PrunedError) and self._may_have_lost_something():
             self._alliance.beyond_rebuilding.append(self.name)
             return "hospital could not rebuild after pruning"
         twins = [each for each in self._alliance.hospitals if each.name == self.name]
@@ -228,6 +238,9 @@ class Machine:
             self.is_superseded = True
             return "superseded hospital stopped"
         return None
+
+    def _may_have_lost_something(self) -> bool:
+        return self.name in self._alliance.lost_disks and self._oracle.is_exposed(self.name)
 
     def _connect(self, process: Process) -> FakeNetwork:
         self.network = FakeNetwork(self._alliance.wires, process, self.file)

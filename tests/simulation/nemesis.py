@@ -65,9 +65,10 @@ class Nemesis:
             self.faults += of_the_ledger
         of_hosts = [self.lose_a_host, self.lose_a_host, self.strike_a_host, self.isolate_a_host]
         self._always = of_hosts if alliance.shape.hosts else []
-        if alliance.shape.job.disks.history_mib:
+        if alliance.shape.mirrors or alliance.shape.job.disks.history_mib:
             self._always += [self.lose_a_hospitals_disk] * 2 + [self.cut_off_a_mirror]
             self.faults += [self.spoil_a_mirror] * 4
+            self.faults += [self.damage_a_new_part, self.prune_and_lose_a_disk] * 4
 
     async def rage(self) -> None:
         """Returns when every fault is over."""
@@ -91,6 +92,11 @@ class Nemesis:
         fault = self.drain_beside_laggards if self._alliance.shape.hosts else self.hold_up_a_trim
         self._strike(fault, self._chance.choice(self._alliance.servers))
         await asyncio.sleep(self._chance.uniform(1, 6))
+
+    async def endanger_a_part(self) -> None:
+        """Likewise, as most runs are over before they have pruned and then taken a snapshot."""
+        self._strike(self.damage_a_new_part, self._alliance.hospitals[0])
+        await asyncio.sleep(self._chance.uniform(1, 4))
 
     async def stall(self, role: Role) -> None:
         """Stops one node in the middle of a step, for longer than others may be kept waiting."""
@@ -674,15 +680,48 @@ class Nemesis:
         hospital = chance.choice(self._alliance.hospitals)
         others = [image for image in self._mirror_images if any(image)] or self._mirror_images
         hospital.mirror.parts.sync()  # a write under way will be acknowledged, so it is lost too
-        hospital.mirror.restore(
-            chance.choice([hospital.mirror.damaged_image(), chance.choice(others), [{}, {}, {}]])
+        images = [hospital.mirror.damaged_image(), chance.choice(others), [{}, {}, {}]]
+        self._alliance.oracle.swap(hospital.name, hospital.mirror, chance.choice(images))
+
+    def damage_a_new_part(self, _: Machine) -> None:
+        """Both its file and its record, after some pruning, and before the mirror has either."""
+        sites = self._replay.sites
+        hospital = max(self._alliance.hospitals, key=lambda each: len(sites[each.name].untrained))
+        self._as_soon_as(
+            lambda: self._replay.pruned > 0, lambda: self._damage_next_part(hospital), within_s=5
         )
-        self._alliance.oracle.spoilt_mirrors.add(hospital.name)
+
+    def _damage_next_part(self, hospital: Machine) -> None:
+        number = len(self._replay.markers)
+
+        def strike() -> None:
+            records, blobs, parts = hospital.disk.image()
+            records["snapshots", number] = parts[number] = Harm.GARBLED
+            self._swap_disk(hospital, [records, blobs, parts])
+
+        def is_kept() -> bool:
+            return hospital.disk.records.whole(("snapshots", number))
+
+        self._for_a_while(hospital.mirror, "failing", 1, self._chance.uniform(1, 3))
+        self._operator.snapshot()
+        self._as_soon_as(is_kept, lambda: self._later(strike, self._world.about(0.5)), within_s=3)
+
+    def prune_and_lose_a_disk(self, _: Machine) -> None:
+        """As soon as the operator has pruned, which a mirror that is behind should put off."""
+        hospital, replay = self._chance.choice(self._alliance.hospitals), self._replay
+        before = replay.prunings_by_hand
+        self._for_a_while(hospital.mirror, "failing", 1, self._chance.uniform(0.5, 3))
+        self._operator.prune()
+        self._as_soon_as(
+            lambda: replay.prunings_by_hand > before,
+            lambda: self._strike(self.wipe, hospital),
+            within_s=5,
+        )
 
     def _swap_disk(self, machine: Machine, image: list[Contents]) -> bool:
         if may_lose := self._may_lose(machine):
             machine.go_down(power=False)
-            machine.disk.restore(image)
+            self._alliance.oracle.swap(machine.name, machine.disk, image)
             self._alliance.lost_disks.add(machine.name)
             self._later(machine.come_up)
         return may_lose

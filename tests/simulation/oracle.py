@@ -34,7 +34,8 @@ from splitledger.protocol.models import Scores
 from splitledger.protocol.ports import Row
 from splitledger.protocol.steps import Blob, StepId, first_chain_hash, next_chain_hash
 from splitledger.trunk.log.archive import Logged
-from tests.simulation.disk import Disk
+from tests.simulation.disk import Contents, Disk
+from tests.simulation.exposure import Exposure
 from tests.simulation.model import ACTIVATIONS, FEATURE_GRADIENT, HELD_OUT, PRIVATE
 from tests.simulation.network import End
 from tests.simulation.replay import Replay
@@ -66,9 +67,9 @@ class Oracle:
     def __init__(self, world: World, job: Job) -> None:
         self.replay = Replay(world, job)
         self.disks: dict[str, list[Disk]] = collections.defaultdict(list)  # a twin has its own
-        self.mirrors: dict[str, list[Disk]] = collections.defaultdict(list)
-        self.spoilt_mirrors: set[str] = set()
+        self.mirrors: dict[str, Exposure] = {}  # of the hospitals that have one
         self.histories = collections.defaultdict(History, {n: History() for n in job.hospitals})
+        self.lacking_parts: set[str] = set()  # hospitals that were excused for that
         self.proposed_retired: set[str] = set()
         self.kept_for_a_third = 2000  # entries, as the docs promise, unless a test shrinks that
         self._world, self._require = world, world.require
@@ -293,14 +294,23 @@ class Oracle:
 
     def _check_mirrored(self, waive: Waive) -> None:
         name, states = waive.hospital, self.replay.sites[waive.hospital].states
-        if not self.mirrors[name]:
+        if name not in self.mirrors:
             is_allowed = self._job.disks.prune_unmirrored
             return self._require(is_allowed, f"mirrors: {name} waives steps, and has no mirror")
+        self.mirrors[name].settle()
+        shelf = self.mirrors[name].mirror.parts
+        files = [*shelf.durable.items(), *shelf.all_lost]
         held = (
             msgspec.msgpack.decode(data[16:], type=HospitalState)
-            for disk in self.mirrors[name]
-            for key, data in [*disk.parts.durable.items(), *disk.parts.all_lost]
+            for key, data in files
             if key.startswith("checkpoint") and isinstance(data, bytes)
+        )
+        kept = {key.partition("-")[2] for key, _ in files if not key.startswith("checkpoint")}
+        markers = enumerate(self.replay.markers[: waive.snapshots])
+        lacked = [at for at, marker in markers if name in marker.states and str(at) not in kept]
+        self._require(
+            not lacked or self.is_exposed(name),
+            f"mirrors: {name} waives snapshots {lacked}, which its mirror lacks",
         )
         return self._require(
             any(each.states[-1] in states[waive.steps :] for each in held),
@@ -308,11 +318,17 @@ class Oracle:
         )
 
     def is_exposed(self, hospital: str) -> bool:
-        """Whether pruning may have taken what it would need after a loss of its state disk."""
-        mirrors = self.mirrors[hospital]
-        is_at_risk = hospital in self.spoilt_mirrors or len(mirrors) > 1  # a twin has its own
-        is_unmirrored = not mirrors and self._job.disks.prune_unmirrored
-        return self.replay.is_pruned_by_hand or is_at_risk or is_unmirrored
+        """Whether the fault model lets pruning take what it needs after a loss of its disk."""
+        if exposure := self.mirrors.get(hospital):
+            return exposure.has_lost_both
+        return bool(self.replay.prunings_by_hand) or self._job.disks.prune_unmirrored
+
+    def swap(self, name: str, disk: Disk, image: list[Contents]) -> None:
+        """A fault puts `image` in the place of what a node's disk, or its mirror, holds."""
+        if exposure := self.mirrors.get(name):
+            exposure.note_loss(disk, image)
+        else:
+            disk.restore(image)
 
     def trimmed(self, through: int) -> None:
         if not through:  # a compaction at the first entry keeps that entry
@@ -437,7 +453,7 @@ class Oracle:
             self._require(is_its_trunk, f"epochs: {hospital} scores {epochs} with another trunk")
             self._scored.add((hospital, epochs))
         else:
-            state = site.states[epochs * self._job.batches_of(hospital)]
+            state = site.states[-1 if final else epochs * self._job.batches_of(hospital)]
         activations = site.model.held_out_activations(state, 0)
         features = replay.trunk.forward(replay.served(version), activations).features
         self._require(
@@ -470,18 +486,13 @@ class Oracle:
             holders = [(party, own) for party, own in holders if party in {TRUNK, *marker.states}]
             for party, own in holders:
                 held = [disk.parts.visible.get(number, b"") for disk in own]
-                if party != TRUNK and replay.pruned and self.is_exposed(party):
-                    # What a fault took cannot be made again.
+                if party in self.lacking_parts:  # and has said so
                     held += [disk.parts.lost.get(number, b"") for disk in own]
                 self._require(
                     replay.state_at(marker, party) in held,
                     f"snapshots: {party} does not hold its part of snapshot {number}",
                 )
-                if (
-                    marker.epochs
-                    and party != TRUNK
-                    and not (replay.pruned and self.is_exposed(party))
-                ):
+                if marker.epochs and party != TRUNK and party not in self.lacking_parts:
                     is_scored = (party, marker.epochs) in self._scored
                     self._require(is_scored, f"epochs: {party} never scores {marker.epochs}")
         for name in hospitals:

@@ -34,6 +34,7 @@ from splitledger.protocol.entries import (
     Saved,
     Score,
     Seal,
+    Stop,
     Waive,
 )
 from splitledger.protocol.rounds import checkpoint_of, round_facts, step_weight
@@ -50,6 +51,7 @@ class Site:
     untrained: set[int]
     cursor: tuple[int, int] = (0, 0)
     waived: int = 0
+    mirrored: int | None = None  # snapshots, since it last joined with a mirror
     needs: dict[int, int] = field(default_factory=dict)  # checkpoints, until which step
 
 
@@ -87,7 +89,7 @@ class Replay:
         self.pauses = 0  # begun
         self.saved_in_pause: Counter[str] | None = None  # None unless it is paused
         self.pruned = 0
-        self.is_pruned_by_hand = False
+        self.prunings_by_hand = 0
         self.outcomes: dict[StepId, Outcome] = {}
         self.prepared: dict[StepId, Save] = {}
         self.steps: list[Saved] = []
@@ -169,9 +171,13 @@ class Replay:
                 self.pauses, self.saved_in_pause = self.pauses + 1, Counter()
             case Resume() if entry.number == self.pauses - 1:
                 self.saved_in_pause = None
+            case Stop() if not (self.is_closing or self.is_stopped):
+                self._stop()
             case Waive():
                 site = self.sites[entry.hospital]
                 site.waived = max(site.waived, entry.steps)
+                if site.mirrored is not None:
+                    site.mirrored = max(site.mirrored, entry.snapshots)
                 site.needs = {each: last for each, last in site.needs.items() if last > entry.steps}
             case Prune(snapshot=None):
                 self._prune_what_is_waived(entry.version)
@@ -180,12 +186,15 @@ class Replay:
         self.fewest_hosts = min(self.fewest_hosts, self.hosts_of(self.servers_at("serving")))
         if not (self.is_closing or self.is_stopped) and self._is_out_of_patience():
             self._world.seen["stopped early"] += 1
-            self.is_stopped = True
-            for site in self.sites.values():
-                site.untrained = set(sorted(site.untrained)[: self.job.in_flight])
+            self._stop()
         if not self.is_closing and not self._steps_left():
             self.is_closing = True
             self._mark(self._epochs_marked + 1 if self.is_stopped else self.job.epochs)
+
+    def _stop(self) -> None:
+        self.is_stopped = True
+        for site in self.sites.values():
+            site.untrained = set(sorted(site.untrained)[: self.job.in_flight])
 
     def end_entry(self) -> None:
         """An epoch's snapshot comes after a whole group commit."""
@@ -262,10 +271,12 @@ class Replay:
                 self._retire(entry.server, "drained")
 
     def _prune(self, snapshot: int) -> None:
-        if all(map(self.is_complete, self.markers[: snapshot + 1])):
-            marker = self.markers[snapshot]
+        marker = self.markers[snapshot]
+        counts = (self.sites[name].mirrored for name in marker.states.keys() - self.retired)
+        is_mirrored = all(count is None or count > snapshot for count in counts)
+        if is_mirrored and all(map(self.is_complete, self.markers[: snapshot + 1])):
             read = [saved.save.version for saved in self.steps[marker.steps :]]
-            self.is_pruned_by_hand = True
+            self.prunings_by_hand += 1
             self._give_up(min([marker.version, *read]), "history pruned")
 
     def _prune_what_is_waived(self, version: int) -> None:
@@ -372,7 +383,7 @@ class Replay:
                 if self.is_next(step.id):
                     self._world.seen["left open and fenced"] += 1
                     self._decide(step, "refused")
-            site.cursor = (join.incarnation, 0)
+            site.cursor, site.mirrored = (join.incarnation, 0), 0 if join.has_mirror else None
 
     def _close(self, closing: Round) -> None:
         start, before = self.versions[-1]

@@ -23,6 +23,7 @@ LATE_TRIM_SEEDS = range(3, 1 << 62, 50)  # which begin with a fault against trim
 DRAINING_SEEDS = range(16, 1 << 62, 100)  # likewise, on shared hosts
 LARGE_SEEDS = range(125, 1 << 62, 250)  # which have 40 hospitals and 16 servers
 MIRRORED_SEEDS = range(10_000_000, 20_000_000)  # whose coordinator prunes by itself
+DAMAGED_PART_SEEDS = MIRRORED_SEEDS[4::10]  # which begin with a fault against a snapshot
 BEST_EPOCH_SEEDS = range(20_000_000, 30_000_000)  # which may stop early. A third have mirrors.
 BOUNDED_SEEDS = range(30_000_000, 40_000_000)  # whose ledger is soon trimmed on two machines
 REPAIR_SEEDS = range(70_000_000, 80_000_000)  # which lose a host whenever the job is called whole
@@ -60,6 +61,8 @@ def simulate(seed: int, tracing: bool = False) -> Result:
     if seed in MIRRORED_SEEDS or seed in BEST_EPOCH_SEEDS[::3]:
         shape = shape.mirrored(world.chance)
     is_against_trimming = seed in LATE_TRIM_SEEDS or seed in DRAINING_SEEDS
+    if seed in DAMAGED_PART_SEEDS:
+        shape = shape.pruning_early(world.chance)
     if is_against_trimming := is_against_trimming and seed not in REPAIR_SEEDS:
         shape = shape.trimming_closely(world.chance)
     if seed in BOUNDED_SEEDS:
@@ -71,7 +74,7 @@ def simulate(seed: int, tracing: bool = False) -> Result:
     kind = Credulous if seed in REPAIR_SEEDS else Nemesis
     nemesis = kind(alliance, operator, seed % 10 == AGAINST_THE_LEDGER)
     story = alliance.spawn("operator").create_task(
-        _story(alliance, operator, nemesis, is_against_trimming)
+        _story(alliance, operator, nemesis, is_against_trimming, seed in DAMAGED_PART_SEEDS)
     )
     points.observers.append(nemesis.reached)
     try:
@@ -87,13 +90,19 @@ def simulate(seed: int, tracing: bool = False) -> Result:
 
 
 async def _story(
-    alliance: Alliance, operator: Operator, nemesis: Nemesis, is_against_trimming: bool
+    alliance: Alliance,
+    operator: Operator,
+    nemesis: Nemesis,
+    is_against_trimming: bool,
+    is_against_a_part: bool,
 ) -> float:
     world, stalled = alliance.world, alliance.shape.stalled
     for machine in alliance.servers + alliance.hospitals:
         machine.start()
     if is_against_trimming:
         await nemesis.mislead_the_trimming()
+    if is_against_a_part:
+        await nemesis.endanger_a_part()
     await (nemesis.stall(stalled) if stalled else nemesis.rage())
     world.note("NEMESIS", "rests")
     replay, calm_s = alliance.oracle.replay, world.now_s

@@ -118,8 +118,9 @@ class Shape:
         return dataclasses.replace(self, job=job, hosts=tuple(hosts), is_trial=False)
 
     def mirrored(self, chance: random.Random) -> "Shape":
-        """With a job that bounds its history. Most hospitals have a mirror, later ones too."""
+        """Most jobs bound their history. Most hospitals have a mirror, later ones too."""
         disks = Disks(history_mib=1, prune_unmirrored=chance.random() < 0.3)
+        disks = chance.choice([disks] * 4 + [Disks()])
         share = chance.choice([1, 1, 0.6])
         constants = {"hospital.mirror.MIRROR_EVERY_S": chance.choice([0.05, 0.3, 1.0])}
         constants["trunk.aggregation.pruning.LOOK_S"] = chance.choice([0.05, 0.5])
@@ -129,6 +130,20 @@ class Shape:
             mirrors=tuple(f"hospital-{n}" for n in range(48) if chance.random() < share),
             history_rounds=chance.choice([0, 4, 12]),
             constants=self.constants | constants,
+        )
+
+    def pruning_early(self, chance: random.Random) -> "Shape":
+        """Every hospital has a mirror, and the first has many steps left when pruning begins."""
+        job, replace = self.job, msgspec.structs.replace
+        studies = (chance.randint(2400, 4800) // job.epochs, *job.studies[1:])
+        disks = replace(job.disks, history_mib=1)
+        soon = {"hospital.mirror.MIRROR_EVERY_S": 0.05, "trunk.aggregation.pruning.LOOK_S": 0.05}
+        return dataclasses.replace(
+            self,
+            job=replace(job, studies=studies, disks=disks),
+            mirrors=tuple(f"hospital-{n}" for n in range(48)),
+            history_rounds=0,
+            constants=self.constants | soon,
         )
 
     def keeping_its_best(self, chance: random.Random) -> "Shape":

@@ -27,7 +27,7 @@ from splitledger.ledger.member import member_ids, rules
 from splitledger.ledger.member.disk import Disk
 from splitledger.protocol.accounts import Account
 from splitledger.protocol.budget import Budget
-from splitledger.protocol.entries import Refuse, Refused, Saved
+from splitledger.protocol.entries import Join, Refuse, Refused, Saved
 from splitledger.protocol.lease import Lease
 from splitledger.protocol.machines import Machines
 from splitledger.protocol.rounds import by_first_of_shard
@@ -46,6 +46,7 @@ from tests.simulation.disk import Shelf
 from tests.simulation.run import (
     AGAINST_THE_LEDGER,
     BOUNDED_SEEDS,
+    DAMAGED_PART_SEEDS,
     DRAINING_SEEDS,
     LATE_TRIM_SEEDS,
     MIRRORED_SEEDS,
@@ -421,12 +422,34 @@ def hospital_gives_up_while_its_mirror_is_unreachable(patch: Patch) -> None:
     patch.setattr(Mirror, "consult", lambda self: asyncio.sleep(0))
 
 
-@breaks("snapshots", seeds=MIRRORED_SEEDS[:1000])
+@breaks("mirrors", seeds=MIRRORED_SEEDS[:1000])
 def mirror_lacks_the_snapshots(patch: Patch) -> None:
     @around(patch, Mirror, "_write")
     async def _(true, self, files, name, data):
         if name.startswith("checkpoint"):
             await true(files, name, data)
+
+
+@breaks("mirrors", "snapshots", seeds=DAMAGED_PART_SEEDS[:100])
+def mirror_passes_over_a_part_that_it_cannot_read(patch: Patch) -> None:
+    @around(patch, Mirror, "_copy")
+    async def _(true, self, *args):
+        lost, self.lost_parts = self.lost_parts, list(range(100))
+        try:
+            await true(*args)
+        finally:
+            self.lost_parts = lost if len(self.lost_parts) == 100 else self.lost_parts
+
+
+@breaks("mirrors", "snapshots", seeds=DAMAGED_PART_SEEDS[:100])
+def part_is_never_made_again_from_the_mirrors_checkpoint(patch: Patch) -> None:
+    patch.setattr(Mirror, "checkpoint_before", lambda self, snapshot: asyncio.sleep(0))
+
+
+@breaks("crash", seeds=MIRRORED_SEEDS[:1000])
+def operator_prunes_whatever_the_mirrors_have(patch: Patch) -> None:
+    """The log then takes every hospital for one that has no mirror."""
+    patch.setattr("splitledger.hospital.node.Join", lambda *fields: Join(*fields[:6]))
 
 
 # The boundary, memory and progress.

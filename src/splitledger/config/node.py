@@ -1,6 +1,7 @@
 """The node file: who one node is, where its things are, and how it reaches the others."""
 
 import functools
+import os
 import re
 from pathlib import Path
 from typing import Annotated
@@ -106,9 +107,11 @@ def load_node(path: Path) -> NodeConfig:
         node = _with_policy_of(path.parent / node.policy_from, node)
     paths = {
         field: str((path.parent / value).resolve())
-        for field in ("job", "credentials", "state", "history", "egress", "mirror")
+        for field in ("job", "credentials", "state", "history", "egress")
         if (value := getattr(node, field)) is not None
     }
+    if node.mirror is not None:  # without a look at it, as its share may hang
+        paths["mirror"] = os.path.normpath(path.parent.resolve() / node.mirror)
     refuse_its_run(Path(paths["job"]))
     refuse_its_state(Path(paths["state"]))
     for field, what in ("history", "file"), ("mirror", "folder"):

@@ -125,6 +125,7 @@ FAILED_APART_S = 600.0  # one that has ended is tried again only this often
 
 # An operator.
 ORDER_PATIENCE_S = 60.0
+MIRRORS_PATIENCE_S = 20.0  # `prune` waits so long for the hospitals to mirror its snapshot
 LOSS_NOTICED_S = 40.0  # `recover` waits this long for a node to say that the ledger is lost
 
 Seconds = Annotated[float, Meta(gt=0, le=3600)]

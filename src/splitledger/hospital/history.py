@@ -5,10 +5,15 @@ the lines together, all or nothing, and apart from the state folder. So the feed
 from any point, after any loss of that folder, and nothing is told twice. Nothing is left out, as
 the hospital waits for `sync` before a step leaves, and before a checkpoint passes over a fact.
 
+A checkpoint from the mirror or from a backup may be past some open steps. The whole feed is then
+read once more for their outcomes.
+
 It also keeps the log's chain hash at the last fact that it heard. So a hospital stops at a log that
 contradicts its history, whatever has become of its state folder.
 """
 
+import contextlib
+import itertools
 import logging
 import time
 from typing import Literal
@@ -19,11 +24,12 @@ from splitledger.concurrency import Signal
 from splitledger.protocol.entries import Fact, Joined, Refused, Retired, Save, Saved, encode
 from splitledger.protocol.messages import Follow, Item
 from splitledger.protocol.ports import HistoryLine, HistoryStore
-from splitledger.protocol.steps import Reason, Step, StepId
+from splitledger.protocol.steps import MOST_NUMBER, Reason, Step, StepId
 
 log = logging.getLogger(__name__)
 
 _decode = msgspec.msgpack.Decoder(tuple[str, list[Step], tuple[int, bytes]]).decode
+_UNKNOWN_BATCH = MOST_NUMBER  # of a step that only its line tells of
 
 
 class History:
@@ -31,6 +37,7 @@ class History:
         self._run = run
         self._store = store
         self.open: list[Step] = []  # submitted, and with no outcome yet
+        self._oldest = StepId("", 0, 0)  # that its checkpoint had as undecided when it started
         self._seen = 0, b""  # a position in the log, and its chain hash
         self._unwritten: list[HistoryLine] = []
         self._written = self._wanted = 0  # lines, since it started
@@ -42,14 +49,20 @@ class History:
         run, steps, seen = _decode(stored) if stored else (self._run, [], self._seen)
         self._seen = seen if run == self._run else self._seen
         own = [step for step in steps if (run, step.id.hospital) == (self._run, oldest.hospital)]
-        self.open = [step for step in own if step.id >= oldest]
-        if len(self.open) < len(own):  # they may have been saved, so they must not be fenced
+        self.open, self._oldest = own, oldest
+        if self.is_behind:
             log.warning(
-                "the history file is older than the state folder: it lacks step %s",
+                "the history file is older than the state folder, so the outcome of step %s is "
+                "looked up",
                 own[0].id.local_text,
             )
 
-    def note_place(self, item: Item) -> None:
+    @property
+    def is_behind(self) -> bool:
+        """Whether the outcome of an open step lies in the feed before the checkpoint."""
+        return any(step.id < self._oldest for step in self.open)
+
+    def note_place(self, item: Item | Follow) -> None:
         self._seen = max(self._seen, (item.position, item.chain_hash))
 
     def vouched(self, follow: Follow) -> Follow:
@@ -57,24 +70,31 @@ class History:
         return Follow(follow.heard, *self._seen) if self._seen[0] > follow.position else follow
 
     def left_open(self, incarnation: int) -> tuple[Step, ...]:
-        return tuple(step for step in self.open if step.id.incarnation == incarnation)
+        steps = (step for step in self.open if step.id.incarnation == incarnation)
+        return tuple(itertools.takewhile(lambda step: step.batch != _UNKNOWN_BATCH, steps))
 
     def submitted(self, step: Step) -> None:
         self.open.append(step)
         self._add(step, "submitted")
 
-    def hear(self, fact: Fact) -> None:
-        """The log names the steps that a fence refuses only if their own hospital has set it."""
+    def hear(self, fact: Fact, is_from_the_start: bool = False) -> None:
+        """The log names the steps that a fence refuses only if their own hospital has set it.
+
+        A step before the checkpoint may have been saved, unless the feed is read from its start.
+        """
+        steps = {
+            each.id: each for each in self.open if is_from_the_start or each.id >= self._oldest
+        }
         match fact:
-            case Saved(save=Save(step=step)) if step in self.open:
-                self.open.remove(step)
+            case Saved(save=Save(step=step)) if step.id in steps:
+                self.open.remove(steps[step.id])
                 self._add(step, "saved")
-            case Refused(step=step, reason=reason) if step in self.open:
-                self._refuse([step], reason)
+            case Refused(step=step, reason=reason) if step.id in steps:
+                self._refuse([steps[step.id]], reason)
             case Joined(incarnation=newer):
-                self._refuse([step for step in self.open if step.id.incarnation < newer], "fenced")
+                self._refuse([s for s in steps.values() if s.id.incarnation < newer], "fenced")
             case Retired():
-                self._refuse(list(self.open), "fenced")
+                self._refuse(list(steps.values()), "fenced")
 
     async def sync(self) -> None:
         """Returns once all that it has been told so far would survive a loss of power."""
@@ -101,3 +121,21 @@ class History:
 
     def _add(self, step: Step, event: Literal["submitted", "saved", "refused"]) -> None:
         self._unwritten.append(HistoryLine(time.time(), step.id.text(self._run), event))
+
+
+def caught_up(stored: bytes, lines: bytes) -> bytes:
+    """The stored open steps, once these later lines of the history have opened and closed some."""
+    run, steps, seen = _decode(stored) if stored else ("", [], (0, b""))
+    still_open = {step.id: step for step in steps}
+    for text in lines.splitlines():
+        with contextlib.suppress(msgspec.DecodeError, ValueError):
+            line = msgspec.json.decode(text, type=HistoryLine)
+            its_run, hospital, incarnation, sequence = line.step_id.split("/")
+            step = StepId(hospital, int(incarnation), int(sequence))
+            if its_run != run:
+                run, still_open, seen = its_run, {}, (0, b"")
+            if line.event == "submitted":
+                still_open.setdefault(step, Step(step, _UNKNOWN_BATCH))
+            else:
+                still_open.pop(step, None)
+    return encode((run, list(still_open.values()), seen))

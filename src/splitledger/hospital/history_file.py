@@ -4,9 +4,11 @@ It is a write-ahead log. Lines go first into the `.progress` file, with the offs
 belong and the steps that are then open. Once that record is synced, they go into the history, which
 is synced only now and then. A hospital that starts writes the record's lines again at their offset:
 that changes nothing if they are there, and repairs the history if they are missing or torn. So the
-history is never read, and a batch of lines costs one sync.
+history need not be read, and a batch of lines costs one sync.
 
-The record's file has two slots, written in turn, so a torn write leaves the record before it.
+The record's file has two slots, written in turn, so a torn write leaves the record before it. If
+the newest record is damaged later, the history goes on beyond the one that is left. Only then are
+those last lines read, as they say which steps are open.
 """
 
 import collections
@@ -15,7 +17,7 @@ import fcntl
 import functools
 import logging
 import os
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -23,6 +25,7 @@ import msgspec
 
 from splitledger.concurrency import Waits, to_the_end
 from splitledger.errors import BadInputError
+from splitledger.hospital.history import caught_up
 from splitledger.protocol.entries import encode
 from splitledger.protocol.ports import HistoryLine
 from splitledger.protocol.steps import digest
@@ -49,7 +52,7 @@ class HistoryWriter:
     """Implements `HistoryStore`, with a thread for the file."""
 
     def __init__(self, path: Path, waits: Waits) -> None:
-        self._file, self._waits = HistoryFile(path), waits
+        self._file, self._waits = HistoryFile(path, caught_up), waits
         self._thread = ThreadPoolExecutor(1, "history")
         self.told: collections.Counter[str] = collections.Counter()
 
@@ -70,9 +73,11 @@ class HistoryWriter:
 class HistoryFile:
     """The history on disk. Every method blocks, and can be called again after an `OSError`."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(
+        self, path: Path, caught_up: Callable[[bytes, bytes], bytes] = lambda steps, lines: steps
+    ) -> None:
         make_folder(path.parent)
-        self._path = path
+        self._path, self._caught_up = path, caught_up
         with contextlib.ExitStack() as files:  # a lock that was left would keep its next start out
             self._slots = os.open(progress_path(path), os.O_RDWR | os.O_CREAT, 0o644)
             files.callback(os.close, self._slots)
@@ -95,7 +100,14 @@ class HistoryFile:
         found = [record for slot in (0, 1) if (record := self._read(slot))]
         record = max(found, key=lambda each: each.number, default=_Record(0, 0, b"", b""))
         self._keep(record)  # a process that was killed may have left it in the page cache alone
-        if not record.offset <= size_bytes <= record.end:
+        if size_bytes > record.end:
+            log.warning("%s is damaged or old, and is made again", progress_path(self._path))
+            with self._path.open("rb") as history:
+                history.seek(record.end)
+                open_steps = self._caught_up(record.open_steps, history.read())
+            os.fdatasync(self._history)
+            self._keep(record := _Record(record.number + 1, size_bytes, b"", open_steps))
+        elif size_bytes < record.offset:
             log.warning(
                 "%s does not have the length that %s records, so one of them was replaced or "
                 "damaged: outcomes from before this start may be missing or repeated",

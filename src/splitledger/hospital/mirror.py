@@ -8,8 +8,10 @@ Each copy is sealed with the hospital's secret, so one that is damaged or anothe
 A checkpoint's name says how many facts it has heard, and it is deleted only once a later one is
 durable. So no process, however far behind, can take the mirror back.
 
-If the job bounds the servers' history, the hospital then *waives* the steps that the mirror has: it
-tells the log that it will never ask to compute them again. That lets the servers prune.
+The hospital then *waives* the steps and the snapshots that the mirror has: it tells the log that it
+will never ask to compute them again. That lets the servers prune. While a part of a snapshot is
+neither in the mirror nor known to be lost, the mirror keeps its older checkpoints and nothing more
+is waived, as those and the history since may be the only way to make that part again.
 """
 
 import asyncio
@@ -17,15 +19,16 @@ import contextlib
 import itertools
 import logging
 import re
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import msgspec
 
-from splitledger.concurrency import Signal, Waits
+from splitledger.concurrency import Signal, Waits, race
 from splitledger.config.job import Job
 from splitledger.config.timing import MIRROR_EVERY_S, NO_NEWS_S
 from splitledger.errors import StartAgainError
-from splitledger.hospital.home import HomeServer
+from splitledger.hospital.home import FencedError, HomeServer
 from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import Store
 from splitledger.protocol.entries import Waive, encode
@@ -34,7 +37,9 @@ from splitledger.protocol.ports import MirrorFiles, Parts, Records, Row
 log = logging.getLogger(__name__)
 
 _CHECKPOINT = re.compile(r"checkpoint-([0-9]{1,18})(\.draft)?")
+_SNAPSHOT = re.compile(r"snapshot-([0-9]{1,18})")
 _SEAL_BYTES = 16
+_LAST_COPY_TURNS = 8  # for so many turns a share may be silent, before a hospital ends without it
 
 
 @dataclass
@@ -52,8 +57,12 @@ class Mirror:
 
     def __post_init__(self) -> None:
         self.has_joined = False  # from then on, only a process that is fenced can be behind
-        self._mirrored = self._waived = 0  # steps
+        # The snapshots whose parts cannot be made again, once it has checked all of them.
+        self.lost_parts: list[int] | None = None
+        self._mirrored = self._waived = Waive(self._hospital, 0)
+        self._answers = 0  # that the share has given
         self._written: set[str] = set()  # by this process, and so known to be durable
+        self._seals = Seals(self._run, self._hospital, self._store.digest)
         self._turns = itertools.count()
         self._copying = asyncio.Lock()
         self._is_failing = False
@@ -74,12 +83,24 @@ class Mirror:
         disks, store = self._job.disks, self._store
         while True:
             await asyncio.sleep(MIRROR_EVERY_S)
-            steps = self._mirrored
             if disks.prune_unmirrored and not self._files:
-                steps, store.is_checkpoint_wanted = store.checkpointed_steps, True
-            if disks.history_mib and steps > self._waived:
-                await self._home.waive(store.signer.signed(Waive(self._hospital, steps)))
-                self._waived = steps
+                self._mirrored = Waive(self._hospital, store.checkpointed_steps)
+                store.is_checkpoint_wanted = True
+            await self._waive()
+
+    async def waive_the_rest(self) -> None:
+        """After `finish`. The servers may be gone by now, and then keep more than is needed."""
+        with contextlib.suppress(TimeoutError, FencedError):
+            async with asyncio.timeout(2 * MIRROR_EVERY_S):
+                await self._waive()
+
+    async def _waive(self) -> None:
+        """Steps alone are worth an entry only if the job bounds its history."""
+        now, before = self._mirrored, self._waived
+        has_more_steps = self._job.disks.history_mib and now.steps > before.steps
+        if has_more_steps or now.snapshots > before.snapshots:
+            await self._home.waive(self._store.signer.signed(now))
+            self._waived = now
 
     async def consult(self) -> None:
         """For when the servers cannot help. It returns only if the mirror cannot either."""
@@ -87,11 +108,38 @@ class Mirror:
             while self._files and not await self._synchronise():
                 await asyncio.sleep(MIRROR_EVERY_S)
 
+    async def checkpoint_before(self, snapshot: int) -> HospitalState | None:
+        """The mirror's last. Unless the mirror has that snapshot, no later step is waived."""
+        with self._waits.on("its mirror, to make its part of a snapshot again"):
+            while files := self._files:
+                with contextlib.suppress(OSError):
+                    async with self._copying:
+                        for _, name in _numbered(_CHECKPOINT, await files.names()):
+                            data = await self._read(files, name)
+                            if data and snapshot not in (state := _decode(data)).parts:
+                                return state
+                    return None
+                await asyncio.sleep(MIRROR_EVERY_S)
+        return None
+
     async def finish(self) -> None:
         """One last copy, so that the mirror has the final snapshot."""
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(2 * MIRROR_EVERY_S):
-                await self._synchronise()
+        if not self._files:
+            return
+        with self._waits.on("its mirror, to copy the final snapshot"):
+            if not await race(self._synchronise(), self._until_silent()):
+                log.warning(
+                    "its mirror may lack the final snapshot. Repair the mirror and start this "
+                    "hospital again, unless it runs `serve`, which tries again by itself"
+                )
+
+    async def _until_silent(self) -> bool:
+        """A share that is only slow gets all the time that it needs."""
+        answers = None
+        while answers != self._answers:
+            answers = self._answers
+            await asyncio.sleep(_LAST_COPY_TURNS * MIRROR_EVERY_S)
+        return False
 
     async def _synchronise(self) -> bool:
         """Returns whether the mirror could be reached."""
@@ -120,33 +168,50 @@ class Mirror:
     async def _lacking(self, files: MirrorFiles, names: list[str], own: bytes | None) -> list[Row]:
         """The records that the mirror has and the state disk has not. Parts go back at once."""
         rows: list[Row] = []
+        errors: list[OSError] = []
+
+        async def read(name: str) -> bytes | None:
+            """A file that cannot be read holds up no other."""
+            try:
+                return await self._read(files, name)
+            except OSError as error:
+                errors.append(error)
+                return None
+
         state = _decode(own) if own else None
-        for heard, name in sorted(_checkpoints(names), reverse=True):
-            if heard > (state.heard if state else 0) and (data := await self._read(files, name)):
+        for heard, name in _numbered(_CHECKPOINT, names):
+            if heard > (state.heard if state else 0) and (data := await read(name)):
                 state = _decode(data)
-                state.forget_scores()  # the scores were on the state disk too
+        for snapshot, name in _numbered(_SNAPSHOT, names):  # each is a whole checkpoint too
+            if not (state and snapshot in state.parts) and (data := await read(name)):
+                state = _decode(data)
         for snapshot, digest in state.parts.items() if state else ():
             name = f"snapshot-{snapshot}"
             is_lacking = name in names and not self._store.checkpoint_at(snapshot)
-            if is_lacking and (data := await self._read(files, name)):
+            if is_lacking and (data := await read(name)):
                 rows.append(("snapshots", snapshot, data))
             name = f"part-{snapshot}"
             is_lacking = name in names and not await self._whole_part(snapshot, digest)
-            if is_lacking and (data := await self._read(files, name)):
+            if is_lacking and (data := await read(name)):
                 await self._parts.write(snapshot, data)
         # This comes after every wait, as the hospital may overtake a mirror that is slow to answer.
         if state and state.heard > self._store.most_heard:
+            state.forget_scores()  # they were on the state disk too
             rows.append(("checkpoint", 0, encode(state)))
+        if errors and not rows:
+            raise errors[0]
         return rows
 
     async def _copy(self, files: MirrorFiles, names: list[str], own: bytes) -> None:
         """Snapshots go first, since a checkpoint that is past one cannot make its part again."""
         state = _decode(own)
         newest = f"checkpoint-{state.heard}"
+        has_checked, lost = self.lost_parts is not None, self.lost_parts or []
         written, self._written = self._written & set(names), set()  # after an error, all again
         for name in newest, *self._in_turn(state):
             if name in written and not await self._read(files, name):
                 written.clear()  # what harmed one may have harmed others
+        unreadable = set[int]()
         for snapshot, digest in state.parts.items():
             name, instead = f"snapshot-{snapshot}", f"part-{snapshot}"
             if name in written or instead in written:
@@ -157,11 +222,17 @@ class Mirror:
             elif part := await self._whole_part(snapshot, digest):  # that one is damaged
                 await self._write(files, instead, part)
                 written.add(instead)
+            elif snapshot not in lost:
+                unreadable.add(snapshot)
         if newest not in written:
             await self._write(files, newest, own)
         self._written = written | {newest}
-        self._mirrored = state.applied
-        for heard, name in _checkpoints(names):
+        if unreadable and has_checked:
+            raise StartAgainError(f"its part of snapshot {min(unreadable)} is damaged")
+        if unreadable:  # so an older checkpoint, and the history since, may be the only way to it
+            return
+        self._mirrored = Waive(self._hospital, state.applied, max(state.parts, default=-1) + 1)
+        for heard, name in _numbered(_CHECKPOINT, names):
             if heard < state.heard:
                 await files.remove(name)
 
@@ -176,23 +247,55 @@ class Mirror:
         return [f"{kind}-{snapshot}" for snapshot in due for kind in ("snapshot", "part")]
 
     async def _write(self, files: MirrorFiles, name: str, data: bytes) -> None:
-        await files.write(name, self._seal(name, data) + data)
+        await files.write(name, self._seals.on(name, data) + data)
+        self._answers += 1
 
     async def _read(self, files: MirrorFiles, name: str) -> bytes | None:
+        data = await self._seals.read(files, name)
+        self._answers += 1
+        return data
+
+
+@dataclass
+class Seals:
+    """Tell one hospital's copies in one run from all else that a mirror may hold."""
+
+    _run: str
+    _hospital: str
+    _digest: Callable[[bytes], bytes]  # keyed by its secret
+
+    def on(self, name: str, data: bytes) -> bytes:
+        return self._digest(encode(("mirror", self._run, self._hospital, name, data)))
+
+    async def read(self, files: MirrorFiles, name: str) -> bytes | None:
         sealed = await files.read(name)
         seal, data = sealed[:_SEAL_BYTES], sealed[_SEAL_BYTES:]
-        if seal == self._seal(name, data):
+        if seal == self.on(name, data):
             return data
         log.warning("skips %s in its mirror: that file is damaged, or is not this hospital's", name)
         return None
 
-    def _seal(self, name: str, data: bytes) -> bytes:
-        return self._store.digest(encode(("mirror", self._run, self._hospital, name, data)))
+
+async def has_finished_job(files: MirrorFiles, seals: Seals) -> bool:
+    """Whether a mirror has the last checkpoint and every part. Raises if it cannot be reached."""
+    names = await files.names()
+
+    async def read(name: str) -> bytes | None:
+        with contextlib.suppress(OSError):  # to write it again does no harm
+            return await seals.read(files, name) if name in names else None
+        return None
+
+    for _, name in _numbered(_CHECKPOINT, names):
+        if (data := await read(name)) and (state := _decode(data)).final_version is not None:
+            copies = ((f"snapshot-{each}", f"part-{each}") for each in state.parts)
+            return all([bool(await read(whole) or await read(part)) for whole, part in copies])
+    return False
 
 
-def _checkpoints(names: list[str]) -> list[tuple[int, str]]:
-    """Each with the number of facts that it has heard."""
-    return [(int(found[1]), found[0]) for found in map(_CHECKPOINT.fullmatch, names) if found]
+def _numbered(kind: re.Pattern[str], names: list[str]) -> list[tuple[int, str]]:
+    """The newest first. A checkpoint's number is that of the facts that it has heard."""
+    numbered = ((int(found[1]), found[0]) for found in map(kind.fullmatch, names) if found)
+    return sorted(numbered, reverse=True)
 
 
 def _decode(stored: bytes) -> HospitalState:

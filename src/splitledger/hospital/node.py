@@ -9,16 +9,18 @@ the disk is computed again (`_recompute`).
 
 import asyncio
 import collections
+import contextlib
 import itertools
 import logging
 import random
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Coroutine, Iterable
 from dataclasses import dataclass
+from typing import Any, TypeVar
 
 from splitledger.concurrency import Signal, Waits, both, now_s, race
 from splitledger.config.job import Job
 from splitledger.config.policy import Policy
-from splitledger.config.timing import ANSWER_S, FOLLOW_APART_S
+from splitledger.config.timing import ANSWER_S, FOLLOW_APART_S, NO_NEWS_S
 from splitledger.errors import FatalError, StartAgainError
 from splitledger.hospital.attempt import Attempt, Attempts
 from splitledger.hospital.boundary import Boundary
@@ -31,7 +33,8 @@ from splitledger.hospital.rebuilding import Rebuilder, Recomputer
 from splitledger.hospital.refusals import Refusals
 from splitledger.hospital.scoring import Scorer
 from splitledger.hospital.servers import Servers
-from splitledger.hospital.snapshots import OwnParts
+from splitledger.hospital.snapshots import LostPartError, OwnParts
+from splitledger.hospital.state import HospitalState
 from splitledger.hospital.store import Store
 from splitledger.protocol.accounts import Batches, recount_problem
 from splitledger.protocol.entries import (
@@ -67,6 +70,8 @@ from splitledger.protocol.ports import (
 from splitledger.protocol.steps import Step, StepId
 
 log = logging.getLogger(__name__)
+
+T = TypeVar("T")
 
 
 @dataclass(frozen=True)
@@ -147,6 +152,14 @@ class Hospital:
         await self._history.resume(self.state.next_step(self._name))  # even if it has finished
         await race(self._train_or_report(), self._history.keep_writing(), self._mirror.run())
         await self._mirror.finish()
+        await self._mirror.waive_the_rest()
+        if lost := self._mirror.lost_parts:
+            raise LostPartError(
+                f"This hospital has finished, but has lost its part of these snapshots: "
+                f"{', '.join(map(str, lost))}. The history from which they could be made again is "
+                "pruned. Restore a copy of its mirror that has them, or their files in the folder "
+                "`snapshots` of its state folder, and start the hospital again."
+            )
 
     async def _train_or_report(self) -> None:
         try:
@@ -156,11 +169,11 @@ class Hospital:
             raise
 
     async def _train(self) -> None:
-        for snapshot in sorted(self.state.parts):
-            if not await self._parts.restore(snapshot):
-                await self._remake_part(snapshot)
-                if self._store.last_snapshot < snapshot:
-                    self._parts.lost.append(snapshot)
+        if self._history.is_behind and not self.state.scored:
+            await self._report_ahead()
+        snapshots = sorted(self.state.parts)
+        lost = [each for each in snapshots if not await self._mend_part(each)]
+        self._parts.lost = self._mirror.lost_parts = lost
         if self.state.scored:
             return
         async with self._tasks, self._rebuilder:
@@ -173,9 +186,9 @@ class Hospital:
             for _, task in self._open.values():
                 task.cancel()
         await self._checkpoint()
-        for snapshot in sorted(self.state.parts):  # `serve` takes them for sound
+        for snapshot in sorted(self.state.parts.keys() - lost):  # any may have rotted since
             if not await self._parts.restore(snapshot):
-                raise StartAgainError(f"its part of snapshot {snapshot} must be made again")
+                raise StartAgainError(f"its part of snapshot {snapshot} is damaged")
 
     async def _take_part(self) -> None:
         heard = self.state.heard  # until it hears more, it waits for a server, and says that
@@ -191,8 +204,9 @@ class Hospital:
 
     async def _join(self, last: int) -> None:
         voucher, studies = (None, 0) if last else (self._voucher, self._job.studies_of(self._name))
+        left_open, has_mirror = self._history.left_open(last), bool(self._ports.mirror)
         join = self._store.signer.signed(
-            Join(self._name, last + 1, self._nonce, self._history.left_open(last), voucher, studies)
+            Join(self._name, last + 1, self._nonce, left_open, voucher, studies, has_mirror)
         )
         await self._home.propose(join, lambda: self.state.incarnation > last)
 
@@ -408,7 +422,7 @@ class Hospital:
         try:
             gradient = await self._rebuilder.recompute(save, lost)
         except PrunedError:
-            await self._mirror.consult()
+            await self._in_attendance(self._mirror.consult())
             raise
         if self._store.digest(gradient) != save.private_digest:
             raise FatalError(
@@ -418,25 +432,48 @@ class Hospital:
             )
         return gradient
 
-    async def _remake_part(self, snapshot: int) -> None:
+    async def _mend_part(self, snapshot: int) -> bool:
+        """Returns False only if neither its disk, nor its mirror, nor the servers can help."""
+        parts, mirror = self._parts, self._mirror
+        if await parts.restore(snapshot) or await self._remake_part(snapshot):
+            return True
+        if await parts.restore(snapshot):  # as the mirror, now consulted, may have had its file
+            return True
+        earlier = await self._in_attendance(mirror.checkpoint_before(snapshot))
+        if earlier and await self._remake_part(snapshot, earlier):
+            return True
+        log.warning(
+            "its part of snapshot %d is lost, because that part of the history is pruned", snapshot
+        )
+        return False
+
+    async def _remake_part(self, snapshot: int, earlier: HospitalState | None = None) -> bool:
         """Follows the feed once more as far as this snapshot. The present weights stay on disk."""
         store = self._store
-        try:
-            with store.rewound(snapshot):
-                async with self._rebuilder:
-                    is_made = self._changed.until(lambda: store.last_snapshot >= snapshot)
-                    await race(self._follow(), is_made)
-        except PrunedError:
-            log.warning(
-                "its part of snapshot %d is lost, because that part of the history is pruned",
-                snapshot,
-            )
+        with contextlib.suppress(PrunedError), store.rewound(snapshot, earlier):
+            async with self._rebuilder:
+                is_made = self._changed.until(lambda: store.last_snapshot >= snapshot)
+                await race(self._follow(), is_made)
         self._parts.note_all_kept()  # it may have been stopped halfway through a later snapshot
         self._is_caught_up = False
+        return store.last_snapshot >= snapshot
+
+    async def _in_attendance(self, wait: Coroutine[Any, Any, T]) -> T:
+        """The servers take a hospital that asks for no news to be absent, and would retire it."""
+
+        async def keep_asking() -> T:
+            while True:
+                await asyncio.sleep(NO_NEWS_S)
+                await self._home.news(self._history.vouched(self.state.follow))
+
+        return await race(wait, keep_asking())
 
     async def _report_ahead(self, patience_s: float = 0.0) -> None:
         """Reads on in the feed for the outcomes of open steps alone. It applies nothing."""
         follow, more, until_s = self.state.follow, True, now_s() + patience_s
+        if is_from_the_start := self._history.is_behind:
+            self._history.note_place(follow)  # so that only a server with all of it answers
+            follow = Follow(0, follow.position, follow.chain_hash)
         while self._history.open and (more or now_s() < until_s):
             news = await self._home.news(self._history.vouched(follow))
             for item in news.items:
@@ -444,7 +481,7 @@ class Hospital:
                     await self._distrust_home()
                     break
                 self._history.note_place(item)
-                self._history.hear(item.fact)
+                self._history.hear(item.fact, is_from_the_start)
                 follow = Follow(follow.heard + 1, item.position, item.chain_hash)
             more = news.more
             await asyncio.sleep(FOLLOW_APART_S)

@@ -26,7 +26,7 @@ from splitledger.learning.terms import own_terms
 from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in
 from splitledger.protocol.accounts import Batches
 from splitledger.storage.files import PartFiles
-from splitledger.storage.mirror import MirrorFolder
+from splitledger.storage.mirror import MirrorDisk, MirrorFolder
 from splitledger.storage.ownership import own_records
 from splitledger.storage.records import SqliteRecords, salvage
 from splitledger.transport.network import TlsNetwork
@@ -100,7 +100,8 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
                 network, records, parts, history, metrics, egress, passes, updates, waits, chance
             )
             if config.mirror:
-                mirror = MirrorFolder(Path(config.mirror), config.run, config.name)
+                disk = MirrorDisk(state, credentials.mirror_note)
+                mirror = MirrorFolder(Path(config.mirror), config.run, config.name, disk)
                 ports = dataclasses.replace(ports, mirror=mirror)
             ports = dataclasses.replace(ports, accept_studies=accept_studies)
             hospital = Hospital(

@@ -18,6 +18,10 @@ from splitledger.protocol.ports import Parts
 log = logging.getLogger(__name__)
 
 
+class LostPartError(FatalError):
+    """The hospital has finished, but can never have its part of some snapshot again."""
+
+
 @dataclass
 class OwnParts:
     _hospital: str
@@ -82,7 +86,7 @@ class OwnParts:
             raise FatalError(f"This hospital's weights differ from its snapshot {part.snapshot}.")
 
     async def restore(self, snapshot: int) -> bool:
-        """Writes a bad part again from the snapshot's checkpoint. Returns whether it is whole."""
+        """Writes a bad part again, if a checkpoint has its weights. Returns whether it is whole."""
         store, expected = self._store, self._store.state.parts[snapshot]
         if store.digest(await self._files.read(snapshot) or b"") == expected:
             return True
@@ -90,10 +94,11 @@ class OwnParts:
             "its part of snapshot %d is missing or damaged, and is being recreated", snapshot
         )
         checkpoint = store.checkpoint_at(snapshot)
-        if not checkpoint or store.digest(checkpoint.states[-1]) != expected:
-            return False
-        await self._files.write(snapshot, checkpoint.states[-1])
-        return True
+        for weights in *(checkpoint.states[-1:] if checkpoint else ()), *store.state.states:
+            if store.digest(weights) == expected:
+                await self._files.write(snapshot, weights)
+                return True
+        return False
 
     async def read(self, snapshot: int) -> bytes | None:
         """From the snapshot's checkpoint, or else from its file. None only if it is lost for good.

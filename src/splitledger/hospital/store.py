@@ -78,10 +78,10 @@ class Store:
         return msgspec.msgpack.decode(stored, type=HospitalState) if stored else None
 
     @contextlib.contextmanager
-    def rewound(self, snapshot: int) -> Iterator[None]:
+    def rewound(self, snapshot: int, earlier: HospitalState | None = None) -> Iterator[None]:
         """Stands before this snapshot for a while. Its checkpoint stays as it is meanwhile."""
         present = msgspec.structs.replace(self.state)
-        self._stand_at(self._before(snapshot))
+        self._stand_at(earlier or self._before(snapshot))
         self._is_rewound, self._rewound_from, self.last_snapshot = True, present.heard, -1
         try:
             yield

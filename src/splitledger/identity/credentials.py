@@ -100,6 +100,11 @@ class Credentials:
         return self.folder / "studies.fingerprint"
 
     @property
+    def mirror_note(self) -> Path:
+        """Says on which disk a hospital has found its mirror."""
+        return self.enrolment / "mirror-disk"
+
+    @property
     def core_authority(self) -> Path:
         return self.enrolment / "core-authority.pem"
 

@@ -7,6 +7,7 @@ No offer can point a node at files beyond its kit and those that its node file n
 
 import asyncio
 import contextlib
+import functools
 import os
 from pathlib import Path
 from typing import cast
@@ -20,6 +21,7 @@ from splitledger.config.node import NodeConfig, load_node, role_of
 from splitledger.config.policy import Policy
 from splitledger.config.scans import Scans
 from splitledger.errors import BadInputError
+from splitledger.hospital.mirror import Seals, has_finished_job
 from splitledger.identity.credentials import Credentials, write_private
 from splitledger.identity.revocations import SignedGeneration
 from splitledger.installation.copy import Copy
@@ -35,6 +37,7 @@ from splitledger.storage.files import (
     with_checksum,
     write_durably,
 )
+from splitledger.storage.mirror import MirrorDisk, MirrorFolder
 from splitledger.transport.network import TlsNetwork
 
 _UP = RunFolder(Path(".."))  # a job's folder, from its node file
@@ -74,6 +77,17 @@ def lay_out(copy: Copy, job: Queued) -> NodeConfig:
 def policy_of(copy: Copy) -> Policy:
     """As the kit's node file has it now."""
     return _own_node_file(copy).policy or Policy()
+
+
+async def is_mirrored(copy: Copy, job: Queued) -> bool:
+    """Whether a hospital's mirror has all of a finished job. Raises if it cannot be reached."""
+    config, own = lay_out(copy, job), copy.credentials
+    if not config.mirror:
+        return True
+    disk = MirrorDisk(Path(config.state), own.mirror_note)
+    files = MirrorFolder(Path(config.mirror), config.run, config.name, disk)
+    seals = Seals(config.run, config.name, functools.partial(private_digest, own.secret()))
+    return await has_finished_job(files, seals)
 
 
 def _own_node_file(copy: Copy) -> NodeConfig:

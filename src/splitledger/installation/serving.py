@@ -9,13 +9,21 @@ trunk server   the running job; and closed jobs, when somebody asks for one or t
 import asyncio
 import contextlib
 import logging
+import math
 import secrets
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Literal
 
+from splitledger.concurrency import now_s
 from splitledger.config.node import role_of
-from splitledger.config.timing import LOOK_S, REFILL_TURN_S
+from splitledger.config.timing import (
+    ENDED_SCRUB_S,
+    FAILED_APART_S,
+    FAILING_APART_S,
+    LOOK_S,
+    REFILL_TURN_S,
+)
 from splitledger.errors import BadInputError
 from splitledger.installation import code, consent
 from splitledger.installation.children import run_command
@@ -23,7 +31,7 @@ from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.installation.desk import Desk
 from splitledger.installation.duties import Duty, LostStartError, Member, Party
-from splitledger.installation.folders import folder_of, lay_out, policy_of
+from splitledger.installation.folders import folder_of, is_mirrored, lay_out, policy_of
 from splitledger.installation.steward import keep_jobs_going, tell_how_far
 from splitledger.installation.wishes import Wishes
 from splitledger.protocol.notices import MOST_WORDS, Enrolled, ServerReport, SiteReport
@@ -58,9 +66,10 @@ class _Site(Party):
         super().__init__(copy, contacts, log_format)
         self._metrics_file = metrics_file
         self._laid_out: object = None
+        self._mirror_due_s: dict[str, float] = {}  # by run: when it is next checked
 
     def _chores(self) -> list[Callable[[], Awaitable[None]]]:
-        return [*super()._chores(), self._answer, self._note_addresses]
+        return [*super()._chores(), self._answer, self._note_addresses, self._check_mirrors]
 
     async def _note_addresses(self) -> None:
         """The site's commands look for a closed job's servers in that job's node file."""
@@ -123,6 +132,28 @@ class _Site(Party):
             await asyncio.sleep(10 * LOOK_S)
         await self._note_whole(duty)
         await self._say(duty, "done")
+
+    async def _check_mirrors(self) -> None:
+        """Only a job's own process writes its mirror, so it is started if that lacks anything."""
+        await asyncio.sleep(LOOK_S)
+        for job in self._kept() if self._copy.config.mirror else ():
+            is_busy = job.run in self._lacking or any(d.run == job.run for d in self._children)
+            if not is_busy and now_s() > self._mirror_due_s.get(job.run, -math.inf):
+                self._mirror_due_s[job.run] = now_s() + await self._check_mirror(job)
+
+    async def _check_mirror(self, job: Queued) -> float:
+        """Returns how soon it is to be checked again."""
+        matter = f"mirror of {job.run}"
+        try:
+            with self._waits.on("its mirror to answer"):
+                if await is_mirrored(self._copy, job):
+                    return ENDED_SCRUB_S
+        except OSError as error:
+            self._tell(matter, f"cannot check its mirror of job {job.name}: {error}")
+            return FAILING_APART_S
+        self._tell(matter, f"its mirror lacks some of job {job.name}, and is written again")
+        self._lacking.setdefault(job.run, REFILL_TURN_S)
+        return FAILED_APART_S
 
     async def _answer(self) -> None:
         """One job at a time, as each answer bears on the privacy that is left for the next."""

@@ -30,7 +30,7 @@ from splitledger.protocol.messages import (
     Surroundings,
 )
 from splitledger.protocol.ports import DeclinedError, LinkError, M
-from splitledger.protocol.snapshots import Snapshot
+from splitledger.protocol.snapshots import MOST_MARKS, Snapshot
 from splitledger.transport.network import TlsNetwork
 
 
@@ -173,6 +173,11 @@ class Operator:
             number = len(status.snapshots)
             if number and status.snapshots[-1].final:
                 return number - 1
+            if not status.may_mark:
+                raise FatalError(
+                    f"A run can have {MOST_MARKS:,} snapshots at most, and the rest are kept for "
+                    "those that this run takes by itself. Training continues."
+                )
             await self.propose(Mark(number), lambda status: len(status.snapshots) > number)
             return number
 

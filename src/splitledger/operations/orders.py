@@ -12,9 +12,10 @@ import contextlib
 from collections.abc import Awaitable, Callable
 from typing import TypeVar, TypeVarTuple
 
+from splitledger.concurrency import now_s
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.names import name_problem
-from splitledger.config.timing import ORDER_PATIENCE_S, RETRY_S
+from splitledger.config.timing import MIRRORS_PATIENCE_S, ORDER_PATIENCE_S, RETRY_S
 from splitledger.errors import BadInputError, FatalError
 from splitledger.operations.operator import Operator
 from splitledger.protocol.entries import Add, Admit, Drain, Pause, Prune, Resume, Stop
@@ -196,7 +197,27 @@ def snapshot_to_prune_to(status: Status, number: int | None) -> int:
 
 
 async def prune(operator: Operator, number: int) -> Status:
-    return await operator.propose(
-        Prune(number),
-        lambda now: number < len(now.snapshots) and now.pruned >= now.snapshots[number].oldest_read,
-    )
+    """Waits a while for the hospitals' mirrors, as the log ignores the entry until then."""
+
+    def is_pruned(now: Status) -> bool:
+        return number < len(now.snapshots) and now.pruned >= now.snapshots[number].oldest_read
+
+    until_s = now_s() + MIRRORS_PATIENCE_S
+    while True:
+        after = await operator.propose(
+            Prune(number), lambda now: is_pruned(now) or bool(not_mirrored_by(now, number))
+        )
+        if is_pruned(after):
+            return after
+        if now_s() > until_s:
+            raise FatalError(
+                f"Nothing was pruned, because the mirrors of these hospitals may lack snapshot "
+                f"{number}: {', '.join(not_mirrored_by(after, number))}. Have each hospital repair "
+                "its mirror and start its node, and run this command again."
+            )
+        await asyncio.sleep(RETRY_S)
+
+
+def not_mirrored_by(status: Status, number: int) -> list[str]:
+    known = status.snapshots[number : number + 1]
+    return known[0].not_mirrored_by(number, status.mirrored_by_hospital) if known else []

@@ -62,6 +62,8 @@ class Account(msgspec.Struct):
     key: bytes = b""  # with which it signs, from its first `Join` on
     # Checkpoints of the trunk, each with how many steps it must waive before that one may go.
     needs: dict[int, int] = {}
+    # How many snapshots it has found in its mirror since it last joined. None if it has no mirror.
+    mirrored: int | None = None
 
     @property
     def studies(self) -> int:

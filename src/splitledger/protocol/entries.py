@@ -135,6 +135,7 @@ class Join(Tagged, frozen=True):
     left_open: Annotated[tuple[Step, ...], msgspec.Meta(max_length=64)]
     voucher: Voucher | None = None  # in its first
     studies: Number = 0  # likewise: how many it has counted, or 0 for as many as are planned
+    has_mirror: bool = False  # so no operator may prune to a snapshot that it has not waived
     signature: Signature = UNSIGNED
 
 
@@ -300,6 +301,7 @@ class Waive(Tagged, frozen=True):
 
     hospital: str
     steps: Number
+    snapshots: Number = 0  # its mirror has its parts of so many, and a checkpoint after them
     signature: Signature = UNSIGNED
 
 
@@ -354,8 +356,9 @@ class Stop(Tagged, frozen=True):
 class Prune(Tagged, frozen=True):
     """Old versions of the trunk are deleted.
 
-    An operator names a snapshot, and keeps only what the steps saved since then have read. The
-    coordinator names the oldest version to keep, and that counts only if no hospital needs more.
+    An operator names a snapshot, and keeps only what the steps saved since then have read. That
+    counts only if every mirror has the snapshot. The coordinator names the oldest version to keep,
+    and that counts only if no hospital needs more.
     """
 
     snapshot: Number | None

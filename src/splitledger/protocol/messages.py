@@ -464,6 +464,8 @@ class Status(Tagged, frozen=True):
     shortfall: Waiting = ""  # why it is not
     once_stored: int = 0  # how much of the log some server is known to have had on its disk
     closed: bool = False  # it is `ready` without the ledger, as the job has given that up
+    mirrored_by_hospital: dict[str, int] = {}  # snapshots, of those that have a mirror
+    may_mark: bool = True  # there is room for another snapshot
 
 
 class Examine(Tagged, frozen=True):

@@ -41,6 +41,8 @@ def could_count(state: State, hospital: str, entry: Proposal | Order) -> bool:
             is_news = entry.snapshot < len(snapshots) and entry != account.evaluation
         case Waive():
             is_news = any(until <= entry.steps for until in account.needs.values())
+            if account.mirrored is not None:
+                is_news |= account.mirrored < min(entry.snapshots, len(snapshots))
         case _:
             return False
     return is_news and hospital not in state.retired and is_signed_by(key, entry)

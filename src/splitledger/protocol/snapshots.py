@@ -9,6 +9,8 @@ from msgspec.structs import replace
 from splitledger.protocol.entries import TRUNK, WhyNoScore
 from splitledger.protocol.steps import Blob
 
+MOST_MARKS = 5000  # a hospital must be able to list all snapshots in one message
+
 
 class Snapshot(msgspec.Struct):
     steps: int  # how many were saved before it was taken
@@ -33,6 +35,10 @@ class Snapshot(msgspec.Struct):
     def trunk_blob(self) -> Blob | None:
         part = self.parts.get(TRUNK)
         return Blob("state", str(self.version), part) if part else None
+
+    def not_mirrored_by(self, number: int, mirrored: dict[str, int]) -> list[str]:
+        """The hospitals whose mirrors may lack this snapshot, of which `number` is the number."""
+        return [name for name, count in mirrored.items() if name in self.parts and count <= number]
 
     def as_told_to(self, hospital: str) -> "Snapshot":
         """Without the names of the other hospitals."""

@@ -74,7 +74,7 @@ from splitledger.protocol.epochs import judge, to_be_told
 from splitledger.protocol.roster import Place, Roster
 from splitledger.protocol.rounds import round_facts, step_weight, weigh_by_norm
 from splitledger.protocol.signatures import Signed, is_signed_by, vouches_for
-from splitledger.protocol.snapshots import Snapshot
+from splitledger.protocol.snapshots import MOST_MARKS, Snapshot
 from splitledger.protocol.steps import Step, StepId, first_chain_hash, next_chain_hash
 
 
@@ -142,7 +142,7 @@ class State(msgspec.Struct):
                 return self._join(entry)
             case Mark():
                 is_next = entry.snapshot == len(self.snapshots) and not self.is_trained
-                return self._mark(final=False) if is_next else []
+                return self._mark(final=False) if is_next and self.may_mark else []
             case Part():
                 return self._file_part(entry)
             case Score() | NoScore():
@@ -218,7 +218,7 @@ class State(msgspec.Struct):
             return []
         if not account.incarnation and not self._count(account, join.studies or account.planned):
             return []
-        account.key = key
+        account.key, account.mirrored = key, 0 if join.has_mirror else None
         own = (step for step in join.left_open if step.id.hospital == join.hospital)
         refused = [fact for step in own for fact in self._refuse(Refuse(step, "fenced"))]
         account.incarnation, account.sequence, account.prepared = join.incarnation, 0, {}
@@ -348,6 +348,12 @@ class State(msgspec.Struct):
         self.snapshots.append(snapshot)
         return [Marked(len(self.snapshots) - 1, self.saved, final, epochs)]
 
+    @property
+    def may_mark(self) -> bool:
+        """Whether there is room for an operator's snapshot, beside those that the run will take."""
+        to_come = self.epochs - self.epochs_marked if self.keeps_best else 1
+        return len(self.snapshots) + to_come < MOST_MARKS
+
     def _mark_an_epoch(self) -> list[Fact]:
         """An epoch of the run ends when the last site ends its own, so none is left out of it."""
         sites = self.batches_by_hospital().values()
@@ -389,8 +395,16 @@ class State(msgspec.Struct):
 
     def _waive(self, waive: Waive) -> list[Fact]:
         if self.is_from(waive.hospital, waive):
-            self.accounts[waive.hospital].waive(waive.steps)
+            account = self.accounts[waive.hospital]
+            account.waive(waive.steps)
+            if account.mirrored is not None:
+                account.mirrored = max(account.mirrored, min(waive.snapshots, len(self.snapshots)))
         return []
+
+    def mirrored_by_hospital(self) -> dict[str, int]:
+        """For each hospital that has a mirror, how many snapshots are known to be in it."""
+        active = ((name, of) for name, of in self.accounts.items() if name not in self.retired)
+        return {name: of.mirrored for name, of in active if of.mirrored is not None}
 
     def oldest_needed(self) -> dict[str, int]:
         """For each hospital that could ask for one, the oldest version of the trunk."""
@@ -405,13 +419,15 @@ class State(msgspec.Struct):
         return min([self.version, *versions, *self.oldest_needed().values()])
 
     def _prune(self, prune: Prune) -> list[Fact]:
-        """A party that has yet to file its part of a snapshot may need old versions to make it."""
+        """A party may need old versions to make its part of a snapshot, until that is mirrored."""
         if prune.snapshot is None:
             oldest = prune.version if prune.version <= self.prunable else 0
         else:
             through = self.snapshots[: prune.snapshot + 1]
             is_complete = len(through) > prune.snapshot and all(each.complete for each in through)
-            oldest = through[-1].oldest_read if is_complete else 0
+            mirrored = self.mirrored_by_hospital()
+            is_safe = is_complete and not through[-1].not_mirrored_by(prune.snapshot, mirrored)
+            oldest = through[-1].oldest_read if is_safe else 0
         if oldest <= self.pruned:
             return []
         self.pruned = oldest

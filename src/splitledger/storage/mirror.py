@@ -2,31 +2,70 @@
 
 Each call runs on a thread that nothing joins, so a share that hangs cannot keep the process from
 ending. The folder that the node file names is never made here: if it is missing, its disk is
-probably not mounted, and copies would land on the wrong one.
+probably not mounted, and copies would land on the wrong one. The folder may also be the very point
+at which its disk is mounted, so a note says on which mount the mirror was found before.
 """
 
 import asyncio
+import os
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future
+from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
 
-from splitledger.storage.files import sync_folder, write_durably
+import msgspec
+
+from splitledger.storage.files import read_line, sync_folder, with_checksum, write_durably
 
 T = TypeVar("T")
 
 _ONE_AT_A_TIME = threading.Lock()  # a write that nobody waits for any more may still hold its draft
 
 
+class _Mount(msgspec.Struct, frozen=True):
+    root: str  # as the node file names it
+    point: str
+    is_apart: bool  # on another device than the state folder
+
+
+@dataclass(frozen=True)
+class MirrorDisk:
+    """Tells a mirror from the bare folder that is left when its disk is not mounted."""
+
+    _state: Path
+    _note: Path  # which outlasts the state folder
+
+    def require_mounted(self, root: Path) -> None:
+        place = root.resolve()
+        if place.is_relative_to(self._state):
+            raise OSError(f"{root} leads into the state folder, and would be lost with it")
+        device = place.stat().st_dev
+        point = next(filter(os.path.ismount, [place, *place.parents]))
+        state = next(filter(Path.exists, [self._state, *self._state.parents]))
+        now = _Mount(str(root), str(point), device != state.stat().st_dev)
+        line = read_line(self._note)
+        before = msgspec.json.decode(line, type=_Mount) if line else _Mount("", "/", False)
+        is_bare = point in Path(before.point).parents or before.is_apart > now.is_apart
+        if is_bare and before.root == now.root:
+            raise OSError(
+                f"the disk of {root} is not mounted at {before.point}. If the mirror was moved to "
+                f"another disk on purpose, delete {self._note}"
+            )
+        if now != before and (line or now.is_apart or point != point.parent):
+            write_durably(self._note, with_checksum(msgspec.json.encode(now)), is_shared=True)
+
+
 class MirrorFolder:
     """Implements `MirrorFiles`. Several hospitals and runs may share a `root`."""
 
-    def __init__(self, root: Path, run: str, hospital: str) -> None:
-        self._folder = root / f"{run}.{hospital}"
+    def __init__(self, root: Path, run: str, hospital: str, disk: MirrorDisk | None = None) -> None:
+        self._folder, self._disk = root / f"{run}.{hospital}", disk
 
     async def names(self) -> list[str]:
         def listed() -> list[str]:
+            self._require_mounted()
             self._folder.mkdir(mode=0o700, exist_ok=True)
             sync_folder(self._folder.parent)
             return [path.name for path in self._folder.iterdir()]
@@ -37,10 +76,18 @@ class MirrorFolder:
         return await _apart((self._folder / name).read_bytes)
 
     async def write(self, name: str, data: bytes) -> None:
-        await _apart(lambda: write_durably(self._folder / name, data))
+        def written() -> None:
+            write_durably(self._folder / name, data)
+            self._require_mounted()
+
+        await _apart(written)
 
     async def remove(self, name: str) -> None:
         await _apart(lambda: (self._folder / name).unlink(missing_ok=True))
+
+    def _require_mounted(self) -> None:
+        if self._disk:
+            self._disk.require_mounted(self._folder.parent)
 
 
 async def _apart(call: Callable[[], T]) -> T:

@@ -13,7 +13,17 @@ from splitledger.config.timing import (
 )
 from splitledger.protocol import messages
 from splitledger.protocol.budget import Budget, bytes_for_passes
-from splitledger.protocol.entries import Add, Begin, NoScore, Order, Proposal, Retire, Score, encode
+from splitledger.protocol.entries import (
+    Add,
+    Begin,
+    NoScore,
+    Order,
+    Proposal,
+    Retire,
+    Score,
+    Waive,
+    encode,
+)
 from splitledger.protocol.messages import Done, Message, Propose
 from splitledger.protocol.models import TrunkModel
 from splitledger.protocol.occupancy import Occupancy
@@ -244,9 +254,9 @@ class TrunkServer(Keeper):
         is_able = self._reader.ready or isinstance(entry, Add)  # all the others may have left
         if not is_able or (is_wanted and not await self._reader.propose(entry)):
             raise DeclinedError("not-ready")
-        # A hospital's last `Score` may choose the best epoch, and the run may end right after it.
-        is_score = isinstance(entry, Score | NoScore)
-        if is_score and not await self.archive.until_durable(self._state.position, ANSWER_S):
+        # A hospital's last `Score` or `Waive` counts, and the run may end right after it.
+        may_be_last = isinstance(entry, Score | NoScore | Waive)
+        if may_be_last and not await self.archive.until_durable(self._state.position, ANSWER_S):
             raise DeclinedError("not-ready")
         await channel.send(Done())
 

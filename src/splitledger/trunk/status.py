@@ -89,6 +89,8 @@ class Inspection:
             paused=state.paused,
             stopped=state.stopped,
             pruned=state.pruned,
+            may_mark=state.may_mark,
+            mirrored_by_hospital=state.mirrored_by_hospital(),
             durable=self._archive.durable,
             chain_hash=chain_hash_at(self._archive.durable),
             once_stored=self._archive.once_stored,

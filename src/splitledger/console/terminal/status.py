@@ -96,7 +96,10 @@ def describe_pruning(status: Status, number: int) -> Iterator[str]:
         f"{rounds:,} of the run's {status.version:,} rounds. The log and every snapshot stay."
     )
     hospitals = [name for name in status.saved_by_hospital if name not in status.retired]
-    if exposed := [name for name in hospitals if name in snapshot.parts]:
+    mirrored = status.mirrored_by_hospital
+    if late := snapshot.not_mirrored_by(number, mirrored):
+        yield f"- Pruning waits for these hospitals to mirror the snapshot: {', '.join(late)}."
+    if exposed := [name for name in hospitals if name in snapshot.parts and name not in mirrored]:
         yield (
             f"- These hospitals could no longer rebuild from an empty disk: {', '.join(exposed)}. "
             "Each needs a mirror, or a copy of its state folder, from after the snapshot."

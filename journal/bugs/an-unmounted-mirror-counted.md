@@ -1,0 +1,15 @@
+# A bare mount point counted as a mirror
+
+**How it showed.** `mirror` named the folder on which its disk is mounted. The disk was unmounted, and the hospital
+copied to the bare folder and let the servers prune. One lost disk then cost all its weights.
+
+**Cause.** Any folder that existed was taken for the mirror.
+
+**Fix.** The hospital notes with its credentials at which mount point it found the mirror, and whether that was another
+device than the state folder's. While either no longer holds, the mirror is unreachable. A disk that has never been
+mounted cannot be known in this way. `preflight` warns if the mirror is on the state folder's disk.
+
+**Test.** `tests/contracts/test_mirror.py`: `test_the_bare_point_of_a_disk_that_is_not_mounted_is_no_mirror`.
+
+**Cost.** A site that moves its mirror to another disk under the same path may have to delete `mirror-disk`. The log
+says so.

@@ -1,0 +1,147 @@
+"""A hospital with a sound mirror loses nothing with its state disk, whatever has been pruned."""
+
+import contextlib
+from collections.abc import Iterator
+
+import pytest
+from msgspec.structs import replace
+
+from splitledger.config.job import Disks, Job
+from splitledger.config.training import Training
+from splitledger.protocol.entries import Mark, Prune, Stop, encode
+from tests.simulation.disk import Harm
+from tests.simulation.machines import Alliance, Machine
+from tests.simulation.test_recoveries import run_for
+from tests.simulation.test_snapshot_losses import serving
+
+SITE = "hospital-0"
+BY_HAND = Job(studies=(3_200_000,), trunk_servers=3, training=Training(round_steps=1))
+BY_ITSELF = replace(BY_HAND, disks=Disks(history_mib=1))
+
+
+@contextlib.contextmanager
+def training(job: Job, mirrors: tuple[str, ...] = (SITE,)) -> Iterator[tuple[Alliance, Machine]]:
+    with serving(job, mirrors) as alliance:
+        [hospital] = alliance.hospitals
+        hospital.start()
+        run_for(alliance, 3)
+        assert bool(alliance.oracle.replay.pruned) == bool(job.disks.history_mib)
+        yield alliance, hospital
+
+
+def order(alliance: Alliance, entry: Mark | Prune | Stop, for_s: float = 1) -> None:
+    alliance.log.land(encode(entry))
+    run_for(alliance, for_s)
+
+
+def damage_first_part(hospital: Machine) -> None:
+    records, parts = hospital.disk.records, hospital.disk.parts
+    records.replace(records.durable | {("snapshots", 0): Harm.GARBLED})
+    parts.replace(parts.durable | {0: Harm.GARBLED})
+
+
+def restart(hospital: Machine, is_wiped: bool = False) -> None:
+    hospital.go_down(power=False)
+    if is_wiped:
+        hospital.disk.restore([{} for _ in hospital.disk.shelves])
+    hospital.come_up()
+
+
+def has_first_part(alliance: Alliance, hospital: Machine) -> bool:
+    return hospital.disk.parts.visible.get(0) == alliance.oracle.replay.markers[0].states[SITE]
+
+
+@pytest.mark.parametrize("restarts", [True, False])
+def test_a_part_that_is_damaged_before_it_is_mirrored_is_made_again(restarts: bool) -> None:
+    with training(BY_ITSELF) as (alliance, hospital):
+        hospital.mirror.failing += 1
+        order(alliance, Mark(0))
+        damage_first_part(hospital)
+        if restarts:
+            restart(hospital)
+        run_for(alliance, 1)
+        hospital.mirror.failing -= 1
+        run_for(alliance, 6)
+        replay = alliance.oracle.replay
+        assert has_first_part(alliance, hospital) and replay.pruned > replay.markers[0].version
+        restart(hospital, is_wiped=True)
+        run_for(alliance, 2)
+        assert has_first_part(alliance, hospital)
+
+
+def test_a_damaged_final_part_comes_back_from_the_checkpoint() -> None:
+    with training(BY_HAND, mirrors=()) as (alliance, hospital):
+        order(alliance, Stop(), 3)
+        order(alliance, Prune(0))
+        assert hospital.has_finished and alliance.oracle.replay.pruned
+        damage_first_part(hospital)
+        restart(hospital)
+        run_for(alliance, 3)
+        assert has_first_part(alliance, hospital) and hospital.has_finished
+
+
+@pytest.mark.parametrize("restarts", [True, False])
+def test_a_hospital_that_has_lost_a_part_for_good_trains_on_and_then_fails(restarts: bool) -> None:
+    with training(BY_HAND, mirrors=()) as (alliance, hospital):
+        order(alliance, Mark(0))
+        order(alliance, Prune(0))
+        damage_first_part(hospital)
+        alliance.lost_disks.add(SITE)
+        if restarts:
+            restart(hospital)
+        run_for(alliance, 2)
+        order(alliance, Stop(), 3)
+        assert alliance.oracle.histories[SITE].is_scored
+        assert alliance.world.seen["hospital finished without a part"]
+
+
+@pytest.mark.parametrize("has_ever_answered", [True, False])
+def test_an_operator_cannot_prune_what_a_mirror_still_needs(has_ever_answered: bool) -> None:
+    with serving(BY_HAND, mirrors=(SITE,)) as alliance:
+        [hospital], replay = alliance.hospitals, alliance.oracle.replay
+        hospital.start()
+        run_for(alliance, 2 if has_ever_answered else 0)
+        hospital.mirror.failing += 1
+        run_for(alliance, 2)
+        order(alliance, Mark(0))
+        order(alliance, Prune(0))
+        restart(hospital, is_wiped=True)
+        hospital.mirror.failing -= 1
+        run_for(alliance, 15)
+        assert has_first_part(alliance, hospital) and replay.sites[SITE].cursor[0] == 2
+        order(alliance, Prune(0))
+        assert replay.pruned
+
+
+def test_a_hospital_waives_the_final_snapshot_before_it_ends() -> None:
+    with training(BY_HAND) as (alliance, hospital):
+        order(alliance, Stop(), 3)
+        assert hospital.has_finished
+        order(alliance, Prune(0))
+        assert alliance.oracle.replay.pruned
+
+
+def test_a_hospital_that_waits_for_its_mirror_is_not_retired_as_absent() -> None:
+    with training(replace(BY_ITSELF, retire_after_s=6.0)) as (alliance, hospital):
+        hospital.mirror.failing += 1
+        restart(hospital, is_wiped=True)
+        run_for(alliance, 20)
+        assert "its mirror" in hospital.says() and not alliance.oracle.replay.retired
+        hospital.mirror.failing -= 1
+        run_for(alliance, 3)
+        assert alliance.oracle.replay.sites[SITE].cursor[0] == 2
+
+
+def test_a_machine_that_returns_reports_its_open_steps_although_the_mirror_is_past_them() -> None:
+    with training(BY_HAND) as (alliance, hospital):
+        hospital.go_down(power=False)
+        left_open = alliance.oracle.histories[SITE].open
+        assert (steps := set(left_open[SITE]))
+        alliance.hospitals.append(spare := Machine(alliance, SITE, "spare"))
+        spare.start()
+        run_for(alliance, 4)
+        spare.go_down(power=False)
+        hospital.come_up()
+        run_for(alliance, 4)
+        assert alliance.oracle.replay.sites[SITE].cursor[0] == 3
+        assert not steps & set(left_open[SITE])
