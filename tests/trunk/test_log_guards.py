@@ -222,6 +222,24 @@ async def test_a_server_stops_at_a_heartbeat_with_another_chain_hash(server: Lon
 
 
 @alone
+async def test_a_server_that_was_out_of_touch_tells_nothing_until_it_has_compared_logs(
+    server: Lone,
+) -> None:
+    """It may have read entries that the ledger has since lost, with too many of its disks."""
+    attachment, log = attachment_of(server), encoded(*OPENING)
+    server.archive.extend(log)
+    with mock.patch.object(type(server.reader), "ready", True):
+        for _ in "at its start", "after a silence":
+            attachment.take(T1, heartbeat_at(log := [*log, NO_OP]))
+            assert not attachment.is_in_touch
+            server.archive.extend([NO_OP])
+            attachment.take(T1, heartbeat_at(log := [*log, NO_OP]))
+            assert attachment.is_in_touch
+            server.archive.extend([NO_OP])
+            await asyncio.sleep(timing().out_of_touch_s + 1)
+
+
+@alone
 async def test_a_server_that_is_always_behind_the_heartbeats_still_compares_logs(
     server: Lone,
 ) -> None:

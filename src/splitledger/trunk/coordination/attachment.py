@@ -57,6 +57,7 @@ class Attachment:
         self._entries: dict[Save | Seal, None] = {}
         self._to_read: tuple[Heartbeat, float] | None = None  # one that was ahead of us, and when
         self._offered = 0
+        self._has_compared = False  # its log with a coordinator's, since it was last out of touch
         self._has_news = False
         self._news = Signal()
 
@@ -77,7 +78,8 @@ class Attachment:
             return True  # there is neither
         is_behind = self._to_read and self._archive.state.position < self._to_read[0].position
         lags = self._to_read and is_behind and now_s() - self._to_read[1] > GRACE_S
-        return self._reader.ready and not lags and now_s() < self._in_touch_until_s
+        is_heard = self._has_compared and now_s() < self._in_touch_until_s
+        return self._reader.ready and not lags and is_heard
 
     @property
     def steps(self) -> list[StepId]:
@@ -152,6 +154,8 @@ class Attachment:
                 if (answer := self._answers.get(ticket)) and not answer.done():
                     answer.set_result(server)
             return
+        if now_s() >= self._in_touch_until_s:
+            self._has_compared, self._to_read = False, None
         self._compare_logs(coordinator, message)
         if self._peers.name not in message.servers:  # its reports are late, or lost
             self._lose_touch_soon()
@@ -179,6 +183,7 @@ class Attachment:
                 f"position {due.position}, so one of them is wrong. Stop the run, keep both state "
                 'folders, and see "Servers that disagree" in the runbook.'
             )
+        self._has_compared = True
         self._to_read = None if due is heartbeat else (heartbeat, now_s())
 
     def _lose_touch_soon(self) -> None:
