@@ -5,6 +5,7 @@ import contextlib
 import errno
 import os
 import shutil
+import sqlite3
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -12,6 +13,7 @@ from unittest import mock
 import pytest
 
 from splitledger.concurrency import Waits
+from splitledger.errors import StartAgainError
 from splitledger.hospital.egress import EgressFile, anchor_path, read_record
 from splitledger.identity.authorities import Authorities
 from splitledger.process import live_in
@@ -19,7 +21,7 @@ from splitledger.protocol.ports import Departure
 from splitledger.protocol.steps import Blob, digest
 from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import make_folder
-from splitledger.storage.records import MalformedError, SqliteRecords
+from splitledger.storage.records import MalformedError, RecordReader, SqliteRecords, records_path
 from splitledger.transport.network import TlsNetwork
 from splitledger.trunk.replicas.placement import Replicas
 from tests.clusters import without_descriptors
@@ -137,3 +139,33 @@ def test_a_folder_whose_name_could_not_be_synced_is_synced_at_the_next_try(tmp_p
         with pytest.raises(OSError, match="I/O"):
             make_folder(tmp_path / "new")
         assert make_folder(tmp_path / "new").is_dir() and fsync.call_count == 2
+
+
+def test_no_page_is_lost_whose_sync_fails_after_a_reader_has_held_it_up(tmp_path: Path) -> None:
+    """SQLite copies the journal as far as a reader allows, and syncs that only with the rest."""
+    rows = [("log", key, bytes([key]) * 100_000) for key in range(60)]
+    failure = sqlite3.OperationalError("disk I/O error")
+    failure.sqlite_errorcode = sqlite3.SQLITE_IOERR_FSYNC
+    with contextlib.closing(SqliteRecords(tmp_path, Waits())) as records:
+        asyncio.run(records.write(rows[:20]))
+        synced = (path := records_path(tmp_path)).read_bytes()
+        with contextlib.closing(RecordReader(tmp_path)) as other:
+            next(reading := other.rows())
+            asyncio.run(records.write(rows[20:]))
+            reading.close()
+        assert path.stat().st_size > len(synced)
+        path.write_bytes(synced.ljust(path.stat().st_size, b"\0"))  # all that the disk gets
+
+        def execute(statement: str, *values: object) -> object:
+            if "wal_checkpoint" in statement:
+                raise failure
+            return writer.execute(statement, *values)
+
+        writer = records._writer
+        records._writer = mock.MagicMock(execute=execute, close=writer.close)
+        records._writer.__enter__.return_value = writer
+        records._writer.__exit__.side_effect = writer.__exit__
+        with contextlib.suppress(StartAgainError):
+            asyncio.run(records.write([("rounds", 1, b"one")]))
+    with contextlib.closing(SqliteRecords(tmp_path, Waits())) as records:
+        assert list(records.rows("log")) == rows

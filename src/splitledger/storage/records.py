@@ -30,6 +30,7 @@ from splitledger.storage.files import (
 _SCHEMA = """
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
+    PRAGMA wal_autocheckpoint = 0;  -- it would hide a sync that fails: see `_empty_the_journal`
     CREATE TABLE IF NOT EXISTS records (
         kind TEXT, key INTEGER, checksum BLOB, value BLOB, PRIMARY KEY (kind, key)
     ) WITHOUT ROWID;
@@ -45,6 +46,8 @@ _PASSING = (
     sqlite3.SQLITE_PROTOCOL,
     sqlite3.SQLITE_READONLY,
 )
+_PAGE_BYTES = 4096
+_JOURNAL_BYTES = 2 << 20  # as estimated, at which it is emptied. It may have twice as many.
 _PAGE_COUNT = slice(28, 32)  # in the file's header. If it is 0, the file's length counts.
 _WRITE_VERSION_AT = 18  # in the file's header. Any but these makes it read-only for good.
 _WRITE_VERSIONS = (b"", b"\0", b"\1", b"\2")
@@ -169,7 +172,10 @@ class SqliteRecords(RecordReader):
             self._writer.executescript(_SCHEMA)
             sync_folder(state)
             self._opened = {each: identity_of(each) for each in (path, journal)}
+            self._journal_bytes, self._must_keep_journal = journal.stat().st_size, False
             super().__init__(state)
+            unless_opened.callback(self._reader.close)
+            self._reader.execute("PRAGMA user_version").fetchall()  # now it has the journal open
             unless_opened.pop_all()
 
     async def write(self, rows: Sequence[Row], drop_below: tuple[str, int] | None = None) -> None:
@@ -189,6 +195,27 @@ class SqliteRecords(RecordReader):
             if drop_below:
                 writer.execute("DELETE FROM records WHERE kind = ? AND key < ?", drop_below)
         self._require_in_place()
+        pages = 2 + len({table for table, _, _ in rows})  # about so many change besides the values
+        self._journal_bytes += pages * _PAGE_BYTES + sum(len(value) for _, _, value in rows)
+        if self._journal_bytes >= _JOURNAL_BYTES:
+            self._empty_the_journal()
+
+    def _empty_the_journal(self) -> None:
+        """SQLite copies it as far as readers allow, and syncs that only once it has copied all.
+
+        It never copies a page twice. So if that sync fails, it must forget how far it had come.
+        """
+        if self._must_keep_journal:  # and whoever was told so had given up
+            raise StartAgainError(f"{self._path} could not be synced")
+        try:
+            _, pages, copied = self._writer.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchone()
+        except sqlite3.Error as error:  # the commit is durable, and the next one tries again
+            if getattr(error, "sqlite_errorcode", 0) == sqlite3.SQLITE_IOERR_FSYNC:
+                self._must_keep_journal = True
+                raise StartAgainError(f"{self._path} could not be synced") from None
+        else:
+            if pages == copied >= 0:
+                self._journal_bytes = 0
 
     def _require_in_place(self) -> None:
         """SQLite goes on writing to a file that has been deleted, and calls that durable."""
@@ -197,7 +224,11 @@ class SqliteRecords(RecordReader):
                 raise StartAgainError(f"{path} has been deleted or replaced")
 
     def close(self) -> None:
+        """The connection that closes last empties the journal, unless it can only read."""
         self._thread.shutdown()
+        if self._must_keep_journal:
+            self._writer.close()
+            Path(f"{self._path}-shm").unlink(missing_ok=True)  # which says how far it had come
         super().close()
         self._writer.close()
 
