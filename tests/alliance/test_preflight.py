@@ -13,11 +13,12 @@ from pathlib import Path
 import pytest
 
 from splitledger.concurrency import race
-from splitledger.config.folder import load_kit
+from splitledger.config.folder import RunFolder, load_kit
 from splitledger.config.node import split_address
 from splitledger.identity.authorities import Authorities
 from splitledger.process import dying_with_us
 from splitledger.protocol.ports import LinkError
+from splitledger.storage.files import exclusive
 from splitledger.transport import routes
 from tests.alliance.kits import Kits
 from tests.alliance.links import blocked_port, thin_link
@@ -53,6 +54,16 @@ def tinyproxy(home: Path, allowed_port: int) -> Iterator[int]:
     finally:
         proxy.kill()
         proxy.wait()
+
+
+def test_a_member_that_serves_a_later_job_may_use_its_own_ports(tmp_path: Path) -> None:
+    kits = Kits(tmp_path, "studies = [32]", "trunk_servers = 2")
+    kits.provision()
+    kit = RunFolder(kits.kit("ledger-0"))
+    with socket.create_server(split_address(load_kit(kit.root).listen)):
+        with exclusive(kit.queue):  # as `serve` does, while the first job's state is at rest
+            assert preflight(kits, "ledger-0")["ports"].startswith("ok: in use by this node")
+        assert preflight(kits, "ledger-0")["ports"].startswith("failed: Cannot listen")
 
 
 def test_preflight_names_each_fix(tmp_path: Path) -> None:

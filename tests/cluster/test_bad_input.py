@@ -27,6 +27,7 @@ def refusal(job_file: Path, root: Path) -> str:
         ("in_fligth = 2", ["job.toml", "Did you mean `in_flight`?"]),
         ("epochs = ", ["job.toml", "not valid TOML"]),
         ("trunk_memory_mib = 8", ["job.toml", "`trunk_memory_mib`", "Raise it to"]),
+        ('[[pace]]\ntarget = "hospital-0"\nrtt_ms = 1200', ["`pace[0].rtt_ms`", "silence_s` to 3"]),
         ('[data]\nnpz = "absent.npz"', ["absent.npz"]),
         (event(0.5, "kill", "trunk-3"), ["`event[0].target`", "trunk-0 to trunk-2"]),
         (event(0.5, "maim", "trunk-0"), ["`event[0].action`", "isolate"]),

@@ -90,7 +90,12 @@ def retire(root: LiveRun, node: Annotated[str, typer.Argument(metavar="NODE")]) 
     from splitledger.operations import orders
 
     folder = RunFolder(root)
-    if role_of(node) == "trunk" and (copy := asyncio.run(leaving.installation_of(folder))):
+    if orders.is_at_rest(folder) and not folder.report.exists():
+        numerics.pin()
+        from splitledger.cluster.launcher import retire_from_run
+
+        asyncio.run(retire_from_run(folder, node))
+    elif role_of(node) == "trunk" and (copy := asyncio.run(leaving.installation_of(folder))):
         asyncio.run(leaving.retire(copy, node))
     else:
         orders.give(folder, orders.retire, node)

@@ -23,9 +23,12 @@ def status(root: LiveRun, as_json: AsJson = False) -> None:
     """Show the progress of the run, and what each node is waiting for."""
     from splitledger.console.terminal.status import describe
     from splitledger.operations.operator import Operator
+    from splitledger.operations.orders import is_at_rest
 
     async def look(folder: RunFolder) -> list[str]:
         with contextlib.closing(Operator(folder.node(OPERATOR))) as operator:
+            if is_at_rest(folder):
+                raise operator.unanswered(folder)
             statuses = await operator.counted(await operator.survey())
             if not any(statuses.values()):
                 raise operator.unanswered(folder)

@@ -27,7 +27,8 @@ from splitledger.concurrency import Signal, every, first_cause, now_s, race, sto
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Job
 from splitledger.config.timing import LOOK_S
-from splitledger.errors import FatalError
+from splitledger.errors import BadInputError, FatalError
+from splitledger.operations import orders
 from splitledger.operations.operator import Operator
 from splitledger.operations.recovery import recover_ledger
 from splitledger.process import waiting_for
@@ -66,6 +67,27 @@ async def recover_run(
                 f"The run in {folder.root} has finished, so its ledger need not be recovered."
             )
         return await cluster.recover(without, loss_after)
+
+
+async def retire_from_run(folder: RunFolder, node: str) -> None:
+    """`splitledger retire`, for a run that has stopped, as it does if a hospital cannot start."""
+
+    async def retire() -> None:
+        await cluster.operator.newest()
+        await orders.retire(cluster.operator, node)
+
+    with _set_up(folder.job_file, folder, node_command) as cluster:
+        if cluster.logbook.is_over:
+            raise FatalError(f"The run in {folder.root} has finished, so nobody need be retired.")
+        if node in cluster.job.servers:
+            cluster.nodes[node].vanish()
+        try:
+            await cluster.with_the_core(asyncio.wait_for(retire(), _START_S))
+        except TimeoutError:
+            raise FatalError(
+                f"The trunk servers did not retire {node} within {_START_S:g} s. Their logs in "
+                f"{folder.log('trunk-0').parent} say why. You can run the command again."
+            ) from None
 
 
 async def prune_finished_run(
@@ -144,7 +166,7 @@ class Cluster:
         self.logbook.save(self.folder)
         self._links.start_relays()
         work = [
-            *(node.run() for node in self.nodes.values()),
+            *map(self._keep_going, self.nodes.values()),
             self.progress.run(),
             self._run_drill(),
             self._keep_logbook(stretch),
@@ -190,6 +212,25 @@ class Cluster:
             self._is_drill_over and self.logbook.completed is not None and not any(self.awaited())
         )
 
+    async def _keep_going(self, node: NodeProcess) -> NoReturn:
+        """A node may fail before it hears that it is retired, as one does whose scans are gone."""
+        while True:
+            try:
+                await node.run()
+            except (BadInputError, FatalError):
+                if not await self._is_retired(node.name):
+                    raise
+                node.vanish()
+                self.changed.notify()
+
+    async def _is_retired(self, node: str) -> bool:
+        status = self.progress.newest
+        # A new run has retired nobody, and a server's failure may be that of all who could say.
+        if node in self.job.hospitals and (status or len(self.logbook.stretches) > 1):
+            with contextlib.suppress(TimeoutError):
+                status = await asyncio.wait_for(self.operator.newest(), _START_S)
+        return status is not None and node in status.retired
+
     async def _run_drill(self) -> None:
         await self._drill.run()
         self._is_drill_over = True
@@ -209,7 +250,7 @@ class Cluster:
                 set_up(self.job, status, self.folder, self.logbook, self._links)
                 for name in [name for name in self.job.nodes if name not in self.nodes]:
                     self.nodes[name] = node = self._node(name)
-                    group.create_task(node.run())
+                    group.create_task(self._keep_going(node))
                     if name in self.job.servers:
                         group.create_task(self.progress.watch(node))
 
@@ -236,7 +277,9 @@ class Cluster:
     async def with_the_core(self, work: Coroutine[Any, Any, T]) -> T:
         """Runs the trunk servers and the members alone, until this work is done."""
         self._links.start_relays()
-        core = (self.nodes[name].run() for name in (*self.job.servers, *self.job.members))
+        core = (
+            self._keep_going(self.nodes[name]) for name in (*self.job.servers, *self.job.members)
+        )
 
         async def keep_running() -> NoReturn:
             await every([*core, self._links.watch_relays(), self._tell_relays_of_members()])

@@ -25,6 +25,7 @@ from splitledger.config.job import Job, difference, load_job
 from splitledger.config.names import EVERY_HOSPITAL
 from splitledger.config.network import STAND_IN
 from splitledger.config.node import Member, role_of
+from splitledger.config.timing import LONGEST_SILENCE_S
 from splitledger.config.training import length_warning
 from splitledger.data.opening import check_data
 from splitledger.errors import BadInputError
@@ -38,6 +39,8 @@ from splitledger.storage.files import exclusive, make_folder
 from splitledger.whole_files import DRAFT
 
 log = logging.getLogger(__name__)
+
+_SILENT_ROUND_TRIPS = 2.2  # one for the handshake, one for the first answer, and some to spare
 
 
 @contextlib.contextmanager
@@ -126,7 +129,21 @@ def _check_job(job: Job, job_file: Path) -> None:
 
     check_budget(job, job_file, Trunk(job).held_bytes(job.batch_size))
     check_history(job, job_file)
+    _check_round_trips(job, job_file)
     _check_links(job, job_file)
+
+
+def _check_round_trips(job: Job, job_file: Path) -> None:
+    for index, pace in enumerate(job.pace):
+        least_s = _SILENT_ROUND_TRIPS * pace.rtt_ms / 1000
+        if least_s > job.timing.silence_s:
+            fix = "Lower `rtt_ms`"
+            if (enough_s := math.ceil(least_s)) <= LONGEST_SILENCE_S:
+                fix += f", or raise `timing.silence_s` to {enough_s}"
+            raise BadInputError(
+                f"{job_file}: `pace[{index}].rtt_ms` is {pace.rtt_ms:g}, so a hospital would give "
+                f"up on every connection before the server's first answer. {fix}."
+            )
 
 
 def _check_links(job: Job, job_file: Path) -> None:

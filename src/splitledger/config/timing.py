@@ -24,6 +24,7 @@ ROOM_NOTICE_S = 7200.0  # a node warns this long before it expects its disk to b
 # Connections.
 KEEPALIVE_S = 0.25  # both ends of a conversation show that they are alive this often
 SERVER_SILENCE_S = 30.0  # whoever answered is patient: leases and the budget do the hurrying
+LONGEST_SILENCE_S = SERVER_SILENCE_S / 2  # that a job may set for whoever dials
 REUSE_S = SERVER_SILENCE_S - 5  # so that the other end never drops a connection as we take it
 HANDSHAKE_S = 10.0
 HANDSHAKES_OWED_S = 2.0  # an address may use this many seconds' share of failed handshakes at once
@@ -139,7 +140,7 @@ class Timing(Section, frozen=True, kw_only=True):
 
     def __post_init__(self) -> None:
         bounds_s = {
-            "silence_s": (4 * KEEPALIVE_S, SERVER_SILENCE_S / 2),
+            "silence_s": (4 * KEEPALIVE_S, LONGEST_SILENCE_S),
             "failover_s": (3 * HEARTBEAT_S, ABSENT_S / 4),
             "reclaim_s": (2 * KEEPALIVE_S, SERVER_SILENCE_S),
             # Five of etcd's heartbeats. An election must end before servers lose touch with it.

@@ -22,6 +22,7 @@ from splitledger.protocol.entries import Add, Admit, Drain, Pause, Prune, Resume
 from splitledger.protocol.messages import Status
 from splitledger.protocol.roster import FEWEST_STAYING
 from splitledger.protocol.snapshots import Snapshot
+from splitledger.storage.files import is_in_use
 
 T = TypeVar("T")
 Args = TypeVarTuple("Args")
@@ -37,7 +38,7 @@ def give(
 
     async def run() -> T:
         with contextlib.closing(Operator(folder.node(OPERATOR))) as operator:
-            if not await operator.finds_a_server():
+            if is_at_rest(folder) or not await operator.finds_a_server():
                 raise operator.unanswered(folder)
             return await asyncio.wait_for(order(operator, *arguments), ORDER_PATIENCE_S + extra_s)
 
@@ -48,6 +49,15 @@ def give(
             "The ledger did not answer, so this command may or may not take effect. Check with "
             "`splitledger status DIR`. It is safe to run the command again."
         ) from None
+
+
+def is_at_rest(folder: RunFolder) -> bool:
+    """It is a folder of `run`, in which no process works.
+
+    A server that answers at its ports then belongs to another copy of the folder.
+    """
+    places = [folder.launcher, *folder.state(OPERATOR).parent.glob("*")]
+    return folder.is_on_one_machine and not any(map(is_in_use, places))
 
 
 async def snapshot(operator: Operator, wait_s: float) -> tuple[int, Snapshot]:

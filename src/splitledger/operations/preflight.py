@@ -22,6 +22,7 @@ import psutil
 from msgspec.structs import replace
 
 from splitledger import extras
+from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.config.node import NodeConfig, role_of, split_address
 from splitledger.errors import BadInputError, FatalError
@@ -33,7 +34,7 @@ from splitledger.ledger.member.etcd import find_etcd
 from splitledger.operations.probe import Probed, probe
 from splitledger.protocol.lease import is_tight, lease_for
 from splitledger.protocol.models import ModelError, NonFiniteError
-from splitledger.storage.files import exclusive, make_folder, write_durably
+from splitledger.storage.files import is_in_use, make_folder, write_durably
 from splitledger.storage.room import LEAST_FREE_BYTES
 from splitledger.transport.trust import Trust
 
@@ -164,11 +165,10 @@ class _Machine:
 
     @functools.cached_property
     def _is_running(self) -> bool:
+        """Under `serve` it may be in a later job, which has another state folder, or in none."""
+        kit = RunFolder(Path(self._config.job).parent)
         try:
-            with exclusive(Path(self._config.state)):
-                return False
-        except BadInputError:
-            return True
+            return is_in_use(Path(self._config.state)) or is_in_use(kit.queue)
         except OSError:
             return False  # which the check of the disk will explain
 

@@ -110,6 +110,8 @@ def handshake_failure(server: str, error: LinkError) -> LinkError:
         fix = "Check this machine's clock, and have the operator renew that server's certificate"
     else:
         fix = "Check that it is this run's server, and that no firewall or proxy inspects TLS to it"
+        if "silent" in str(error):
+            fix += ". If a round trip takes about a second or more, raise `timing.silence_s`"
     return LinkError(f"TLS with {server} fails ({error}). {fix}")
 
 

@@ -1,0 +1,53 @@
+"""Orders for a folder of `run` in which nothing runs."""
+
+import asyncio
+import shutil
+import sys
+from collections.abc import Sequence
+from pathlib import Path
+
+import pytest
+
+from splitledger.cluster.launcher import launch
+from splitledger.cluster.processes import node_command
+from splitledger.errors import BadInputError
+from tests.clusters import Run, splitledger, write_job
+
+
+def without_scans(name: str, node_file: Path) -> Sequence[str]:
+    if name != "hospital-1":
+        return node_command(name, node_file)
+    return [sys.executable, "-c", "print('error: its scans are gone'); raise SystemExit(2)"]
+
+
+def test_a_hospital_that_cannot_start_is_retired_and_the_run_finishes(tmp_path: Path) -> None:
+    job, root = write_job(tmp_path, "studies = [32, 32]", "trunk_servers = 1"), tmp_path / "run"
+
+    async def run() -> Run:
+        async with launch(job, root, without_scans) as cluster:
+            await cluster.finish()
+        return Run(cluster.folder)
+
+    with pytest.raises(BadInputError, match="hospital-1 stopped: its scans are gone"):
+        asyncio.run(run())
+    splitledger("retire", root, "hospital-1")
+    assert asyncio.run(run()).report["retired"] == ["hospital-1"]
+
+
+def test_an_order_for_a_copy_does_not_reach_the_original(tmp_path: Path) -> None:
+    job, copy = write_job(tmp_path, "studies = [32]", "trunk_servers = 1"), tmp_path / "copy"
+
+    def with_an_idle_hospital(name: str, node_file: Path) -> Sequence[str]:
+        return ["sleep", "3600"] if name == "hospital-0" else node_command(name, node_file)
+
+    async def run() -> None:
+        async with launch(job, tmp_path / "run", with_an_idle_hospital) as cluster:
+            await cluster.operator.newest()
+            changing = shutil.ignore_patterns("nodes", "*.draft")
+            shutil.copytree(cluster.folder.root, copy, ignore=changing)
+            for command in ("stop", "status"):
+                done = await asyncio.to_thread(splitledger, command, copy, status=1)
+                assert "No trunk server of the run in" in done.stderr
+            assert not (await cluster.operator.newest()).stopped
+
+    asyncio.run(run())
