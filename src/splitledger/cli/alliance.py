@@ -179,7 +179,7 @@ def revoke(
     if not any(has_heard.values()):
         raise FatalError(
             f"The revocation is recorded in {folder.authorities}, but no trunk server has stored "
-            f"it, so {node} may not be shut out yet. Run this command again when a server is "
+            f"it, so {node} is not shut out yet. Run this command again when a server is "
             "running and can write to its disk."
         )
     print(f"Revoked {len(doomed)} certificate(s) of {node}.")
