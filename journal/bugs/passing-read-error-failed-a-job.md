@@ -11,3 +11,6 @@ and the job was marked as failed.
 `test_nibabel_does_not_hide_a_passing_error`, `test_an_item_whose_read_fails_is_not_called_bad`.
 
 **Cost.** A hospital waits for a file that never becomes readable, until a person replaces it.
+
+**Tried and failed.** At first, a NIfTI header that claimed terabytes then looked like a passing shortage of memory.
+Such a header is now compared with the file's size.

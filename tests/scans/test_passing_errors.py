@@ -1,6 +1,8 @@
 """An error that passes is never taken for a missing file, a bad file or an empty folder."""
 
 import errno
+import functools
+import gzip
 import os
 import shutil
 from pathlib import Path
@@ -12,6 +14,7 @@ from msgspec.structs import replace
 
 from splitledger.config.scans import Scans
 from splitledger.data import images
+from splitledger.data.decoders import decoded
 from splitledger.data.opening import open_studies
 from splitledger.errors import BadInputError, is_passing
 from tests.scans.sites import small_site
@@ -98,3 +101,13 @@ def test_a_folder_that_cannot_be_listed_is_not_empty(tmp_path: Path, monkeypatch
         fail(monkeypatch, os, function, "scans")
     assert_passes(lambda: list(images.scans_in(tmp_path, (1, 4, 4))))
     assert_passes(lambda: open_studies(job, NAME))
+
+
+@pytest.mark.parametrize("name", ["a.nii", "a.nii.gz"])
+def test_a_header_that_claims_terabytes_is_not_a_shortage_of_memory(tmp_path, name: str) -> None:
+    whole = bytearray(nibabel.Nifti1Image(np.ones((4, 4, 4), np.float32), np.eye(4)).to_bytes())
+    whole[42:48] = (32_000).to_bytes(2, "little") * 3
+    (tmp_path / name).write_bytes(gzip.compress(whole) if name.endswith("gz") else whole)
+    reading = functools.partial(images.read_scan, tmp_path / name, (1, 4, 4, 4))
+    [problem] = decoded([reading], in_parallel=False)
+    assert "Replace it" in problem

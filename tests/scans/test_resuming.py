@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from splitledger.cluster.links import Links
+from splitledger.cluster.logbook import logbook_path
 from splitledger.cluster.preparation import prepared, write_node_files
 from splitledger.config.folder import RunFolder
 from splitledger.errors import BadInputError
@@ -87,3 +88,11 @@ def test_a_run_is_not_resumed_from_another_run_of_the_same_name(copied: Path) ->
         prepare(job, copied / "second")
     shutil.rmtree(copied / "first")
     prepare(job, copied / "second")
+
+
+def test_a_preparation_that_was_cut_short_leaves_no_weights_to_another_job(copied: Path) -> None:
+    second = RunFolder(copied / "second")
+    prepare(job_file(copied, SHARE, start="first"), second.root)
+    logbook_path(second).unlink()
+    prepare(job_file(copied, SHARE), second.root)
+    assert not list(second.root.glob("credentials/*/start.*"))

@@ -35,7 +35,7 @@ from splitledger.learning.network.user_code import code_digest, copy_code, folde
 from splitledger.ledger.member.etcd import find_etcd
 from splitledger.operations.provision import node_config, write_node_file
 from splitledger.protocol.lease import lease_for
-from splitledger.storage.files import exclusive, make_folder
+from splitledger.storage.files import exclusive, files_in, make_folder
 from splitledger.whole_files import DRAFT
 
 log = logging.getLogger(__name__)
@@ -209,6 +209,9 @@ def _changed_code(job: Job, job_file: Path, folder: RunFolder) -> str:
 
 
 def _create(job: Job, folder: RunFolder, inherited: dict[Path, bytes]) -> None:
+    for credentials in files_in(folder.credentials(OPERATOR).parent, "*"):
+        for path in files_in(credentials, "start.*"):  # of a preparation that was cut short
+            path.unlink()
     authorities = Authorities.found(folder.authorities)
     for name in (*job.nodes, OPERATOR):
         authorities.issue(name, folder.credentials(name), [HOST] if name in job.members else [])

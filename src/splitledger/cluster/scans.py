@@ -34,6 +34,9 @@ def check_scans(job: Job, folder: RunFolder) -> None:
             own = open_own(replace(job, scans=scans), name, past)
         except BadInputError as error:
             problems.append((name, str(error)))
+        except OSError as error:
+            fix = "Check the disk or the share that holds them, and run the command again."
+            problems.append((name, f"{name}'s scans cannot be read ({error}). {fix}"))
         else:
             warnings += [(name, words) for words in warnings_of(job, name, own)]
             nowhere = [finding for finding in nowhere if finding in own.names.unnamed]

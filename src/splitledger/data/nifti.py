@@ -1,6 +1,7 @@
 """Reads and writes NIfTI with nibabel, which is an optional extra."""
 
 import contextlib
+import math
 from pathlib import Path
 from typing import Any
 
@@ -12,6 +13,7 @@ from splitledger.errors import BadInputError
 
 # NIfTI's x and y run the other way from DICOM's. Its axes are columns, rows and then slices.
 _MIRROR, _REVERSED = np.diag([-1.0, -1.0, 1.0, 1.0]), [2, 1, 0, 3]
+_MOST_PACKED = 1032  # bytes in one byte of gzip
 
 
 def is_nifti(path: Path) -> bool:
@@ -21,6 +23,9 @@ def is_nifti(path: Path) -> bool:
 def read(path: Path, may_turn: bool = True) -> Picture:
     """With the file's own values. A fourth axis is taken for channels."""
     image = _load(path)
+    # Or a damaged header would look like a shortage of memory, which is waited for.
+    if math.prod(image.shape) > path.stat().st_size * _MOST_PACKED:
+        raise ValueError("its header claims more pixels than the file can hold")
     values = image.get_fdata(dtype=np.float32)
     if values.ndim > 4:
         raise ValueError(f"it has {values.ndim} axes")
