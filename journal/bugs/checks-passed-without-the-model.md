@@ -11,6 +11,8 @@ checked while its node runs and may be rebuilding it. A folder's servers must la
 lock. A server that does not answer, a feed that only one server tells and `--history-lost` now give the third result,
 with exit status 3.
 
+In an unfinished run, a hospital's missing part, checkpoint or history is reported as not checked.
+
 **Test.** `tests/audit/test_verify.py`, `test_the_log_says_whether_a_run_has_finished_and_no_other_file_does`, and
 `tests/audit/test_unchecked.py`, `test_an_empty_disk_or_a_silent_server_is_not_taken_for_a_sound_one`.
 

@@ -124,6 +124,18 @@ def test_a_disk_that_is_behind_is_no_problem_until_the_run_has_finished(forger) 
     assert not problems(forger)
 
 
+def test_what_a_hospital_has_lost_of_an_unfinished_run_is_not_called_checked(forger) -> None:
+    forger.substitute(forger.final_part("hospital-1"))
+    forger.publish()
+    assert not verify(forger.folder)[1].unchecked
+    shutil.rmtree(forger.folder.state(SITE))
+    forger.folder.history(SITE).unlink()
+    _, findings = verify(forger.folder)
+    assert not findings.problems
+    for words in (f"snapshot 0 at {SITE}, is missing", "steps that the log has decided"):
+        assert words in "".join(findings.unchecked)
+
+
 @pytest.mark.parametrize("node", ["trunk-1", SITE])
 def test_the_log_says_whether_a_run_has_finished_and_no_other_file_does(forger, node) -> None:
     shutil.rmtree(forger.folder.state(node))

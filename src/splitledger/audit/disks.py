@@ -12,6 +12,7 @@ import msgspec
 
 from splitledger.config.folder import RunFolder
 from splitledger.hospital.state import HospitalState
+from splitledger.hospital.store import CHECKPOINT_FACTS
 from splitledger.identity.credentials import Credentials
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.steps import Blob, digest
@@ -28,6 +29,10 @@ class HospitalDisk(NamedTuple):
     checkpoint: HospitalState | DamagedError | None = None
     parts: Sequence[int] = ()  # the snapshots of which it has a part
     is_running: bool = False  # its node, which may then be rebuilding what the disk lacks
+
+    def lacks_a_checkpoint(self, saved: int, in_flight: int) -> bool:
+        """Although it has saved so many steps that it must have made one."""
+        return self.checkpoint is None and saved > CHECKPOINT_FACTS + in_flight
 
 
 def read_file(path: Path) -> bytes | None:

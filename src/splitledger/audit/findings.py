@@ -21,9 +21,9 @@ class Findings:
         """A server's disk lacks something. Until the run has settled, it may yet catch up."""
         (self.problems if is_settled else self.notes).append(words)
 
-    def lack(self, words: str, is_running: bool) -> None:
-        """A hospital's disk lacks something of a finished run, and no other party has that."""
-        if is_running:
-            self.unchecked.append(f"{words}. Its node is running, and may be rebuilding that")
-        else:
+    def lack(self, words: str, is_due: bool) -> None:
+        """A hospital's disk lacks something, which no other party has to be checked instead."""
+        if is_due:
             self.problems.append(words)
+        else:
+            self.unchecked.append(f"{words}. Its node may yet rebuild that")

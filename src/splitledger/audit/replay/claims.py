@@ -18,7 +18,6 @@ from splitledger.audit.replay.tasks import gradients_of, served_at, state_of, su
 from splitledger.audit.sources.source import Source
 from splitledger.config.folder import RunFolder
 from splitledger.hospital.state import HospitalState
-from splitledger.hospital.store import CHECKPOINT_FACTS
 from splitledger.protocol.entries import TRUNK, Closed, Filed, Saved, encode
 from splitledger.protocol.steps import digest, private_digest
 from splitledger.storage.blobs import blob_path
@@ -98,7 +97,7 @@ def is_behind(log: Log, name: str, disk: HospitalDisk) -> bool:
     saved, checkpoint = log.state.accounts[name].batches.saved, disk.checkpoint
     applied = checkpoint.applied if isinstance(checkpoint, HospitalState) else 0
     if not log.state.finished:
-        return saved > CHECKPOINT_FACTS + log.job.in_flight and not checkpoint
+        return disk.lacks_a_checkpoint(saved, log.job.in_flight)
     due = {number for number, each in enumerate(log.state.snapshots) if name in each.parts}
     return applied < saved or not due <= set(disk.parts)
 

@@ -22,7 +22,9 @@ def check_checkpoint(
         findings.problems.append(str(state))
     elif log.state.finished and (state is None or state.applied < saved_in_all):
         words = f"{what} is missing, or lacks some of its {saved_in_all} steps"
-        findings.lack(words, disk.is_running)
+        findings.lack(words, not disk.is_running)
+    elif disk.lacks_a_checkpoint(saved_in_all, log.job.in_flight):
+        findings.lack(f"{what} is missing", False)
     elif state and (wrong := _unlike_feed(log, name, state, disks.secret_of(folder, name))):
         findings.problems.append(f"{what} {wrong}")
 

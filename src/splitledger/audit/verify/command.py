@@ -54,7 +54,8 @@ def _check_whole_log(folder: RunFolder, log: Log, findings: Findings) -> None:
 def _check_histories(source: Source, findings: Findings) -> None:
     before = len(findings.problems)
     for name, disk in source.hospitals.items():
-        check_history(source.log, name, source.folder.history(name), disk.history, findings)
+        path = source.folder.history(name)
+        check_history(source.log, name, path, disk.history, findings, disk.is_running)
     if source.feed and len(findings.problems) > before:
         findings.notes.append(
             "if this hospital's history file was lost with a machine, add `--history-lost`"

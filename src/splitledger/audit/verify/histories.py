@@ -26,7 +26,9 @@ class _FalseLineError(Exception):
     """All that follows a false line would be misread, so each history yields one problem."""
 
 
-def check_history(log: Log, hospital: str, path: Path, text: bytes, findings: Findings) -> None:
+def check_history(
+    log: Log, hospital: str, path: Path, text: bytes, findings: Findings, is_running: bool = False
+) -> None:
     """In a live run, `text` must have been read from `path` before the log was."""
     reader = _Reader(log, hospital)
     *lines, unended = text.split(b"\n")
@@ -42,6 +44,9 @@ def check_history(log: Log, hospital: str, path: Path, text: bytes, findings: Fi
     except _FalseLineError as error:
         findings.problems.append(f"{place}: {error}")
         return
+    # A step is in the history before it is in the log, which a live hospital may have added to.
+    if (unknown := reader.never_submitted()) and not (is_running and text):
+        findings.unchecked.append(f"{path} lacks {unknown} steps that the log has decided")
     if reader.open and hospital in log.state.retired:
         findings.notes.append(
             f"{hospital} has not been back to hear the outcomes of {len(reader.open)} steps, "
@@ -77,6 +82,9 @@ class _Reader:
             self._submit(line.step_id)
         else:
             self._tell(line.step_id, line.event)
+
+    def never_submitted(self) -> int:
+        return len(self._untold.keys() - self._submitted.keys())
 
     def end(self) -> None:
         if self._is_retired or not self._log.state.finished:

@@ -37,8 +37,8 @@ def check_parts(
             continue
         path = part_path(folder.state(node), number)
         what = f"{path}, the part of snapshot {number} at {node},"
-        if (data := disks.read_file(path)) is None and party != TRUNK and log.state.finished:
-            findings.lack(f"{what} is missing", is_running)
+        if (data := disks.read_file(path)) is None and party != TRUNK:
+            findings.lack(f"{what} is missing", log.state.finished and not is_running)
         elif data is None:
             findings.lag(f"{what} is missing", log.is_settled)
         elif (found := part_digest(folder, node, data)) not in filed:
