@@ -17,7 +17,7 @@ from splitledger.identity.credentials import Credentials
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.steps import Blob, digest
 from splitledger.storage.blobs import blob_path
-from splitledger.storage.files import is_in_use, part_path
+from splitledger.storage.files import files_in, is_in_use, part_path
 from splitledger.storage.ownership import OWNER_KEY
 from splitledger.storage.records import RecordReader, records_path
 
@@ -91,7 +91,7 @@ def read_snapshot_checkpoints(state: Path) -> Iterator[HospitalState]:
 def read_hospital(folder: RunFolder, name: str) -> HospitalDisk:
     is_running = is_in_use(state := folder.state(name))  # first, as it may end at any moment
     history = read_file(folder.history(name)) or b""
-    paths = part_path(state, 0).parent.glob("*.safetensors")
+    paths = files_in(part_path(state, 0).parent, "*.safetensors")
     parts = sorted(int(path.stem) for path in paths if path.stem.isdecimal())
     return HospitalDisk(history, read_hospital_state(state), parts, is_running)
 

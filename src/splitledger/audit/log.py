@@ -22,7 +22,7 @@ from splitledger.protocol.messages import Item
 from splitledger.protocol.ports import DamagedError
 from splitledger.protocol.state import State
 from splitledger.protocol.steps import first_chain_hash, next_chain_hash
-from splitledger.storage.files import is_in_use
+from splitledger.storage.files import files_in, is_in_use
 from splitledger.storage.records import RecordReader
 from splitledger.trunk.log.archive import Logged
 
@@ -143,7 +143,7 @@ def decided_steps(log: Log) -> Iterator[dict[str, Any]]:
 
 
 def _server_states(folder: RunFolder) -> list[Path]:
-    return sorted(folder.state("trunk-0").parent.glob("trunk-*"))
+    return files_in(folder.state("trunk-0").parent, "trunk-*")
 
 
 def _reaches(state: Path, position: int) -> bool:

@@ -13,6 +13,7 @@ from splitledger.protocol.entries import Closed
 from splitledger.protocol.rounds import checkpoint_of
 from splitledger.protocol.steps import Blob, digest
 from splitledger.storage.blobs import blob_at
+from splitledger.storage.files import files_in
 from splitledger.trunk.replicas.placement import REPLICAS
 
 _LOST = "is on no trunk server's disk"
@@ -22,7 +23,9 @@ def check_blobs(folder: RunFolder, log: Log, findings: Findings) -> None:
     """Every blob is whole, and all that is needed to remake the trunk is on enough machines."""
     servers = log.remaining(log.job.servers)
     paths = {
-        path: name for name in servers for path in folder.state(name).glob("blobs/*.safetensors")
+        path: name
+        for name in servers
+        for path in files_in(folder.state(name) / "blobs", "*.safetensors")
     }
     holders: dict[Blob, list[str]] = collections.defaultdict(list)
     with ThreadPoolExecutor() as threads:
