@@ -62,7 +62,7 @@ def simulate(seed: int, tracing: bool = False) -> Result:
         shape = shape.mirrored(world.chance)
     is_against_trimming = seed in LATE_TRIM_SEEDS or seed in DRAINING_SEEDS
     if seed in DAMAGED_PART_SEEDS:
-        shape = shape.pruning_early(world.chance)
+        shape = shape.pruning_early()
     if is_against_trimming := is_against_trimming and seed not in REPAIR_SEEDS:
         shape = shape.trimming_closely(world.chance)
     if seed in BOUNDED_SEEDS:

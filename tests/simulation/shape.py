@@ -132,12 +132,13 @@ class Shape:
             constants=self.constants | constants,
         )
 
-    def pruning_early(self, chance: random.Random) -> "Shape":
+    def pruning_early(self) -> "Shape":
         """Every hospital has a mirror, and the first has many steps left when pruning begins."""
         job, replace = self.job, msgspec.structs.replace
-        studies = (chance.randint(2400, 4800) // job.epochs, *job.studies[1:])
+        studies = (1600 // job.epochs, *job.studies[1:])
         disks = replace(job.disks, history_mib=1)
         soon = {"hospital.mirror.MIRROR_EVERY_S": 0.05, "trunk.aggregation.pruning.LOOK_S": 0.05}
+        soon |= {name: 1 for name in self.constants if name.endswith("CHECKPOINT_ROUNDS")}
         return dataclasses.replace(
             self,
             job=replace(job, studies=studies, disks=disks),

@@ -61,7 +61,12 @@ def start(kit: Kit, form: Format = "text", metrics_file: MetricsFile = None) -> 
 
 
 @app.command(rich_help_panel=_PANEL)
-def hospital(kit: Kit, form: Format = "text", metrics_file: MetricsFile = None) -> None:
+def hospital(
+    kit: Kit,
+    form: Format = "text",
+    metrics_file: MetricsFile = None,
+    ended: Annotated[bool, typer.Option("--ended", hidden=True)] = False,  # for `serve`
+) -> None:
     """Run a hospital, until it has trained on all its studies and stored its final snapshot."""
     with _started("hospital", kit, form) as config:
         numerics.pin()
@@ -69,7 +74,7 @@ def hospital(kit: Kit, form: Format = "text", metrics_file: MetricsFile = None) 
         with _lasting_objects():
             from splitledger.hospital.process import run_hospital
 
-        asyncio.run(run_hospital(config, metrics_file))
+        asyncio.run(run_hospital(config, metrics_file, ended))
 
 
 @app.command(rich_help_panel=_PANEL)

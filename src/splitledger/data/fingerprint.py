@@ -9,7 +9,11 @@ its state.
 A study that no saved step has read may be corrected. Only the log knows which those are: the
 hospital's disk may be old or empty, and a step that was open when it stopped may yet be saved. So a
 correction is accepted once the hospital has heard of its own `Join`, which decides every earlier
-step, and before it submits another. Until then no pass may read the study.
+step, and before it submits another. Until then no new step may read the study.
+
+A fingerprint from a backup may lack a correction that was accepted and trained. So it does not
+overrule better evidence: a checkpoint that has the `digest` of the studies as they are now, or a
+saved step that is computed again from them with the same result.
 
 Beside the fingerprint lies a note of batches that are known to be saved. It may lag or be lost, and
 never lets a change through. It lets most be refused before the hospital speaks to anyone.
@@ -60,6 +64,8 @@ class Fingerprint:
         self._require_as_many()
         pairs = enumerate(zip(self._kept, self._now, strict=False))
         self.changes = {place: how for place, pair in pairs if (how := _change(*pair))}
+        self.digest = private_digest(secret, b"".join(at.picture + at.labels for at in self._now))
+        self._is_followed = self._may_recompute = False
         self._note = path.with_name(f"{path.stem}-saved")  # or the two would share a draft
         with contextlib.suppress(OSError, msgspec.DecodeError):
             self.require_unread(msgspec.json.decode(self._note.read_bytes(), type=Batches))
@@ -68,22 +74,38 @@ class Fingerprint:
         """Before the changes are accepted, only a saved step has cause to read a study."""
 
         def read(places: Indices) -> Batch:
-            self._refuse(places.tolist())
+            if not self._may_recompute:
+                self._refuse(places.tolist())
             return studies.training(places)
 
         return dataclasses.replace(studies, training=read)
 
+    def follow_from(self, saved: Batches, digest: bytes, may_recompute: bool) -> None:
+        """Each saved step after that checkpoint must be computed again, or `require_unchanged`."""
+        if digest != self.digest:
+            self.require_unread(saved)
+        self._is_followed, self._may_recompute = True, may_recompute
+
+    def require_unchanged(self, batch: int) -> None:
+        if self.changes:
+            self._refuse(self._places_in(batch).tolist())
+
     def accept(self, saved: Batches) -> None:
         """`saved` must have every batch that can ever be saved with the studies as they were."""
-        self.require_unread(saved)
+        if not self._is_followed:
+            self.require_unread(saved)
         if self._kept != self._now:
             try:
                 write_durably(self._path, msgspec.msgpack.encode(self._now))
             except OSError as error:
                 fix = "Give this user permission to write there."
                 raise BadInputError(f"{self._path}: {error.strerror}. {fix}") from None
-        for change in self.changes.values():
-            log.info("accepted a changed study, because no saved step has read it: %s", change)
+        read = self._changed_in(saved)
+        for place, change in self.changes.items():
+            why = "saved steps read it as it is" if place in read else "no saved step has read it"
+            log.info("accepted a changed study, because %s: %s", why, change)
+        if self.changes:
+            log.info("back up the folder %s again, as it now has those changes", self._path.parent)
         self._kept, self.changes = self._now, {}
 
     async def keep_noting(self, saved: Batches, epoch_batches: int) -> None:
@@ -106,10 +128,15 @@ class Fingerprint:
 
     def require_unread(self, saved: Batches) -> None:
         """Raises `BadInputError` if one of these batches has read a study that has changed."""
-        if self.changes:
-            # Any one epoch reads them all, and has no more batches than there are studies.
-            batches = [*range(min(saved.below, len(self._now))), *saved.above]
-            self._refuse(place for batch in batches for place in self._places_in(batch).tolist())
+        self._refuse(self._changed_in(saved))
+
+    def _changed_in(self, saved: Batches) -> set[int]:
+        if not self.changes:
+            return set()
+        # Any one epoch reads them all, and has no more batches than there are studies.
+        batches = [*range(min(saved.below, len(self._now))), *saved.above]
+        read = (place for batch in batches for place in self._places_in(batch).tolist())
+        return self.changes.keys() & read
 
     def _require_as_many(self) -> None:
         """The first fingerprint is taken after the hospital has told the log its number."""
@@ -124,7 +151,8 @@ class Fingerprint:
         if changed := self.changes.keys() & read:
             heading = (
                 "these studies have changed since saved steps read them. Put them back as they "
-                "were, and keep their corrections for the next run."
+                "were, and keep their corrections for the next run. Only if they were trained as "
+                f"they are now, and {self._path.name} is from an older backup, delete that file."
             )
             raise BadInputError(self.listed(heading, changed))
 

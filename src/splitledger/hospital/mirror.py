@@ -161,7 +161,7 @@ class Mirror:
             if lacking:  # under the lock, or `consult` would find nothing lacking, and give up
                 await self._records.write(lacking)
                 raise StartAgainError(
-                    "has restored missing files of its state folder from its mirror"
+                    "it has restored missing files of its state folder from its mirror"
                 )
         return True
 

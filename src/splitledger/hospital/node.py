@@ -89,6 +89,8 @@ class HospitalPorts:
     # Is told which batches are saved, once that is certain and before a step is submitted.
     accept_studies: Callable[[Batches], None] = lambda saved: None
     mirror: MirrorFiles | None = None
+    # Raises if this batch has a study that has changed, and that is not accepted yet.
+    require_unchanged: Callable[[int], None] = lambda batch: None
 
 
 class Hospital:
@@ -379,7 +381,10 @@ class Hospital:
         """The one place where a hospital's weights change."""
         state, save, apply = self.state, saved.save, self._model.apply
         reach("hospital.told")
-        gradient = self._store.gradient(save) or await self._recompute(save)
+        if gradient := self._store.gradient(save):
+            self._ports.require_unchanged(save.step.batch)
+        else:
+            gradient = await self._recompute(save)
         weights = await self._ports.updates.run(apply, state.states[-1], gradient, saved.progress)
         state.add_step(save.step.batch, weights, self._job.in_flight)
         reach("hospital.applied")
@@ -425,6 +430,7 @@ class Hospital:
             await self._in_attendance(self._mirror.consult())
             raise
         if self._store.digest(gradient) != save.private_digest:
+            self._ports.require_unchanged(save.step.batch)  # whose error names the study
             raise FatalError(
                 f"Step {save.step.id.text(self._run)} (batch {save.step.batch}) now gives a "
                 "different result than when it was saved. Restore this hospital's studies and its "

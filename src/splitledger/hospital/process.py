@@ -1,9 +1,9 @@
 """What `splitledger hospital` runs: a hospital on real sockets, disks and studies."""
 
-import dataclasses
 import logging
 import random
 from contextlib import closing
+from dataclasses import replace
 from pathlib import Path
 
 from splitledger.concurrency import Waits, race
@@ -12,13 +12,13 @@ from splitledger.config.policy import Policy
 from splitledger.crashes import check_in_child
 from splitledger.data import sides
 from splitledger.data.opening import counted, findings_of, open_held, sides_of, warnings_of
-from splitledger.errors import FatalError
+from splitledger.errors import BadInputError, FatalError, is_passing
 from splitledger.hospital.egress import EgressFile
 from splitledger.hospital.history_file import HistoryWriter
+from splitledger.hospital.keeping import keep_model, mirror_of, records_of
 from splitledger.hospital.metrics import MetricsFiles
 from splitledger.hospital.node import Hospital, HospitalPorts
 from splitledger.hospital.refusals import UntrainableError
-from splitledger.hospital.store import TABLES, worth_taking_back
 from splitledger.identity.credentials import Credentials
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.approval import require_approved
@@ -26,9 +26,7 @@ from splitledger.learning.terms import own_terms
 from splitledger.process import PASS_NICENESS, ThreadWorkers, live_in
 from splitledger.protocol.accounts import Batches
 from splitledger.storage.files import PartFiles
-from splitledger.storage.mirror import MirrorDisk, MirrorFolder
-from splitledger.storage.ownership import own_records
-from splitledger.storage.records import SqliteRecords, salvage
+from splitledger.storage.records import SqliteRecords
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.upkeep import keep_up
 
@@ -40,7 +38,21 @@ _DIVERGED = (
 )
 
 
-async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> None:
+async def run_hospital(
+    config: NodeConfig, metrics_file: Path | None = None, has_ended: bool = False
+) -> None:
+    """Once its job `has_ended`, it has only to keep its model, for which it may need no study."""
+    try:
+        await _take_part(config, metrics_file)
+    except BadInputError as error:
+        if is_passing(error) or not (config.mirror or has_ended) or not await keep_model(config):
+            raise
+        log.info("its finished model is whole, although it cannot compute it again")
+        if not has_ended:
+            raise
+
+
+async def _take_part(config: NodeConfig, metrics_file: Path | None) -> None:
     job = config.own_job()
     policy = config.policy or Policy()
     require_approved(job, policy)
@@ -77,12 +89,7 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
             sides.note(credentials.folder, divided)
 
     async def train(waits: Waits) -> None:
-        async with own_records(state, f"{config.name} of run {config.run}", waits) as records:
-            records.check()
-            # Each of a hospital's records stands alone, so damage to one need cost no other.
-            is_new = records.read("checkpoint", 0) is None
-            if is_new and (whole := worth_taking_back(salvage(state, TABLES))):
-                await records.write(whole)
+        async with records_of(config, waits) as records:
             await train_on(records, waits)
 
     async def train_on(records: SqliteRecords, waits: Waits) -> None:
@@ -99,18 +106,20 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
             ports = HospitalPorts(
                 network, records, parts, history, metrics, egress, passes, updates, waits, chance
             )
-            if config.mirror:
-                disk = MirrorDisk(state, credentials.mirror_note)
-                mirror = MirrorFolder(Path(config.mirror), config.run, config.name, disk)
-                ports = dataclasses.replace(ports, mirror=mirror)
-            ports = dataclasses.replace(ports, accept_studies=accept_studies)
+            ports = replace(ports, accept_studies=accept_studies, mirror=mirror_of(config))
+            if fingerprint:
+                ports = replace(ports, require_unchanged=fingerprint.require_unchanged)
             hospital = Hospital(
                 config.name, config.run, job, terms, model, secret, voucher, ports, policy
             )
+            saved = hospital.state.batches
+            if fingerprint:
+                # A step that is sent with two sets of labels could undo their protection.
+                may_recompute = job.privacy.label_epsilon is None
+                fingerprint.follow_from(saved, hospital.state.fingerprint, may_recompute)
+                hospital.state.fingerprint = fingerprint.digest
             work = [hospital.run(), keep_up(network, waits, hospital.boundary.revoked)]
             if fingerprint:
-                saved = hospital.state.batches
-                fingerprint.require_unread(saved)  # as one that has finished does not join again
                 work.append(fingerprint.keep_noting(saved, job.batches_of(config.name)))
             if metrics_file:
                 from splitledger.hospital.gauges import Gauges  # Prometheus is slow to import
@@ -126,6 +135,8 @@ async def run_hospital(config: NodeConfig, metrics_file: Path | None = None) -> 
                 )
                 work.append(gauges.keep_writing())
             await race(*work)
+            if fingerprint and fingerprint.changes:  # one that has finished does not join again
+                fingerprint.accept(saved)
             if not sides.read(sides.own_path(credentials.folder)):
                 note_sides()  # it was lost, and one that has finished does not join again
             log.info("its work is done, and its part of the final snapshot is stored")

@@ -23,6 +23,7 @@ class HospitalState(msgspec.Struct):
     sequence: int = 0  # of its oldest undecided step
     key: bytes = b""  # with which the log says that it signs
     studies: int = 0  # how many the log says that it trains on, once it has joined
+    fingerprint: bytes = b""  # the digest of its own studies, with which all applied steps agree
     parts: dict[int, bytes] = {}  # the digests of its parts, by snapshot
     unfiled: list[int] = []  # snapshots whose part is written, but not yet in the log
     versions: dict[int, int] = {}  # of the trunk, by snapshot, once the trunk's part is filed

@@ -106,8 +106,9 @@ class _Site(Party):
         return await super()._prepare(duty)
 
     def _arguments(self, duty: Duty) -> list[object]:
-        is_measured = self._metrics_file and not self._job(duty).is_over
-        return ["--metrics-file", self._metrics_file] if is_measured else []
+        if self._job(duty).is_over:
+            return ["--ended"]
+        return ["--metrics-file", self._metrics_file] if self._metrics_file else []
 
     async def _report(self, duty: Duty, error: str) -> None:
         """The error itself may name a study, and stays here."""

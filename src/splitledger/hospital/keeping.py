@@ -1,0 +1,69 @@
+"""Keeps a finished model whole at a hospital that can no longer open the studies that trained it.
+
+A site corrects and adds studies for its next job. No step of an earlier job can then be computed
+again, but none need be while the state folder or the mirror has the model.
+"""
+
+import contextlib
+from collections.abc import AsyncIterator
+from pathlib import Path
+from typing import Any, cast
+
+from splitledger.concurrency import Signal, Waits
+from splitledger.config.node import NodeConfig
+from splitledger.hospital.mirror import Mirror
+from splitledger.hospital.snapshots import OwnParts
+from splitledger.hospital.store import TABLES, Store, worth_taking_back
+from splitledger.identity.credentials import Credentials
+from splitledger.process import live_in
+from splitledger.storage.files import PartFiles
+from splitledger.storage.mirror import MirrorDisk, MirrorFolder
+from splitledger.storage.ownership import own_records
+from splitledger.storage.records import SqliteRecords, salvage
+
+
+class _NoModel:
+    """Without a checkpoint there is nothing to keep, so the first weights are never used."""
+
+    def initial_state(self) -> bytes:
+        return b""
+
+
+@contextlib.asynccontextmanager
+async def records_of(config: NodeConfig, waits: Waits) -> AsyncIterator[SqliteRecords]:
+    state = Path(config.state)
+    async with own_records(state, f"{config.name} of run {config.run}", waits) as records:
+        records.check()
+        # Each of a hospital's records stands alone, so damage to one need cost no other.
+        is_new = records.read("checkpoint", 0) is None
+        if is_new and (whole := worth_taking_back(salvage(state, TABLES))):
+            await records.write(whole)
+        yield records
+
+
+def mirror_of(config: NodeConfig) -> MirrorFolder | None:
+    if not config.mirror:
+        return None
+    disk = MirrorDisk(Path(config.state), Credentials(Path(config.credentials)).mirror_note)
+    return MirrorFolder(Path(config.mirror), config.run, config.name, disk)
+
+
+async def keep_model(config: NodeConfig) -> bool:
+    """Mends the state folder and the mirror from each other. Returns whether the model is whole."""
+    name, run, job = config.name, config.run, config.own_job()
+    secret, is_whole = Credentials(Path(config.credentials)).secret(), False
+    no_server = cast(Any, None)  # as nothing is proposed
+
+    async def mend(waits: Waits) -> None:
+        nonlocal is_whole
+        async with records_of(config, waits) as records:
+            store = Store(name, run, job, cast(Any, _NoModel()), secret, records)
+            files, state = PartFiles(Path(config.state), waits), store.state
+            rest = store, no_server, Signal(), waits
+            await Mirror(name, run, job, mirror_of(config), records, files, *rest).finish()
+            parts = OwnParts(name, files, *rest)
+            restored = [await parts.restore(snapshot) for snapshot in state.parts]
+            is_whole = state.final_version is not None and not state.unfiled and all(restored)
+
+    await live_in(Path(config.state), mend)
+    return is_whole

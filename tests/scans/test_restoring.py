@@ -1,0 +1,82 @@
+"""A hospital whose studies have rightly changed can still be restored."""
+
+import shutil
+import signal
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from splitledger.config.folder import RunFolder
+from splitledger.data.opening import open_held
+from splitledger.storage.files import part_path
+from tests.alliance.kits import Kits
+from tests.clusters import splitledger
+from tests.faults.strikes import Strikes
+from tests.scans.sites import make_scans
+from tests.scans.test_corrections import NAME, flip_label
+
+
+@pytest.fixture(scope="module")
+def finished(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
+    """It backed up its credentials after one step, corrected a study, and trained to the end."""
+    home = tmp_path_factory.mktemp("corrected")
+    job = make_scans(home, "--hospitals", 1, "--studies", 96, "--epochs", 1)
+    with Kits(home, "trunk_servers = 1", "in_flight = 1", job.read_text()) as kits:
+        kits.provision("--trial")
+        kits.start(*kits.job.members, *kits.job.servers)
+        kit, credentials = RunFolder(kits.kit(NAME)), kits.credentials(NAME)
+        kits.edit(NAME, "\nstate = ", '\nmirror = "../mirror"\nstate = ')
+        kit.mirror.mkdir()
+        (strikes := Strikes(home, signal.SIGKILL)).arm("hospital.told")
+        subprocess.run([*strikes.program(NAME), "start", kit.root], timeout=200)
+        shutil.copytree(credentials.folder, kit.root / "backup")
+        own_job = kit.node(NAME).own_job()
+        _, taken = open_held(own_job, NAME, credentials.secret(), credentials.studies)
+        flip_label(kit.scans(NAME) / "labels.csv", taken.names_in(2)[0])
+        assert "back up the folder" in splitledger("start", kit.root).stderr
+        (kit.root / "read").write_text(taken.names_in(0)[0])
+        yield kit.root
+
+
+@pytest.fixture
+def kit(finished: Path, tmp_path: Path) -> RunFolder:
+    """Without its state folder."""
+    kit = RunFolder(shutil.copytree(finished, tmp_path / "kit"))
+    shutil.rmtree(kit.state(NAME))
+    return kit
+
+
+def has_its_model(kit: RunFolder, finished: Path) -> bool:
+    own, true = (part_path(each.state(NAME), 0) for each in (kit, RunFolder(finished)))
+    return own.exists() and own.read_bytes() == true.read_bytes()
+
+
+@pytest.mark.parametrize("has_mirror", [False, True])
+def test_credentials_from_before_a_correction_do_not_overrule_the_log(
+    kit: RunFolder, finished: Path, has_mirror: bool
+) -> None:
+    shutil.rmtree(kit.credentials(NAME))
+    shutil.copytree(kit.root / "backup", kit.credentials(NAME))
+    for folder in () if has_mirror else list(kit.mirror.iterdir()):
+        shutil.rmtree(folder)
+    splitledger("start", kit.root)
+    assert has_its_model(kit, finished)
+    fingerprints = (each.credentials(NAME) for each in (kit, RunFolder(finished)))
+    assert len({(folder / "studies.fingerprint").read_bytes() for folder in fingerprints}) == 1
+
+
+def test_a_finished_model_comes_back_from_its_mirror_after_a_study_has_changed(
+    kit: RunFolder, finished: Path
+) -> None:
+    flip_label(kit.scans(NAME) / "labels.csv", name := (kit.root / "read").read_text())
+    assert f"{name}: has other labels" in splitledger("start", kit.root, status=2).stderr
+    assert has_its_model(kit, finished)
+    [copies] = kit.mirror.iterdir()
+    shutil.rmtree(copies)
+    splitledger("hospital", kit.root, "--ended")
+    assert (copies / "snapshot-0").exists()
+    for folder in copies, kit.state(NAME):
+        shutil.rmtree(folder)
+    splitledger("hospital", kit.root, "--ended", status=2)
