@@ -125,4 +125,4 @@ gain. Every step had a weight of exactly 1, so the new bound changed nothing in 
 **What remains.** A site that stays just within the bound, and saves the run's last few dozen steps, can still ruin the statistics. Very small
 activations are not bounded at all. We did not tighten the bound, because in the last of those jobs the largest honest site was already at
 three times the median. The cause is that a running mean forgets all but the last steps, whoever saved them. A cure would keep statistics
-for each site, or measure them again from all sites when a snapshot is taken.
+for each site, or measure them again from all sites when a snapshot is taken. We have since [done both](bugs/one-running-mean-for-all-hospitals.md), and deleted the bound.

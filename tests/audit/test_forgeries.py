@@ -201,7 +201,6 @@ def test_replay_names_the_first_step_that_diverges(forger) -> None:
     ("field", "words"),
     [
         ("gradient_norm", "its gradient norm"),
-        ("activation_rms", "its activations' size"),
         ("version_steps", "its staleness"),
     ],
 )

@@ -25,10 +25,11 @@ RSS_SLACK_MIB = 256  # versions, sums and kernels, none of which grow with the l
 _STEP = r"\[\[H N N\] N\]"
 _STEPS = rf"\[({_STEP} ?){{0,64}}\]"
 _SAYINGS = re.compile(
-    rf"\[(Ask {_STEP} N (True|False) N N N S|Recompute N N (True|False)|Activations N"
+    rf"\[(Ask {_STEP} N (True|False) N N N S|Recompute N N (True|False) (None|D) (True|False)"
+    r"|Activations N"
     rf"|FeatureGradient|Vote {_STEP} N N D D S"
     r"|Follow N N D|AskRevoked|AskSnapshots|Failure R"
-    rf"|Propose \[(Refuse {_STEP} R|Part N H N D|Waive H N N"
+    rf"|Propose \[(Refuse {_STEP} R|Part N H N D (None|D)|Waive H N N"
     rf"|Join H N D {_STEPS} (None|\[K C P D\]) N (True|False)) S\])\]"
 )
 _IPV6_TRIAL = ["::1", 0]  # which urllib3 binds and closes when it is imported, as by pydicom

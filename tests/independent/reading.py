@@ -20,7 +20,6 @@ class Save(NamedTuple):
     activation_bytes: int
     gradient_bytes: int
     gradient_norm: float
-    activation_rms: float
     signature: str
 
 
@@ -199,7 +198,7 @@ class Reading:
             parties = {"trunk", *self.cursors} - self.retired
             self.snapshots.append(Snapshot(len(self.saved), len(self.rounds), parties))
 
-    def _part(self, number: int, party: str, incarnation: int, content: str, _: str) -> None:
+    def _part(self, number: int, party: str, incarnation: int, content: str, *_: object) -> None:
         is_current = party == "trunk" or incarnation == self.cursors[party][0]
         if is_current and number < len(self.snapshots):
             snapshot = self.snapshots[number]

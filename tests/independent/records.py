@@ -137,7 +137,7 @@ def in_order(evidence: Evidence, reading: Reading, _):
 
 def replay(evidence: Evidence, reading: Reading, retraining: Retraining):
     yield from retraining.differences
-    yield from [Note("a step was weighed down for a norm or a size")] * retraining.beyond_the_bound
+    yield from [Note("a step was weighed down for its norm")] * retraining.beyond_the_bound
 
 
 def snapshots(evidence: Evidence, reading: Reading, retraining: Retraining):

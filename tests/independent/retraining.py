@@ -59,7 +59,6 @@ class Retraining:
         self._last_reader = {step.save.version: n for n, step in enumerate(reading.saved)}
         self._pending: list[tuple[int, float, str, bytes]] = []  # as `_round` names them
         self._usual_norms: dict[str, float] = {}
-        self._usual_rmses: dict[str, float] = {}
         self._train()
 
     def _train(self) -> None:
@@ -85,7 +84,7 @@ class Retraining:
         feature_gradient = own.turn(middle.features)
         activation_gradient, trunk_gradient = middle.backward(feature_gradient)
         sent, returned = own.activations, activation_gradient
-        self._compare_sizes(step, sent, trunk_gradient)
+        self._compare_norms(step, trunk_gradient)
         if self._is_sparse:
             sent, returned = _without_zeros(sent, returned)
         self.sizes[step.step_id] = len(sent), len(returned)
@@ -108,28 +107,14 @@ class Retraining:
         contained = self._reading.rounds[save.version - 1].steps if save.version else 0
         late, bound = index - contained, self._job.staleness_steps
         ratio = 1.0 if late <= bound else max(bound, 1) / late
-        by_gradient, by_activations = (
-            self._within_bound(step, save.gradient_norm, self._usual_norms),
-            self._within_bound(step, save.activation_rms, self._usual_rmses),
-        )
-        weight = ratio * ratio * by_gradient * by_activations * by_activations
+        weight = ratio * ratio * self._within_bound(step, save.gradient_norm, self._usual_norms)
         self._pending.append((late, weight, save.shard[0], trunk_gradient))
 
-    def _compare_sizes(self, step: Decided, activations, gradient: bytes) -> None:
-        """The log's two numbers decide a step's weight, so both are computed here as well."""
-        tensors = safetensors.numpy.load(gradient)
-        trained = [values for name, values in tensors.items() if ".running_" not in name]
-        norm, rms = math.hypot(*map(np.linalg.norm, trained)), 0.0
-        if len(trained) < len(tensors):  # the trunk has running statistics
-            rms = math.sqrt(np.square(np.frombuffer(activations, np.float32)).mean(dtype=float))
-        for what, computed, logged in (
-            ("norm", norm, step.save.gradient_norm),
-            ("activation size", rms, step.save.activation_rms),
-        ):
-            if not math.isclose(logged, computed, rel_tol=1e-3):
-                self.differences.append(
-                    f"{step.step_id} has {what} {computed}, but the log has {logged}"
-                )
+    def _compare_norms(self, step: Decided, gradient: bytes) -> None:
+        """The log's number decides a step's weight, so it is computed here as well."""
+        norm = math.hypot(*map(np.linalg.norm, safetensors.numpy.load(gradient).values()))
+        if not math.isclose(logged := step.save.gradient_norm, norm, rel_tol=1e-3):
+            self.differences.append(f"{step.step_id} has norm {norm}, but the log has {logged}")
 
     def _within_bound(self, step: Decided, norm: float, usual: dict[str, float]) -> float:
         bound = max(1, 8 * statistics.median_low(usual.values())) if usual else 100

@@ -124,7 +124,6 @@ SCHEDULES = {
         "0.6 kill * 0",
         "0 stop hospital-2+hospital-3+hospital-4 25",
     ),
-    # The activations of the two short batches pass the bound on their size.
     "running-statistics": Schedule(
         _USUAL + _NORMED,
         "0.2 kill trunk-0 1, 0.4 snapshot, 0.5 wipe trunk-1, 0.5 wipe hospital-1, 0.7 kill * 0",

@@ -1,5 +1,6 @@
 """A whole model that is cut by the names of two layers trains as it would uncut, or is refused."""
 
+import copy
 import json
 import re
 import shutil
@@ -13,7 +14,7 @@ import torch
 from msgspec.structs import replace
 
 from splitledger import load_model, loss_of_known_labels
-from splitledger.audit.models import train_step
+from splitledger.audit.models import held_out_results, statistics_of, train_step
 from splitledger.config.job import Data, Job
 from splitledger.config.network import NetworkChoice
 from splitledger.config.training import Training
@@ -60,6 +61,17 @@ def logits_of(model, scans):
     return logits[0] if isinstance(logits := model(scans), tuple) else logits
 
 
+def measure_anew(model, names, batches) -> None:
+    """Sets these running statistics to the mean of the batches', with the model's last weights."""
+    probe, sums = copy.deepcopy(model), dict.fromkeys(names, 0)
+    for layer in probe.modules():
+        layer.momentum = 1.0
+    for scans in batches:
+        probe(scans.clone())
+        sums = {name: each + len(scans) * probe.state_dict()[name] for name, each in sums.items()}
+    model.load_state_dict({n: each / sum(map(len, batches)) for n, each in sums.items()}, False)
+
+
 @pytest.mark.parametrize("kind", [*CUTS, *HABITS])
 def test_it_trains_and_scores_as_the_whole_model_does_in_plain_pytorch(kind) -> None:
     check_network(job := job_of(kind), findings=14)
@@ -78,19 +90,22 @@ def test_it_trains_and_scores_as_the_whole_model_does_in_plain_pytorch(kind) -> 
         loss_of_known_labels(logits_of(plain, images(scans)), torch.tensor(labels)).backward()
         optimiser.step()
 
-    ours = own_names(private, shared)
+    statistics = statistics_of(hospital, private, [0, 1, 2], trunk, trunk.served(shared))
+    measured = own_names(statistics) if statistics else {}
+    ours = {name: each for name, each in own_names(private, shared).items() if name not in measured}
     assert {name for name, each in plain.named_parameters() if each.grad is not None} <= ours.keys()
     for name, weight in ours.items():
         wanted = plain.state_dict()[name]
         assert (weight - wanted).norm() <= 0.02 * (wanted - first[name]).norm() + 1e-6, name
 
+    if measured:  # on the same weights, as fresh statistics magnify the rounding allowed above
+        plain.load_state_dict(ours, strict=False)
+        measure_anew(plain, measured, [images(hospital.read(n).scans) for n in range(3)])
+        torch.testing.assert_close(measured, {name: plain.state_dict()[name] for name in measured})
     served, held_out = trunk.served(shared), open_studies(job, "hospital-0").held_out(np.arange(33))
-    results = [
-        hospital.held_out_results(
-            private, batch, trunk.infer(served, hospital.held_out_activations(private, batch))
-        )
-        for batch in (0, 1)  # the last has one study
-    ]
+    results = held_out_results(
+        hospital, private, trunk, served, statistics
+    )  # the last of one study
     wanted = logits_of(plain.eval(), images(held_out.scans)).sigmoid().detach()
     np.testing.assert_allclose(hospital.held_out(results).predictions, wanted, atol=1e-4)
 

@@ -52,8 +52,8 @@ def filled(gradient: bytes, value: float) -> bytes:
     return encode({name: torch.full_like(each, value) for name, each in decode(gradient).items()})
 
 
-@pytest.mark.parametrize("weight", [1e-40, 1e-45, 1e-47, 0.0])
-def test_a_round_of_steps_with_next_to_no_weight_leaves_the_statistics_alone(
+@pytest.mark.parametrize("weight", [1e-40, 1e-45, 1e-47, 0.0, 1.0])
+def test_a_round_of_any_weight_leaves_the_statistics_alone(
     weight: float, caplog: pytest.LogCaptureFixture
 ) -> None:
     run = Rounds(BATCH_NORM)
@@ -89,21 +89,12 @@ def test_a_round_that_is_skipped_is_reported_and_training_goes_on(
     assert "skips round 3" not in caplog.text
 
 
-@pytest.mark.parametrize("job", [BATCH_NORM, PLAIN], ids=["batch-norm", "stand-in"])
-def test_a_pass_measures_its_activations_only_if_there_are_statistics_to_guard(job: Job) -> None:
-    run = Rounds(job)
-    wire, own = network_of(job).wire, run.hospital.begin(run.hospital.initial_state(), 0)
-    huge = wire.pack(torch.full_like(wire.unpack(own.activations), 1e4))
-    rms = run.trunk.forward(run.served, huge).activation_rms
-    assert rms == pytest.approx(1e4 if job is BATCH_NORM else 0, rel=1e-3)
-
-
-def test_the_hugest_statistics_that_a_pass_lets_through_stop_no_training_and_fade() -> None:
+def test_a_step_with_enormous_activations_spoils_no_other_hospitals_scores() -> None:
     run = Rounds(BATCH_NORM)
-    own, honest = run.hospital.initial_state(), decode(run.honest_gradient())
-    huge = {name: torch.full_like(honest[name], 9e18) for name in honest if "running" in name}
-    run.close_round(encode(honest | huge))
-    for _ in range(150):
-        run.close_round(run.honest_gradient())
-    assert evaluate(run.hospital, own, run.trunk, run.served).loss < 1
-    assert decode(run.state)["trunk.1.running_mean"].abs().max() < 10
+    own, wire = run.hospital.initial_state(), network_of(BATCH_NORM).wire
+    honest = run.hospital.begin(own, 0)
+    hostile = run.trunk.forward(run.served, wire.pack(1e4 * wire.unpack(honest.activations)))
+    run.close_round(hostile.backward(bytes(len(hostile.features)))[1])
+    untouched = Rounds(BATCH_NORM)
+    scores = [evaluate(each.hospital, own, each.trunk, each.served) for each in (run, untouched)]
+    assert scores[0].loss == pytest.approx(scores[1].loss, rel=1e-3)

@@ -74,6 +74,8 @@ def test_batch_norm_and_torch_optimisers_train_as_in_plain_pytorch(monkeypatch) 
 
     ours = weights_in(private, shared)
     assert {"bottom.1.running_var", "trunk.1.running_mean"} < ours.keys()
+    for name in ("trunk.1.running_mean", "trunk.1.running_var"):  # see test_own_statistics.py
+        del ours[name]
     for name, weight in ours.items():
         exactly = {} if "running" in name else {"rtol": 0, "atol": 0}
         torch.testing.assert_close(weight, whole.state_dict()[name], **exactly)
@@ -136,7 +138,7 @@ def test_scoring_is_without_dropout_and_by_the_running_statistics() -> None:
         alone = trunk.infer(served, batch[: trunk.cut.activation_bytes])
         together = trunk.infer(served, batch)[: len(alone)]
         np.testing.assert_allclose(*(np.frombuffer(f, "f") for f in (alone, together)), atol=1e-6)
-        return evaluate(hospital, state, trunk, served)
+        return evaluate(hospital, state, trunk, served, statistics=b"")
 
     assert scores(0.5) == scores(0.0)
 

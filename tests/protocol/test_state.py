@@ -178,16 +178,3 @@ def test_a_site_that_begins_first_raises_the_bound_only_if_it_is_alone(is_alone:
         entry = prepare(step(number), private_version=number)
         [saved] = land(state, sealed(msgspec.structs.replace(entry, gradient_norm=1e4)))
     assert saved.weight == pytest.approx(1 if is_alone else 1e-4)
-
-
-def test_a_site_with_enormous_activations_adds_next_to_nothing_to_a_running_variance() -> None:
-    state = State.initial(Job(studies=(3200, 3200)), "run")
-    land(state, Begin("job", "numerics"), Join(A, 1, DIGEST, ()), Join(B, 1, DIGEST, ()))
-
-    def weight(hospital: str, number: int, rms: float) -> float:
-        entry = prepare(step(number, hospital=hospital), private_version=number)
-        [saved] = land(state, sealed(msgspec.structs.replace(entry, activation_rms=rms)))
-        return saved.weight
-
-    assert weight(A, 0, 0.5) == weight(B, 0, 3.9) == 1
-    assert sum(weight(B, number, 5000) * 5000**2 for number in range(1, 90)) < 0.01 * 0.5**2

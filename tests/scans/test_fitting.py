@@ -38,7 +38,10 @@ def test_it_learns_from_its_own_studies_and_leaves_the_trunk_as_it_was(home, mon
     splitledger("export", "run", "--out", "theirs.safetensors")
     ours, theirs = (safetensors.torch.load_file(f"{n}.safetensors") for n in ("ours", "theirs"))
     model_of("unet", 1).load_state_dict(ours)
-    differing = {name.split(".")[1] for name in ours if not ours[name].equal(theirs[name])}
+    changed = {name for name in ours if not ours[name].equal(theirs[name])}
+    measured = {name for name in ours if "running" in name}  # for each hospital, in the trunk too
+    assert measured and measured <= changed
+    differing = {name.split(".")[1] for name in changed - measured}
     assert differing == {"conv_0", "down_1", "upcat_1", "final_conv"}
 
 

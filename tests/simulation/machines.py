@@ -283,6 +283,7 @@ class Machine:
             mirror=FakeMirror(process, self.mirror) if self.has_mirror else None,
         )
         model = HospitalHashes(job, self.name, alliance.overflows, self._note_applied)
+        model.has_trunk_statistics = self._oracle.has_statistics = alliance.shape.has_statistics
         secret, voucher = secret_of(self.name), voucher_of(self.name, RUN)
         policy = Policy(share_scores=job.training.keeps_best and self.name != "hospital-2")
         await Hospital(self.name, RUN, job, _TERMS, model, secret, voucher, ports, policy).run()

@@ -68,6 +68,7 @@ class HospitalHashPass:
 class HospitalHashes:
     cut = CUT
     held_out_batches = 1
+    has_trunk_statistics = False
 
     def __init__(
         self,
@@ -105,7 +106,6 @@ class HospitalHashes:
 
 class TrunkHashPass:
     gradient_norm = 1.0
-    activation_rms = 0.0
 
     def __init__(self, served: bytes, activations: Buffer, overflows: Overflows) -> None:
         self._studies = len(activations) // CUT.activation_bytes
@@ -142,8 +142,11 @@ class TrunkHashes:
     def forward(self, served: bytes, activations: Buffer) -> TrunkHashPass:
         return TrunkHashPass(served, activations, self._overflows)
 
-    def infer(self, served: bytes, activations: Buffer) -> bytes:
-        return self.forward(served, activations).features
+    def measure(self, served: bytes, activations: Buffer, so_far: bytes) -> bytes:
+        return mix(served, _value(activations), so_far)
+
+    def infer(self, served: bytes, activations: Buffer, statistics: bytes = b"") -> bytes:
+        return self.forward(served + statistics, activations).features
 
     def add(self, total: bytes | None, gradients: list[tuple[float, bytes]]) -> bytes:
         for weight, gradient in gradients:

@@ -81,6 +81,7 @@ class Oracle:
         self._grants: dict[StepId, tuple[Process, float]] = {}
         self._in_time: set[StepId] = set()  # whose Save the ledger took while the lease ran
         self._dismissed: set[str] = set()  # by the operator
+        self.has_statistics = False  # the trunk has running statistics
         self._scored: set[tuple[str, int]] = set()  # hospitals, and the run's epochs
         self._votes: set[StepId] = set()
         self._held_bytes: dict[Process, dict[End, int]] = collections.defaultdict(dict)
@@ -455,7 +456,8 @@ class Oracle:
         else:
             state = site.states[-1 if final else epochs * self._job.batches_of(hospital)]
         activations = site.model.held_out_activations(state, 0)
-        features = replay.trunk.forward(replay.served(version), activations).features
+        statistics = replay.statistics(hospital, state, version) if self.has_statistics else b""
+        features = replay.trunk.infer(replay.served(version), activations, statistics)
         self._require(
             scores == site.model.score(state, [features])
             and (not final or replay.versions[version][0] == len(replay.steps)),

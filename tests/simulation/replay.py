@@ -63,6 +63,7 @@ class Marker:
     parts: dict[str, bytes] = field(default_factory=dict)  # that have been filed
     epochs: int = 0  # that it ends, if the job keeps its best
     scores: dict[str, int] = field(default_factory=dict)  # in units of 10⁻⁹
+    statistics: dict[str, bytes] = field(default_factory=dict)  # that have been filed
     excuses: dict[str, str] = field(default_factory=dict)  # for having shared none
 
 
@@ -434,4 +435,28 @@ class Replay:
             f"snapshots: {part.party}'s part of snapshot {part.snapshot} is not as of its marker",
         )
         if counts and part.party not in self.retired:
+            if part.statistics and part.party not in marker.parts:
+                self._file_statistics(part, marker, state)
             marker.parts[part.party] = state
+
+    def _file_statistics(self, part: Part, marker: Marker, state: bytes) -> None:
+        version = [steps for steps, _ in self.versions].index(marker.steps)
+        statistics = self.statistics(part.party, state, version)
+        self._require(
+            part.statistics == digest(statistics),
+            f"snapshots: {part.party}'s statistics are not those of snapshot {part.snapshot}",
+        )
+        marker.statistics[part.party] = statistics
+        self.needed.add(Blob("statistics", str(version), digest(statistics)))
+
+    def statistics(self, hospital: str, state: bytes, version: int) -> bytes:
+        """On the highest batches that the hospital had trained when it had this state."""
+        site, so_far = self.sites[hospital], b""
+        own = [
+            each.save.step.batch for each in self.steps if each.save.step.id.hospital == hospital
+        ]
+        trained = sorted(own[: site.states.index(state)])
+        for batch in trained[-min(32, self.job.batches_of(hospital)) :]:
+            activations = site.model.begin(state, batch).activations
+            so_far = self.trunk.measure(self.served(version), activations, so_far)
+        return so_far

@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import dataclasses
 import itertools
 from dataclasses import dataclass
 
@@ -27,6 +28,7 @@ DAMAGED_PART_SEEDS = MIRRORED_SEEDS[4::10]  # which begin with a fault against a
 BEST_EPOCH_SEEDS = range(20_000_000, 30_000_000)  # which may stop early. A third have mirrors.
 BOUNDED_SEEDS = range(30_000_000, 40_000_000)  # whose ledger is soon trimmed on two machines
 REPAIR_SEEDS = range(70_000_000, 80_000_000)  # which lose a host whenever the job is called whole
+STATISTICS_SEEDS = range(130_000_000, 140_000_000)  # whose trunk has running statistics
 STALL_COST_S = {"hospital": 2.0, "trunk": 5.0}
 RESUME_S = 15.0  # from the end of the last fault to the next saved step
 FINISH_S = 90.0  # and to the end of the job
@@ -56,9 +58,11 @@ def simulate(seed: int, tracing: bool = False) -> Result:
         shape = shape.outlasting_repairs(world.chance)
     elif seed % 10 == ON_SHARED_HOSTS:
         shape = shape.crowded(world.chance)
-    if seed in BEST_EPOCH_SEEDS and not shape.stalled:
+    if seed in STATISTICS_SEEDS:
+        shape = dataclasses.replace(shape, has_statistics=True)
+    if (seed in BEST_EPOCH_SEEDS or seed in STATISTICS_SEEDS[::2]) and not shape.stalled:
         shape = shape.keeping_its_best(world.chance)
-    if seed in MIRRORED_SEEDS or seed in BEST_EPOCH_SEEDS[::3]:
+    if seed in MIRRORED_SEEDS or seed in BEST_EPOCH_SEEDS[::3] or seed in STATISTICS_SEEDS[::3]:
         shape = shape.mirrored(world.chance)
     is_against_trimming = seed in LATE_TRIM_SEEDS or seed in DRAINING_SEEDS
     if seed in DAMAGED_PART_SEEDS:

@@ -61,6 +61,7 @@ class Shape:
     hosts: tuple[str, ...] = ()  # of the servers, by number. Any other has one to itself.
     is_trial: bool = True
     mirrors: tuple[str, ...] = ()  # the hospitals that have one
+    has_statistics: bool = False  # the trunk has running statistics
     history_rounds: int = 0  # that fit the job's `history_mib`, since a trunk here is a few bytes
 
     @classmethod

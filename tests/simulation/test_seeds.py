@@ -17,6 +17,7 @@ from tests.simulation.run import (
     LARGE_SEEDS,
     MIRRORED_SEEDS,
     REPAIR_SEEDS,
+    STATISTICS_SEEDS,
     simulate,
 )
 
@@ -108,6 +109,11 @@ def test_seeds_that_keep_their_best_epoch_and_stop_early_keep_the_promises() -> 
     results = list(map(simulate, [*BEST_EPOCH_SEEDS[:70], 20_000_463]))  # which once failed
     assert {result.seed: result.failure for result in results if result.failure} == {}
     assert sum("stopped early" in result.seen for result in results) >= 5
+
+
+def test_seeds_whose_trunk_has_running_statistics_keep_the_promises() -> None:
+    results = list(map(simulate, STATISTICS_SEEDS[:40]))
+    assert {result.seed: result.failure for result in results if result.failure} == {}
 
 
 def test_seeds_whose_ledger_does_not_wait_for_a_third_machine_keep_the_promises() -> None:

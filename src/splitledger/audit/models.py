@@ -51,24 +51,42 @@ def train_step(
 
 def measured_step(
     model: HospitalModel, state: bytes, batch: int, trunk: TrunkModel, served: bytes
-) -> tuple[bytes, bytes, tuple[float, float]]:
-    """As `train_step`, and then the norm of the trunk's gradient and the activations' size."""
+) -> tuple[bytes, bytes, float]:
+    """As `train_step`, and then the norm of the trunk's gradient."""
     outer = model.begin(state, batch)
     inner = trunk.forward(served, outer.activations)
     activation_gradient, trunk_gradient = inner.backward(outer.turn(inner.features))
-    norms = inner.gradient_norm, inner.activation_rms
-    return outer.finish(activation_gradient), trunk_gradient, norms
+    return outer.finish(activation_gradient), trunk_gradient, inner.gradient_norm
+
+
+def statistics_of(
+    model: HospitalModel, state: bytes, batches: list[int], trunk: TrunkModel, served: bytes
+) -> bytes:
+    """The trunk's running statistics at this hospital. Empty if the trunk has none."""
+    so_far = b""
+    for batch in batches if model.has_trunk_statistics else ():
+        so_far = trunk.measure(served, model.begin(state, batch).activations, so_far)
+    return so_far
 
 
 def held_out_results(
-    model: HospitalModel, state: bytes, trunk: TrunkModel, served: bytes
+    model: HospitalModel, state: bytes, trunk: TrunkModel, served: bytes, statistics: bytes = b""
 ) -> list[bytes]:
     def results(batch: int) -> bytes:
-        features = trunk.infer(served, model.held_out_activations(state, batch))
+        features = trunk.infer(served, model.held_out_activations(state, batch), statistics)
         return model.held_out_results(state, batch, features)
 
     return [results(batch) for batch in range(model.held_out_batches)]
 
 
-def evaluate(model: HospitalModel, state: bytes, trunk: TrunkModel, served: bytes) -> Scores:
-    return model.score(state, held_out_results(model, state, trunk, served))
+def evaluate(
+    model: BottomAndHead,
+    state: bytes,
+    trunk: TrunkModel,
+    served: bytes,
+    statistics: bytes | None = None,
+) -> Scores:
+    """By the hospital's own statistics, unless others are given."""
+    if statistics is None:
+        statistics = statistics_of(model, state, model.last_batches(), trunk, served)
+    return model.score(state, held_out_results(model, state, trunk, served, statistics))

@@ -31,7 +31,8 @@ Number = Annotated[
     typer.Option(min=0, help="The snapshot to use. By default, the best epoch's or else the last."),
 ]
 Whose = Annotated[
-    str | None, typer.Option(help="In a run's folder, the hospital whose model to use.")
+    str | None,
+    typer.Option(help="In a run's or an operator's folder, the hospital whose model to use."),
 ]
 _PANEL = "Use the result"
 _PROGRAM, _WEIGHTS = ".pt2", ".safetensors"
@@ -173,8 +174,8 @@ def export(
     from splitledger.results.model import open_model
 
     folder = RunFolder(place)
-    if (own := folder.lone_node()) and role_of(own.name) == "operator" and not hospital:
-        _hand_out_trunk(own, snapshot, out)
+    if (own := folder.lone_node()) and role_of(own.name) == "operator":
+        _hand_out_trunk(own, snapshot, hospital, out)
         return
     _check_suffix(out)
     config, from_disks = places.hospital_in(place, hospital), places.has_several_nodes(folder)
@@ -234,7 +235,7 @@ def fit(
     part = fitting.trunk_in(trunk, job) if trunk else fitting.last_trunk(source)
     with Console(stderr=True).status("reading the scans") as status:
         own = fitting.scans_at(job, scans, labels)
-        model, scores = fitting.fit(
+        model, part, scores = fitting.fit(
             job, own, part, fitting.trained_in(source), epochs, status.update
         )
     summary = summarise({"this hospital": scores})
@@ -274,14 +275,23 @@ def _exported(
     return out or Path(stem + _WEIGHTS), as_weights(model, trunk_part)
 
 
-def _hand_out_trunk(operator: NodeConfig, number: int | None, out: Path | None) -> None:
+def _hand_out_trunk(
+    operator: NodeConfig, number: int | None, hospital: str | None, out: Path | None
+) -> None:
     from splitledger.results.places import fetch_trunk_part
 
-    number, part = fetch_trunk_part(operator, number)
-    with _writing(path := out or Path(f"trunk-snapshot-{number}.safetensors"), "wb") as file:
+    (number, snapshot), part = fetch_trunk_part(operator, number, hospital)
+    whose = f"-for-{hospital}" if hospital else ""
+    with _writing(path := out or Path(f"trunk-snapshot-{number}{whose}.safetensors"), "wb") as file:
         file.write(part)
+    if snapshot.statistics and not hospital:
+        print("Wrote the trunk's weights, which a hospital outside the run can give to `fit`.")
+        print("Each hospital of the run has running statistics of its own. For one of those, use:")
+        print(f"  splitledger export DIR --snapshot {number} --hospital NAME")
+        return
+    receiver = hospital or "a hospital"
     print(
-        "Wrote the trunk's weights. Send the file to a hospital, which makes its whole model with:"
+        f"Wrote the trunk's weights. Send the file to {receiver}, which makes its whole model with:"
     )
     print(f"  splitledger export KIT --snapshot {number} --trunk {path.name}")
 

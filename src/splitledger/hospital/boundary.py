@@ -42,6 +42,7 @@ from splitledger.protocol.messages import (
     FetchCode,
     Follow,
     Grant,
+    Measured,
     News,
     Propose,
     Recompute,
@@ -208,6 +209,10 @@ class Exchange:
         self.upload_s = (await self._channel.receive(Features)).upload_us / 1e6
         return await self._channel.receive_payload(self._feature_bytes)
 
+    async def measured(self) -> bytes:
+        """Comes in place of the features, and ends the pass."""
+        return (await self._channel.receive(Measured)).statistics
+
     async def turn_back(self, feature_gradient: bytes) -> memoryview:
         """Has the trunk run backward, and returns the activations' gradient."""
         await self._outlet.send(FeatureGradient(), Parcel.of(feature_gradient))
@@ -263,13 +268,25 @@ class Boundary:
                         await outlet.send(Failure(declined.reason))
                 raise
 
-    async def infer(self, server: str, version: int, activations: Parcel) -> bytes:
+    async def infer(
+        self, server: str, version: int, activations: Parcel, statistics: bytes | None = None
+    ) -> bytes:
         """The features that this version of the trunk gives, for studies that are not trained."""
         studies = len(self._cut.split(activations.data))
         async with self.exchange(server, studies) as exchange:
-            await exchange.ask(Recompute(version, studies, backward=False))
+            await exchange.ask(Recompute(version, studies, backward=False, statistics=statistics))
             await exchange.upload(activations)
             return bytes(await exchange.features())
+
+    async def measure(
+        self, server: str, version: int, activations: Parcel, so_far: bytes | None
+    ) -> bytes:
+        """Adds a batch to the statistics that this server has `so_far`, and names the new ones."""
+        studies = len(self._cut.split(activations.data))
+        async with self.exchange(server, studies) as exchange:
+            await exchange.ask(Recompute(version, studies, False, so_far, measures=True))
+            await exchange.upload(activations)
+            return await exchange.measured()
 
     async def follow(
         self, server: str, follow: Follow, note: Callable[[Stranded], None] = lambda _: None

@@ -5,6 +5,7 @@ Each request is tried until it works. When the home fails, `servers.py` picks an
 
 import asyncio
 import contextlib
+import functools
 import math
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
@@ -14,6 +15,7 @@ from splitledger.concurrency import Signal, Waits, now_s, race
 from splitledger.config.timing import ANSWER_S, NO_NEWS_S, RETRY_SOON_S, STRANDED_S, timing
 from splitledger.errors import ClosedError, FatalError
 from splitledger.hospital.boundary import Boundary, Parcel
+from splitledger.hospital.measuring import Measurement
 from splitledger.hospital.servers import Servers
 from splitledger.protocol.entries import Join, NoScore, Part, Refuse, Score, Waive
 from splitledger.protocol.messages import Follow, News, Stranded
@@ -88,11 +90,31 @@ class HomeServer:
                 self._stranded, self._stranded_until_s = told[0].waiting, now_s() + STRANDED_S
 
     async def propose(self, entry: Join | Refuse | Part, is_settled: Callable[[], bool]) -> None:
+        await self._until_settled(lambda server: self._boundary.propose(server, entry), is_settled)
+
+    async def propose_measured(
+        self,
+        measurement: Measurement,
+        part_with: Callable[[bytes | None], Part],
+        is_settled: Callable[[], bool],
+    ) -> None:
+        """Only a server that has measured the statistics can take the part that names them."""
+
+        async def send(server: str) -> None:
+            await measurement.using(
+                server, lambda statistics: self._boundary.propose(server, part_with(statistics))
+            )
+
+        await self._until_settled(send, is_settled)
+
+    async def _until_settled(
+        self, send: Callable[[str], Awaitable[None]], is_settled: Callable[[], bool]
+    ) -> None:
         """A timeout means unknown, so this asks again until the feed shows how it ended."""
 
         async def unless_settled(server: str) -> None:
             if not is_settled():
-                await self._boundary.propose(server, entry)
+                await send(server)
 
         with self._waits.on(what := "the ledger to accept an entry"):
             while not is_settled():
@@ -112,11 +134,18 @@ class HomeServer:
         with contextlib.suppress(ClosedError):
             await self.insist(what, lambda server: self._boundary.propose(server, waive))
 
-    async def infer(self, version: int, activations: Parcel) -> bytes:
-        what = "the trunk, to score its held-out studies"
-        return await self.insist(
-            what, lambda server: self._boundary.infer(server, version, activations)
-        )
+    async def infer(
+        self, version: int, activations: Parcel, statistics: Measurement | bytes | None
+    ) -> bytes:
+        """By statistics that are measured for the purpose, or by those of a snapshot."""
+
+        async def at(server: str) -> bytes:
+            infer = functools.partial(self._boundary.infer, server, version, activations)
+            if isinstance(statistics, Measurement):
+                return await statistics.using(server, infer)
+            return await infer(statistics)
+
+        return await self.insist("the trunk, to score its held-out studies", at)
 
     async def insist(
         self, what: str, request: Callable[[str], Awaitable[T]], turn: int | None = None

@@ -61,7 +61,7 @@ async def keep_model(config: NodeConfig) -> bool:
             files, state = PartFiles(Path(config.state), waits), store.state
             rest = store, no_server, Signal(), waits
             await Mirror(name, run, job, mirror_of(config), records, files, *rest).finish()
-            parts = OwnParts(name, files, *rest)
+            parts = OwnParts(name, files, *rest, _measuring=no_server)
             restored = [await parts.restore(snapshot) for snapshot in state.parts]
             is_whole = state.final_version is not None and not state.unfiled and all(restored)
 

@@ -10,6 +10,7 @@ the disk is computed again (`_recompute`).
 import asyncio
 import collections
 import contextlib
+import functools
 import itertools
 import logging
 import random
@@ -27,6 +28,7 @@ from splitledger.hospital.boundary import Boundary
 from splitledger.hospital.history import History
 from splitledger.hospital.home import FencedError, HomeServer, PrunedError
 from splitledger.hospital.link import Link
+from splitledger.hospital.measuring import Measurement
 from splitledger.hospital.mirror import Mirror
 from splitledger.hospital.overruns import Overruns
 from splitledger.hospital.rebuilding import Rebuilder, Recomputer
@@ -137,12 +139,23 @@ class Hospital:
         self._gauge = LeaseGauge(job.lease_s)
         self._overruns = Overruns(job, state, recomputer)
         self._refusals = Refusals(changed, waits, lambda: self._attempts.head_s, self._overruns)
-        self._parts = OwnParts(name, ports.parts, store, home, changed, waits)
+        measuring = functools.partial(Measurement, model, workers, boundary)
+        self._parts = OwnParts(name, ports.parts, store, home, changed, waits, measuring)
         self._mirror = Mirror(
             name, run, job, ports.mirror, ports.records, ports.parts, store, home, changed, waits
         )
         self._scorer = Scorer(
-            name, job, policy, model, workers, store, self._parts, home, ports.metrics, changed
+            name,
+            job,
+            policy,
+            model,
+            workers,
+            store,
+            self._parts,
+            home,
+            ports.metrics,
+            changed,
+            measuring,
         )
 
     async def run(self) -> None:
@@ -362,7 +375,7 @@ class Hospital:
             case Joined() as joined:
                 self._note_joined(joined)
             case Marked() as marked:
-                await self._parts.write(marked)
+                await self._parts.write(marked, self._to_measure())
             case Filed() as filed:
                 self._parts.note_filed(filed)
             case Begun(terms=terms):
@@ -394,7 +407,12 @@ class Hospital:
             self._gauge.note_saved(took_s := now_s() - attempt.granted_s)
             self._link.note_saved(took_s, attempt.longest_stage_s, self._gauge.lease_s)
             self._overruns.note_saved()
-            self._scorer.note_step(save.version)
+            self._scorer.note_step(save.version, self._to_measure())
+
+    def _to_measure(self) -> list[int]:
+        if not self._model.has_trunk_statistics:
+            return []
+        return self.state.batches.to_measure(self._job.batches_of(self._name))
 
     def _drop(self, refused: Refused) -> None:
         if attempt := self._close(refused.step, cancel=True):

@@ -19,6 +19,7 @@ from splitledger.config.job import Job
 from splitledger.config.timing import PROGRESS_EVERY_S
 from splitledger.hospital.boundary import Boundary, Exchange, Parcel, begin_pass
 from splitledger.hospital.home import HomeServer
+from splitledger.hospital.measuring import Measurement
 from splitledger.hospital.state import HospitalState
 from splitledger.protocol.entries import Save
 from splitledger.protocol.messages import ActivationGradient, Recompute
@@ -72,6 +73,17 @@ class Recomputer:
 
         turn = version // CHECKPOINT_ROUNDS
         return await self._home.insist(f"the trunk, to {purpose}", through, turn)
+
+    async def statistics(self, state: bytes, version: int, batches: list[int]) -> bytes:
+        """The digest of the trunk's statistics, measured once more. Empty if none are finite."""
+        own = Measurement(self._model, self._workers, self._boundary, state, version, batches)
+
+        async def name(statistics: bytes | None) -> bytes:
+            return statistics or b""
+
+        with contextlib.suppress(NonFiniteError):
+            return await self._home.insist("the trunk, to measure", lambda at: own.using(at, name))
+        return b""
 
     async def _upload(self, exchange: Exchange, activations: Parcel) -> None:
         async with contextlib.AsyncExitStack() as uplink:

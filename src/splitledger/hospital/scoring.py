@@ -14,12 +14,14 @@ import collections
 import logging
 import math
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from splitledger.concurrency import Signal
 from splitledger.config.job import Job
 from splitledger.config.policy import Policy
 from splitledger.hospital.boundary import Parcel
 from splitledger.hospital.home import HomeServer, PrunedError
+from splitledger.hospital.measuring import Measurement, Measuring
 from splitledger.hospital.snapshots import OwnParts
 from splitledger.hospital.store import Store
 from splitledger.protocol.entries import NoScore, Score
@@ -29,6 +31,15 @@ from splitledger.protocol.ports import MetricsLog, Workers
 log = logging.getLogger(__name__)
 
 _MOST_WAITING = 4  # if epochs end faster than they are scored, the oldest go without a score
+
+
+class _Model(NamedTuple):
+    """What is scored."""
+
+    epochs: int
+    version: int  # of the trunk
+    state: bytes  # of the hospital
+    statistics: Measurement | bytes | None
 
 
 @dataclass
@@ -43,17 +54,19 @@ class Scorer:
     _home: HomeServer
     _metrics: MetricsLog
     _changed: Signal
+    _measuring: Measuring
 
     def __post_init__(self) -> None:
         self._state, self._signer = self._store.state, self._store.signer
-        # At each epoch's end: the epochs done, the trunk's version and the hospital's state.
-        self._waiting = collections.deque[tuple[int, int, bytes]](maxlen=_MOST_WAITING)
+        self._waiting = collections.deque[_Model](maxlen=_MOST_WAITING)  # at each epoch's end
 
-    def note_step(self, version: int) -> None:
+    def note_step(self, version: int, to_measure: list[int]) -> None:
         """A step that read this version of the trunk was just applied, and may end an epoch."""
         epochs, into_next = divmod(self._state.applied, self._job.batches_of(self._hospital))
         if not into_next and self._state.batches.left and not self._job.training.keeps_best:
-            self._waiting.append((epochs, version, self._state.states[-1]))
+            weights = self._state.states[-1]
+            statistics = self._measuring(weights, version, to_measure)
+            self._waiting.append(_Model(epochs, version, weights, statistics))
 
     async def run(self) -> None:
         """Returns when the hospital's part of the final snapshot is filed and scored."""
@@ -67,8 +80,8 @@ class Scorer:
         while self._waiting or self._due() or not is_over():
             await self._changed.until(lambda: self._waiting or self._due() or is_over())
             if self._waiting:
-                epochs, version, weights = self._waiting.popleft()
-                await self._share(epochs, await self._mean(epochs, version, weights, final=False))
+                model = self._waiting.popleft()
+                await self._share(model.epochs, await self._mean(model, final=False))
             for snapshot in self._due():
                 await self._score_snapshot(snapshot)
                 state.unscored.remove(snapshot)
@@ -80,7 +93,7 @@ class Scorer:
         """The snapshots of earlier epochs that can be scored."""
         state = self._state
         earlier = (each for each in state.unscored if each != state.final_snapshot)
-        return [each for each in earlier if each in state.versions]
+        return [each for each in earlier if each in state.versions and each not in state.unmeasured]
 
     async def _score_snapshot(self, snapshot: int) -> None:
         state, shares = self._state, self._policy.share_scores
@@ -91,7 +104,9 @@ class Scorer:
             state.has_withheld = True
             await self._home.share(self._signer.signed(NoScore(self._hospital, epochs, "withheld")))
         part = state.states[-1] if is_final else await self._parts.read(snapshot)
-        mean = await self._mean(epochs, version, part, is_final) if part else None
+        statistics, mean = state.statistics.get(snapshot), None
+        if part and (statistics or not self._model.has_trunk_statistics):
+            mean = await self._mean(_Model(epochs, version, part, statistics), is_final)
         if is_judged and shares and mean is None:
             await self._home.share(self._signer.signed(NoScore(self._hospital, epochs, "failed")))
         await self._share(epochs, mean, is_final)
@@ -102,11 +117,12 @@ class Scorer:
             score = await self._store.first_score(0 if final else epochs, score)
             await self._home.share(self._signer.signed(score))
 
-    async def _mean(self, epochs: int, version: int, state: bytes, final: bool) -> float | None:
+    async def _mean(self, model: _Model, final: bool) -> float | None:
         """A bad held-out study, or a version that was pruned meanwhile, costs only a score."""
+        epochs, version, state, _ = model
         try:
             batches = range(self._model.held_out_batches)
-            results = [await self._results(version, state, batch) for batch in batches]
+            results = [await self._results(model, batch) for batch in batches]
             scores = await self._workers.run(self._model.score, state, results)
             await self._metrics.note_scores(epochs, version, final, scores)
             return scores.mean
@@ -123,7 +139,9 @@ class Scorer:
             )
         return None
 
-    async def _results(self, version: int, state: bytes, batch: int) -> bytes:
-        activations = await self._workers.run(self._model.held_out_activations, state, batch)
-        features = await self._home.infer(version, await self._workers.run(Parcel.of, activations))
-        return await self._workers.run(self._model.held_out_results, state, batch, features)
+    async def _results(self, model: _Model, batch: int) -> bytes:
+        run = self._workers.run
+        activations = await run(self._model.held_out_activations, model.state, batch)
+        parcel = await run(Parcel.of, activations)
+        features = await self._home.infer(model.version, parcel, model.statistics)
+        return await run(self._model.held_out_results, model.state, batch, features)

@@ -2,6 +2,9 @@
 
 When its feed marks a snapshot, it writes its weights to a file. It then proposes the file's
 digest to the ledger until its feed says that the part is filed. Training goes on meanwhile.
+
+If the trunk has running statistics, the hospital first waits for the trunk's part, and has its own
+statistics measured on that. They are filed with its part, so a complete snapshot has everyone's.
 """
 
 import logging
@@ -10,8 +13,10 @@ from dataclasses import dataclass
 from splitledger.concurrency import Signal, Waits
 from splitledger.errors import FatalError, StartAgainError
 from splitledger.hospital.home import HomeServer
+from splitledger.hospital.measuring import Measuring
 from splitledger.hospital.store import Store
 from splitledger.protocol.entries import TRUNK, Filed, Marked, Part
+from splitledger.protocol.models import NonFiniteError
 from splitledger.protocol.points import reach
 from splitledger.protocol.ports import Parts
 
@@ -30,18 +35,21 @@ class OwnParts:
     _home: HomeServer
     _changed: Signal
     _waits: Waits
+    _measuring: Measuring
 
     def __post_init__(self) -> None:
         self._unkept: set[int] = set()  # snapshots whose checkpoint is yet to be durable
         self.lost: list[int] = []  # whose parts it could not make again when it started
 
-    async def write(self, marked: Marked) -> None:
+    async def write(self, marked: Marked, to_measure: list[int]) -> None:
         state = self._store.state
         self._unkept.add(marked.snapshot)
         await self._files.write(marked.snapshot, state.states[-1])
         reach("hospital.part-written")
         state.parts[marked.snapshot] = self._store.digest(state.states[-1])
         state.unfiled.append(marked.snapshot)
+        if to_measure:
+            state.unmeasured[marked.snapshot] = to_measure
         if marked.epochs:
             state.epochs[marked.snapshot] = marked.epochs
             state.unscored.append(marked.snapshot)
@@ -61,7 +69,9 @@ class OwnParts:
         state = self._store.state
 
         def can_file() -> bool:
-            return bool(state.unfiled) and state.unfiled[0] not in self._unkept
+            if not state.unfiled or (first := state.unfiled[0]) in self._unkept:
+                return False
+            return first in state.versions or first not in state.unmeasured
 
         while True:
             await self._changed.until(lambda: can_file() or self._awaits_the_trunk())
@@ -82,6 +92,9 @@ class OwnParts:
                 state.versions[part.snapshot] = filed.version
         elif part.digest == state.parts[part.snapshot]:
             state.unfiled.remove(part.snapshot)
+            state.unmeasured.pop(part.snapshot, None)
+            if part.statistics:
+                state.statistics[part.snapshot] = part.statistics
         else:
             raise FatalError(f"This hospital's weights differ from its snapshot {part.snapshot}.")
 
@@ -114,8 +127,19 @@ class OwnParts:
         return None
 
     async def _file(self, snapshot: int) -> None:
-        state = self._store.state
-        part = Part(snapshot, self._hospital, state.incarnation, state.parts[snapshot])
-        await self._home.propose(
-            self._store.signer.signed(part), lambda: snapshot not in state.unfiled
-        )
+        state, batches = self._store.state, self._store.state.unmeasured.get(snapshot)
+
+        def part_with(statistics: bytes | None) -> Part:
+            own = self._hospital, state.incarnation, state.parts[snapshot]
+            return self._store.signer.signed(Part(snapshot, *own, statistics))
+
+        def is_filed() -> bool:
+            return snapshot not in state.unfiled
+
+        if batches and (weights := await self.read(snapshot)):
+            measurement = self._measuring(weights, state.versions[snapshot], batches)
+            try:
+                await self._home.propose_measured(measurement, part_with, is_filed)
+            except NonFiniteError:
+                log.warning("cannot use snapshot %d, whose statistics are not finite", snapshot)
+        await self._home.propose(part_with(None), is_filed)

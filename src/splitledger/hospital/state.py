@@ -27,6 +27,8 @@ class HospitalState(msgspec.Struct):
     parts: dict[int, bytes] = {}  # the digests of its parts, by snapshot
     unfiled: list[int] = []  # snapshots whose part is written, but not yet in the log
     versions: dict[int, int] = {}  # of the trunk, by snapshot, once the trunk's part is filed
+    unmeasured: dict[int, list[int]] = {}  # by snapshot, the batches for the trunk's statistics
+    statistics: dict[int, bytes] = {}  # their digests, by snapshot, once its part is filed
     epochs: dict[int, int] = {}  # that each snapshot ends, if the job keeps its best
     unscored: list[int] = []  # of those snapshots
     has_withheld: bool = False  # some of their scores, by its policy at the time

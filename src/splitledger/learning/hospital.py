@@ -17,6 +17,7 @@ from splitledger.learning.network.zeros import last_arithmetic, without_minus_ze
 from splitledger.learning.optimisers import Rule
 from splitledger.learning.studies import Batch, Floats, Indices, Studies
 from splitledger.learning.tensors import Tensors, decode, encode, from_wire, require_finite, to_wire
+from splitledger.protocol.accounts import Batches
 from splitledger.protocol.models import Buffer, HospitalPass, Measure, NonFiniteError, Scores
 
 
@@ -63,6 +64,7 @@ class BottomAndHead:
             self.loss = self.task.loss_of_answers(self.loss, job.privacy.label_epsilon)
         self.findings, self.held_out_identities = studies.findings, studies.held_out_identities
         self.cut, self.training_count = self._network.cut, job.studies_of(name)
+        self.has_trunk_statistics = bool(self._network.trunk.momenta)
         self._order = SampleOrder(job, name, secret)
         self.held_out_batches = math.ceil(studies.held_out_count / job.batch_size)
 
@@ -101,6 +103,11 @@ class BottomAndHead:
             return False
         return True
 
+    def last_batches(self) -> list[int]:
+        """Those on which the trunk's statistics are measured once every batch has been trained."""
+        steps = self._job.steps_of(self._name)
+        return Batches(steps, below=steps).to_measure(self._job.batches_of(self._name))
+
     def chance_key(self, batch: int) -> tuple[draws.Key, ...]:
         """Of whatever bottom and head draw in a pass, as for dropout."""
         return self._job.seed, self._secret, batch
@@ -121,7 +128,7 @@ class BottomAndHead:
         parts = [self._bottom, self._network.head]
         optimisers.update(state, gradients, parts, rules, self._network.optimisers)
         for part in parts:
-            part.blend_statistics(state, gradients, steps=1)
+            part.blend_statistics(state, gradients)
 
     def held_out_activations(self, state: bytes, batch: int) -> memoryview:
         images = self._images(self._held_out(batch))

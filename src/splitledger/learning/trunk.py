@@ -8,6 +8,10 @@ What all the studies of a batch ask of the features alike only shifts the logits
 overshoot in that direction before any other, and a head's bias can do the same without delay. So a
 pass takes most of the batch's mean out of the features' gradient, which is called *centring*.
 
+A pass normalises by its own batch, so each bottom and head learn around their own hospital's means.
+No running statistics could suit them all, and any would go stale as the trunk moves on. So rounds
+leave them alone, and `measure` finds one hospital's on the very version that is to score.
+
 Every version is finite, whatever the hospitals send. `advance` is the only place that makes one,
 and it *skips* a round whose result is not finite: the weights and the optimiser stay as they were.
 That depends on nothing but the round's inputs, so every server and every replay skips the same.
@@ -16,7 +20,6 @@ That depends on nothing but the round's inputs, so every server and every replay
 import contextlib
 import functools
 import logging
-import math
 from collections.abc import Iterator
 
 import torch
@@ -24,7 +27,7 @@ from blake3 import blake3
 
 from splitledger.config.job import Job
 from splitledger.learning import hyperparameters, optimisers
-from splitledger.learning.adding import Adding, ahead
+from splitledger.learning.adding import KEPT, Adding, ahead
 from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.tensors import (
     Tensors,
@@ -40,7 +43,7 @@ from splitledger.protocol.models import Buffer, ModelError, NonFiniteError, Roun
 
 log = logging.getLogger(__name__)
 
-_LEAST_WEIGHT = torch.finfo(torch.float32).tiny  # a round of less has lost its statistics' digits
+_STUDIES = f"{KEPT}studies"  # on how many a hospital's statistics have been measured
 
 
 @contextlib.contextmanager
@@ -85,10 +88,23 @@ class Trunk(Adding):
             return _Pass(self._network, self._weights(served), activations, self._centring)
 
     @_users_code()
-    def infer(self, served: bytes, activations: Buffer) -> bytes:
+    def measure(self, served: bytes, activations: Buffer, so_far: bytes) -> bytes:
+        network, received = self._network, self._network.wire.unpack(activations)
+        with self._precision(), torch.no_grad():
+            forward = network.trunk.train(self._weights(served), received, _key(network, received))
+        own = {name: forward.statistics[name] for name in network.trunk.momenta}
+        require_finite("the trunk's statistics are", own.values())
+        before = decode(so_far) if so_far else own
+        studies = int(before.get(_STUDIES, 0)) + len(received)
+        means = {name: before[name].lerp(own[name], len(received) / studies) for name in own}
+        return encode(means | {_STUDIES: torch.tensor([studies])})
+
+    @_users_code()
+    def infer(self, served: bytes, activations: Buffer, statistics: bytes = b"") -> bytes:
         received = self._network.wire.unpack(activations)
+        weights = self._weights(served) | (decode(statistics) if statistics else {})
         with self._precision():
-            features = self._network.trunk.infer(self._weights(served), received).float()
+            features = self._network.trunk.infer(weights, received).float()
         require_finite("the activations or the trunk's features are", [features])
         return bytes(to_wire(features))
 
@@ -107,9 +123,6 @@ class Trunk(Adding):
         gradients = {name: sums[name] / self._job.round_steps for name in trunk.trained}
         rules = {"trunk": hyperparameters.trunk_rule(self._job, facts, self._network.schedule)}
         optimisers.update(tensors, gradients, [trunk], rules, self._network.optimisers)
-        if facts.weight > _LEAST_WEIGHT:
-            measured = {name: sums[name] / facts.weight for name in trunk.momenta}
-            trunk.blend_statistics(tensors, measured, facts.weight)
         rounds = hyperparameters.rounds_ahead(self._job, facts)
         for name, old in before.items():
             torch.sub(tensors[name], old, out=optimisers.kept(tensors, "lead", name)).mul_(rounds)
@@ -128,24 +141,26 @@ def _ahead(state: Tensors) -> Tensors:
     return {name: torch.from_numpy(each) for name, each in served.items()}
 
 
+def _key(network: BuiltNetwork, received: torch.Tensor) -> bytes:
+    """A hospital that rebuilds its weights names no step, but it does send the same activations.
+
+    They are hashed as unpacked, so that leaving out their zeros changes no draw.
+    """
+    return blake3(to_wire(received)).digest() if network.trunk.is_random else b""
+
+
 class _Pass:
     def __init__(
         self, network: BuiltNetwork, weights: Tensors, activations: Buffer, centring: float
     ) -> None:
         received = network.wire.unpack(activations).requires_grad_()
-        # A hospital that rebuilds its weights names no step, but it does send the same activations.
-        # They are hashed as unpacked, so that leaving out their zeros changes no draw.
-        key = blake3(to_wire(received)).digest() if network.trunk.is_random else b""
-        forward = network.trunk.train(weights, received, key)
+        forward = network.trunk.train(weights, received, _key(network, received))
         forward.output = forward.output.float()
         # Every activation reaches every feature of its study, so 16 MiB need not be searched.
         require_finite("the activations or the trunk's features are", [forward.output])
         self._held = [(received, forward, network.wire.bitmaps_in(activations))]
         self._network, self._centring = network, centring
-        self.gradient_norm = self.activation_rms = 0.0
-        if network.trunk.momenta:  # a norm layer hides large activations from the gradient's norm
-            norm = require_finite("the activations are", [received])
-            self.activation_rms = norm / math.sqrt(received.numel())
+        self.gradient_norm = 0.0
         self.features = bytes(to_wire(forward.output))
 
     @_users_code()
@@ -156,9 +171,6 @@ class _Pass:
             pulled = pulled.sub(pulled.mean(0), alpha=self._centring)
         gradients = forward.gradients(forward.output, pulled, activations=received)
         activation_gradient = gradients.pop("activations")
-        trunk = self._network.trunk
-        require_finite("the trunk's statistics are", [gradients[name] for name in trunk.momenta])
-        self.gradient_norm = require_finite(
-            "the trunk's gradient is", [gradients[n] for n in trunk.trained]
-        )
+        gradients = {name: gradients[name] for name in self._network.trunk.trained}
+        self.gradient_norm = require_finite("the trunk's gradient is", gradients.values())
         return self._network.wire.pack_gradient(activation_gradient, bitmaps), encode(gradients)

@@ -12,6 +12,7 @@ from splitledger.protocol.rounds import checkpoint_of
 # how long the run lasts, so a hospital may not claim more than so many times that figure.
 MOST_TIMES_PLANNED = 4
 _MOST_NEEDS = 8
+MEASURED_BATCHES = 32  # PyTorch's own running statistics are as exact as a mean of 19
 
 
 class Batches(msgspec.Struct):
@@ -39,6 +40,14 @@ class Batches(msgspec.Struct):
             self.above.remove(self.below)
             self.below += 1
 
+    def to_measure(self, in_an_epoch: int) -> list[int]:
+        """Those on which the trunk's statistics are measured: the last, and no more than an epoch.
+
+        They have been trained, so nothing leaves the hospital that has not left it before.
+        """
+        count = min(MEASURED_BATCHES, in_an_epoch)
+        return sorted([*range(self.below)[-count:], *self.above])[-count:]
+
     def recount(self, total: int) -> None:
         self.total = total if self.most is None else min(total, self.most)
 
@@ -56,7 +65,6 @@ class Account(msgspec.Struct):
     sequence: int = 0  # of its oldest undecided step
     prepared: dict[int, Save] = {}  # of its undecided steps, by sequence
     usual_norm: float | None = None  # a running mean of the norms of its trunk gradients
-    usual_rms: float | None = None  # and of the root mean squares of its activations
     score: Score | None = None
     evaluation: Evaluation | None = None
     key: bytes = b""  # with which it signs, from its first `Join` on

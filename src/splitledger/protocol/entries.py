@@ -154,8 +154,6 @@ class Save(Tagged, frozen=True):
     activation_bytes: int
     gradient_bytes: int
     gradient_norm: Annotated[float, msgspec.Meta(ge=0, le=1e30)] = 0.0  # of the trunk's gradient
-    # The root mean square of the activations, or 0 if the trunk has no running statistics.
-    activation_rms: Annotated[float, msgspec.Meta(ge=0, le=1e30)] = 0.0
     signature: Signature = UNSIGNED  # that of the hospital's `Vote`
 
     @property
@@ -224,6 +222,9 @@ class Part(Tagged, frozen=True):
     party: str
     incarnation: Number  # 0 for the trunk
     digest: Digest
+    # Of the running statistics that a hospital has had measured on this snapshot's trunk, if that
+    # has any. The server that proposes the entry has made them durable.
+    statistics: Digest | None = None
     signature: Signature = UNSIGNED  # as the trunk's remains
 
 

@@ -86,11 +86,20 @@ class Ask(Tagged, frozen=True):
 
 
 class Recompute(Tagged, frozen=True):
-    """Asks, like `Ask`, for a pass that changes nothing: to score, or to recompute a step."""
+    """Asks, like `Ask`, for a pass that changes nothing: to score, or to recompute a step.
+
+    One that `measures` adds its batch to the statistics that it names, and ends with `Measured`.
+    """
 
     version: Number
     studies: BatchSize
     backward: bool
+    statistics: Digest | None = None  # the hospital's own: see `trunk/passes/statistics.py`
+    measures: bool = False
+
+
+class Measured(Tagged, frozen=True):
+    statistics: Digest  # which stay on the server
 
 
 class Grant(Tagged, frozen=True):
@@ -121,7 +130,6 @@ class ActivationGradient(Tagged, frozen=True):
     version: Number
     trunk_digest: Digest
     gradient_norm: float = 0.0  # only after `Recompute`
-    activation_rms: float = 0.0  # likewise
 
 
 class Vote(Tagged, frozen=True):
@@ -510,6 +518,7 @@ Message = (
     | OtherJob
     | Ask
     | Recompute
+    | Measured
     | Grant
     | Redirect
     | Activations

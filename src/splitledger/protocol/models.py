@@ -125,6 +125,10 @@ class HospitalModel(Protocol):
     @property
     def held_out_batches(self) -> int: ...
 
+    @property
+    def has_trunk_statistics(self) -> bool:
+        """Whether the trunk has running statistics, which must be measured before it can score."""
+
     def initial_state(self) -> bytes: ...
 
     def begin(self, state: bytes, batch: int) -> HospitalPass:
@@ -152,10 +156,6 @@ class TrunkPass(Protocol):
     def gradient_norm(self) -> float:
         """The norm of the trunk gradient. Known once `backward` has run."""
 
-    @property
-    def activation_rms(self) -> float:
-        """Their root mean square, or 0 if the trunk has no running statistics. Known as late."""
-
     def backward(self, feature_gradient: Buffer) -> tuple[memoryview, bytes]:
         """Returns the activation gradient and the trunk gradient, and lets go of all else."""
 
@@ -178,8 +178,11 @@ class TrunkModel(Protocol):
 
     def forward(self, served: bytes, activations: Buffer) -> TrunkPass: ...
 
-    def infer(self, served: bytes, activations: Buffer) -> bytes:
-        """The features for scoring: without dropout, and by the running statistics."""
+    def measure(self, served: bytes, activations: Buffer, so_far: bytes) -> bytes:
+        """The running statistics of the batches `so_far`, if there are any, and of this one."""
+
+    def infer(self, served: bytes, activations: Buffer, statistics: bytes = b"") -> bytes:
+        """The features for scoring: without dropout, and by a hospital's running statistics."""
 
     def add(self, total: bytes | None, gradients: list[tuple[float, bytes]]) -> bytes:
         """Adds weighted gradients to `total` one by one, so that grouping changes no bit."""

@@ -22,6 +22,7 @@ class Snapshot(msgspec.Struct):
     epochs: int = 0  # which it ends, if the job keeps its best. That and the next two: `epochs.py`
     scores: dict[str, float | WhyNoScore] = {}  # of the hospitals that have answered
     is_best: bool = False
+    statistics: dict[str, bytes] = {}  # the digest of each hospital's own, if the trunk has any
 
     @property
     def complete(self) -> bool:
@@ -36,6 +37,15 @@ class Snapshot(msgspec.Struct):
         part = self.parts.get(TRUNK)
         return Blob("state", str(self.version), part) if part else None
 
+    def statistics_of(self, hospital: str) -> Blob | None:
+        own = self.statistics.get(hospital)
+        return Blob("statistics", str(self.version), own) if own else None
+
+    @property
+    def blobs(self) -> list[Blob]:
+        """All that the servers keep of it for good, so far."""
+        return list(filter(None, [self.trunk_blob, *map(self.statistics_of, self.statistics)]))
+
     def not_mirrored_by(self, number: int, mirrored: dict[str, int]) -> list[str]:
         """The hospitals whose mirrors may lack this snapshot, of which `number` is the number."""
         return [name for name, count in mirrored.items() if name in self.parts and count <= number]
@@ -44,7 +54,8 @@ class Snapshot(msgspec.Struct):
         """Without the names of the other hospitals."""
         parts = {party: part for party, part in self.parts.items() if party in (TRUNK, hospital)}
         awaited = [] if self.complete else ["someone"]
-        return replace(self, awaited=awaited, parts=parts, oldest_read=0, scores={})
+        own = {name: each for name, each in self.statistics.items() if name == hospital}
+        return replace(self, awaited=awaited, parts=parts, oldest_read=0, scores={}, statistics=own)
 
 
 def usual_snapshot(snapshots: list[Snapshot]) -> int:

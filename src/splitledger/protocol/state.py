@@ -98,7 +98,6 @@ class State(msgspec.Struct):
     newest: Round | None = None  # the last to close, which made the current version
     unapplied: list[Saved] = []  # saved steps that are in no round yet
     usual_norms: list[float] = []  # those of the accounts, in order, so that a step sorts nothing
-    usual_rmses: list[float] = []  # likewise
     snapshots: list[Snapshot] = []
     retired: list[str] = []  # hospitals and servers, the drained among them
     pauses: int = 0  # that are over
@@ -259,18 +258,14 @@ class State(msgspec.Struct):
         )
 
     def _weigh(self, save: Save, account: Account) -> float:
-        """The step's weight in the trunk, by `rounds.py`. It also moves its site's usual norms."""
+        """The step's weight in the trunk, by `rounds.py`. It also moves its site's usual norm."""
         unheard = (name for name, of in self.accounts.items() if of.usual_norm is None)
         silent = sum(name not in self.retired for name in unheard)
         by_gradient, account.usual_norm = weigh_by_norm(
             save.gradient_norm, account.usual_norm, self.usual_norms, silent
         )
-        by_activations, account.usual_rms = weigh_by_norm(
-            save.activation_rms, account.usual_rms, self.usual_rmses, silent
-        )
         by_staleness = step_weight(self.saved - save.version_steps, self.staleness_steps)
-        # Twice, because a running variance grows as the square of the activations.
-        return by_staleness * by_gradient * by_activations * by_activations
+        return by_staleness * by_gradient
 
     def is_next(self, step: StepId) -> bool:
         """It is its hospital's oldest undecided step, the only one that can be decided now."""
@@ -372,7 +367,7 @@ class State(msgspec.Struct):
         snapshot = self.snapshots[part.snapshot]
         if part.party not in snapshot.awaited:
             return []
-        if part.party == TRUNK and snapshot.version is None:
+        if (part.party == TRUNK or part.statistics) and snapshot.version is None:
             return []
         if part.party != TRUNK and part.incarnation != self.accounts[part.party].incarnation:
             return []
@@ -380,6 +375,8 @@ class State(msgspec.Struct):
             return []
         snapshot.awaited.remove(part.party)
         snapshot.parts[part.party] = part.digest
+        if part.statistics:
+            snapshot.statistics[part.party] = part.statistics
         return [Filed(part, snapshot.version)]
 
     @property

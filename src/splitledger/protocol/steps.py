@@ -59,7 +59,7 @@ class Step(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=T
 class Blob(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """Names a safetensors file that trunk servers keep replicas of."""
 
-    kind: Literal["gradient", "sum", "state"]
+    kind: Literal["gradient", "sum", "state", "statistics"]
     label: Annotated[str, msgspec.Meta(pattern=r"^[a-z0-9_-]+\Z")]  # a step ID or a version
     digest: Digest
 

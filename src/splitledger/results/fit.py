@@ -1,7 +1,8 @@
 """Fits a bottom and a head to a finished trunk, at a hospital that took no part in its training.
 
 It all happens in this process, and nothing is sent. The trunk is *frozen*: its weights stay as they
-are, and it runs in `eval` mode, so the new bottom learns to suit the alliance's running statistics.
+are, and it runs in `eval` mode. A trunk with running statistics runs as in the alliance's steps
+instead, and its statistics are then measured on this hospital's studies, as any other hospital's.
 The head starts where every head of the alliance did, which is what the trunk has learned to serve.
 """
 
@@ -17,7 +18,7 @@ from safetensors import SafetensorError
 from splitledger.audit import disks
 from splitledger.audit.baseline import mock_secret
 from splitledger.audit.log import read_facts
-from splitledger.audit.models import evaluate
+from splitledger.audit.models import evaluate, statistics_of
 from splitledger.audit.snapshots import load_part
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Data, Job, Privacy
@@ -25,7 +26,7 @@ from splitledger.config.scans import Scans
 from splitledger.data.opening import findings_of, open_own, sides_in
 from splitledger.data.sides import Past, Sides, joined
 from splitledger.errors import BadInputError, FatalError
-from splitledger.learning import optimisers
+from splitledger.learning import optimisers, own_statistics
 from splitledger.learning.hospital import BottomAndHead
 from splitledger.learning.network.building import network_of
 from splitledger.learning.tensors import decode, from_wire, pull_back, to_wire
@@ -64,7 +65,8 @@ def last_trunk(source: Path) -> bytes:
 
 def trunk_in(path: Path, job: Job) -> bytes:
     """From the file that an operator's `export` wrote."""
-    part, wanted = disks.read_file(path) or b"", network_of(job).trunk.initial
+    part, _ = own_statistics.apart(disks.read_file(path) or b"")
+    wanted = network_of(job).trunk.initial
     try:
         given = optimisers.weights_of(decode(part))
     except SafetensorError:
@@ -93,8 +95,8 @@ def fit(
     trained: Sides,
     epochs: int,
     tell: Callable[[str], None],
-) -> tuple[OwnModel, Scores]:
-    """Returns the model and its held-out scores. `tell` is told how far it has come."""
+) -> tuple[OwnModel, bytes, Scores]:
+    """Returns the model, its trunk and its held-out scores. `tell` is told how far it has come."""
     alone = Job(
         studies=(_ANY_STUDIES,),
         seed=job.seed,
@@ -121,7 +123,10 @@ def fit(
         try:
             outer = site.begin(state, step)
             received = network.wire.unpack(outer.activations).requires_grad_()
-            features = network.trunk.frozen(frozen, received)
+            if site.has_trunk_statistics:
+                features = network.trunk.train(frozen, received, *site.chance_key(step)).output
+            else:
+                features = network.trunk.frozen(frozen, received)
             pulled = from_wire(outer.turn(to_wire(features)), network.feature_shape)
             gradient = pull_back([(features, pulled)], {"": received})[""]
             state = site.apply(state, outer.finish(network.wire.pack(gradient)), progress=1)
@@ -130,4 +135,6 @@ def fit(
         tell(f"step {step + 1:,} of {steps:,}")
     origin = {"fitted_to_trunk": digest(trunk_part).hex()}
     model = OwnModel(alone, secret, studies.findings, network, state, origin)
-    return model, evaluate(site, state, trunk, served)
+    statistics = statistics_of(site, state, site.last_batches(), trunk, served)
+    scores = evaluate(site, state, trunk, served, statistics)
+    return model, own_statistics.in_place(trunk_part, statistics), scores

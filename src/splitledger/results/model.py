@@ -16,6 +16,7 @@ from splitledger.config.node import NodeConfig
 from splitledger.data.opening import findings_of
 from splitledger.errors import BadInputError, FatalError
 from splitledger.identity.credentials import Credentials
+from splitledger.learning import own_statistics
 from splitledger.learning.network.approval import require_approved
 from splitledger.learning.network.building import BuiltNetwork, network_of
 from splitledger.learning.network.parts import Part
@@ -46,24 +47,29 @@ class TrainedModel(OwnModel):
     trunk: FromTheDisks | OverTheWire
 
     def trunk_part(self, path: Path | None) -> bytes:
-        """From a file that an operator has sent, or else from the disks."""
+        """From a file that an operator has sent, or else from the disks. It has its statistics."""
         number, snapshot = self.chosen
+        own = snapshot.statistics.get(name := self.config.name)
+        options = f"--snapshot {number}" + (f" --hospital {name}" if own else "")
         fix = (
-            f"Have an operator run `splitledger export DIR --snapshot {number}`, "
+            f"Have an operator run `splitledger export DIR {options}`, "
             "and give the file that they send you as `--trunk`."
         )
         if path is None:
             if isinstance(self.trunk, FromTheDisks):
                 return self.trunk.part(self.chosen)
             raise BadInputError(f"A hospital does not have the trunk's weights. {fix}")
-        if not (part := disks.read_file(path)):
+        if not (file := disks.read_file(path)):
             raise BadInputError(f"{path} cannot be read. {fix}")
+        part, statistics = own_statistics.apart(file)
         if digest(part) != snapshot.parts[TRUNK]:
             raise BadInputError(
                 f"{path} does not have the digest that the log has for the trunk of snapshot "
                 f"{number}. {fix}"
             )
-        return part
+        if own != (digest(statistics) if statistics else None):
+            raise BadInputError(f"{path} does not have the running statistics of {name}. {fix}")
+        return own_statistics.in_place(part, statistics)
 
 
 @contextlib.asynccontextmanager
@@ -81,13 +87,22 @@ async def open_model(
     findings = findings_of(job, config.name)
     network = network_of(job, len(findings))
     bottom = network.bottom_of(job, secret)
-    trunk = FromTheDisks(folder, job, log) if from_disks else OverTheWire(config, job, network.cut)
+    trunk = (
+        FromTheDisks(folder, job, log, config.name)
+        if from_disks
+        else OverTheWire(config, job, network.cut)
+    )
     with contextlib.closing(trunk):
         terms, snapshots = await trunk.read_log()
         if terms:
             terms.require(own_terms(job))
         chosen = choose(snapshots, number)
         part = _own_part(config, secret, chosen)
+        if network.trunk.momenta and config.name not in chosen.snapshot.statistics:
+            raise BadInputError(
+                f"Snapshot {chosen.number} has no running statistics for {config.name}, which had "
+                "trained nothing yet or could not measure them. Choose another with `--snapshot`."
+            )
         origin = {"run": config.run, "hospital": config.name, "snapshot": chosen.number}
         yield TrainedModel(
             job, secret, findings, network, part, origin, config, bottom, chosen, trunk

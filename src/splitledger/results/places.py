@@ -15,9 +15,10 @@ from splitledger.config.node import NodeConfig, role_of
 from splitledger.data.opening import inherited_sides, open_studies, past_of
 from splitledger.data.sides import Past, Sides
 from splitledger.errors import BadInputError
+from splitledger.learning import own_statistics
 from splitledger.learning.network.approval import load_approved_job, require_approved
 from splitledger.learning.studies import Identity
-from splitledger.results.trunks import choose
+from splitledger.results.trunks import Chosen, choose
 from splitledger.storage.files import exclusive
 
 
@@ -75,9 +76,22 @@ def has_stopped(folder: RunFolder) -> bool:
         return True
 
 
-def fetch_trunk_part(operator: NodeConfig, number: int | None) -> tuple[int, bytes]:
-    """The snapshot's number and the trunk's part of it, which only an operator may ask for."""
+def fetch_trunk_part(
+    operator: NodeConfig, number: int | None, hospital: str | None
+) -> tuple[Chosen, bytes]:
+    """The trunk's part of a snapshot, which only an operator may ask for.
+
+    Beside it are the running statistics of the hospital that it is for, and no other's.
+    """
     with TrunkServers(operator) as servers:
-        number, snapshot = choose(servers.read_log(Findings()).state.snapshots, number)
-        assert snapshot.trunk_blob is not None
-        return number, servers.fetch(snapshot.trunk_blob)
+        chosen = choose(servers.read_log(Findings()).state.snapshots, number)
+        if hospital and hospital not in chosen.snapshot.parts:
+            raise BadInputError(
+                f"Snapshot {chosen.number} does not include {hospital}. Check `--hospital`, or "
+                "choose another with `--snapshot`."
+            )
+        assert chosen.snapshot.trunk_blob is not None
+        part = servers.fetch(chosen.snapshot.trunk_blob)
+        if own := chosen.snapshot.statistics_of(hospital or ""):
+            part = own_statistics.side_by_side(part, servers.fetch(own))
+        return chosen, part

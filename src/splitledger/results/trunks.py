@@ -12,6 +12,7 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
+from splitledger.audit import disks
 from splitledger.audit.log import Log, read_facts
 from splitledger.audit.snapshots import load_part
 from splitledger.concurrency import Waits, now_s
@@ -24,6 +25,7 @@ from splitledger.errors import BadInputError, FatalError
 from splitledger.hospital.boundary import Boundary, Parcel
 from splitledger.hospital.egress import EgressFile
 from splitledger.identity.credentials import Credentials
+from splitledger.learning import own_statistics
 from splitledger.learning.trunk import Trunk
 from splitledger.protocol.entries import TRUNK, Begin, Evaluation
 from splitledger.protocol.models import Cut, NonFiniteError
@@ -70,6 +72,7 @@ class OverTheWire:
         self._egress = EgressFile(config.checks_egress_path, credentials.secret(), Waits())
         self._links = links = TlsNetwork(credentials, config.servers, proxy=config.proxy)
         self._boundary = Boundary(config.name, links, self._egress, cut, job.usual_lease_s, policy)
+        self._hospital = config.name
         self._servers = random.sample(links.servers, len(links.servers))
 
     async def read_log(self) -> tuple[Begin | None, list[Snapshot]]:
@@ -78,11 +81,12 @@ class OverTheWire:
 
     async def features(self, chosen: Chosen, activations: memoryview) -> bytes:
         parcel, version = Parcel.of(activations), chosen.snapshot.version
+        statistics = chosen.snapshot.statistics.get(self._hospital)
         assert version is not None
 
         async def infer(server: str) -> bytes:
             try:
-                return await self._boundary.infer(server, version, parcel)
+                return await self._boundary.infer(server, version, parcel, statistics)
             except DeclinedError as error:
                 if error.reason == "non-finite":
                     raise NonFiniteError from None
@@ -136,8 +140,8 @@ class OverTheWire:
 
 
 class FromTheDisks:
-    def __init__(self, folder: RunFolder, job: Job, log: Log | None) -> None:
-        self._folder, self._log = folder, log or read_facts(folder)
+    def __init__(self, folder: RunFolder, job: Job, log: Log | None, hospital: str) -> None:
+        self._folder, self._log, self._hospital = folder, log or read_facts(folder), hospital
         self._trunk = Trunk(job)
         self._served: dict[int, bytes] = {}  # by snapshot
 
@@ -150,7 +154,16 @@ class FromTheDisks:
         return self._trunk.infer(self._served[chosen.number], activations)
 
     def part(self, chosen: Chosen) -> bytes:
-        return load_part(self._folder, self._log, chosen.number, TRUNK)
+        """With this hospital's own running statistics."""
+        part = load_part(self._folder, self._log, chosen.number, TRUNK)
+        if not (blob := chosen.snapshot.statistics_of(self._hospital)):
+            return part
+        if not (statistics := disks.find_blob(self._folder, self._log.job.servers, blob)):
+            raise FatalError(
+                f"No trunk server's disk under {self._folder.root} has the running statistics of "
+                f"{self._hospital} in snapshot {chosen.number}. Restore the servers' `blobs/`."
+            )
+        return own_statistics.in_place(part, statistics)
 
     def close(self) -> None:
         """It holds nothing open."""

@@ -74,7 +74,6 @@ class Answer(msgspec.Struct, tag=True):
 
     size_bytes: int = 0  # of the activations' gradient in the shared memory
     gradient_norm: float = 0.0
-    activation_rms: float = 0.0
     error: str = ""
     is_passing: bool = False
 
@@ -185,7 +184,7 @@ class _Computer:
         if order.verb == "backward" and held:
             packed, gradient = held.backward(blobs[0])
             self._shared[: len(packed)] = packed
-            return Answer(len(packed), held.gradient_norm, held.activation_rms), gradient
+            return Answer(len(packed), held.gradient_norm), gradient
         del held  # a pass that was refused on its way
         if order.facts:
             return Answer(), self._trunk.advance(blobs[0], blobs[1], order.facts)
@@ -195,7 +194,9 @@ class _Computer:
             return Answer(), trunk_fingerprint(self._job, self._trunk).encode()
         self._served, activations = blobs[0] or self._served, self._shared[: order.size_bytes]
         if order.verb == "infer":
-            return Answer(), self._trunk.infer(self._served, activations)
+            return Answer(), self._trunk.infer(self._served, activations, blobs[1])
+        if order.verb == "measure":
+            return Answer(), self._trunk.measure(self._served, activations, blobs[1])
         self._pass = self._trunk.forward(self._served, activations)
         return Answer(), self._pass.features
 

@@ -119,9 +119,13 @@ class ForkedTrunk(Adding):
     def forward(self, served: bytes, activations: Buffer) -> TrunkPass:
         return _ForkedPass(self._in_shared(activations), served)
 
-    def infer(self, served: bytes, activations: Buffer) -> bytes:
+    def measure(self, served: bytes, activations: Buffer, so_far: bytes) -> bytes:
         shared = self._in_shared(activations)
-        return shared.fork.read("infer", served, len(shared))
+        return shared.fork.read("measure", served, len(shared), so_far)
+
+    def infer(self, served: bytes, activations: Buffer, statistics: bytes = b"") -> bytes:
+        shared = self._in_shared(activations)
+        return shared.fork.read("infer", served, len(shared), statistics)
 
     def advance(self, state: bytes, total: bytes, facts: RoundFacts) -> bytes:
         fork = self._take("rounds")
@@ -236,10 +240,10 @@ class _Fork:
         (poll := select.poll()).register(self._socket, select.POLLHUP)
         return bool(poll.poll(0))
 
-    def read(self, verb: str, served: bytes, size_bytes: int) -> bytes:
-        """The features of what is in its shared memory. It is sent only weights that are new."""
+    def read(self, verb: str, served: bytes, size_bytes: int, *more: bytes) -> bytes:
+        """The result for what is in its shared memory. It is sent only weights that are new."""
         weights, self._served = b"" if served is self._served else served, served
-        return self.ask(Order(verb, size_bytes), weights)[1]
+        return self.ask(Order(verb, size_bytes), weights, *more)[1]
 
     def ask(self, order: Order, *blobs: Buffer) -> tuple[Answer, bytes]:
         try:
@@ -266,12 +270,12 @@ class _Shared(np.ndarray[tuple[int], np.dtype[np.uint8]]):
 
 class _ForkedPass:
     def __init__(self, shared: _Shared, served: bytes) -> None:
-        self._shared, self.gradient_norm, self.activation_rms = shared, 0.0, 0.0
+        self._shared, self.gradient_norm = shared, 0.0
         self.features = shared.fork.read("forward", served, len(shared))
 
     def backward(self, feature_gradient: Buffer) -> tuple[memoryview, bytes]:
         answer, gradient = self._shared.fork.ask(Order("backward"), feature_gradient)
-        self.gradient_norm, self.activation_rms = answer.gradient_norm, answer.activation_rms
+        self.gradient_norm = answer.gradient_norm
         return self._shared.data[: answer.size_bytes], gradient
 
 

@@ -18,6 +18,7 @@ from splitledger.protocol.entries import (
     Begin,
     NoScore,
     Order,
+    Part,
     Proposal,
     Retire,
     Score,
@@ -51,6 +52,7 @@ from splitledger.trunk.passes.admission import Admission
 from splitledger.trunk.passes.proposals import Proposals
 from splitledger.trunk.passes.serving import Passes
 from splitledger.trunk.passes.shares import ENTRY_BYTES, Shares
+from splitledger.trunk.passes.statistics import Statistics
 from splitledger.trunk.probes import Probes
 
 log = logging.getLogger(__name__)
@@ -107,6 +109,7 @@ class TrunkServer(Keeper):
         self._admission = admission = Admission(self._budget, job.usual_lease_s, occupancy)
         self._shares = shares = Shares(job.in_flight)
         proposals = Proposals(archive, reader, attachment.hand_in, self._tasks)
+        self._statistics = Statistics(state, replicas)
         self._passes = Passes(
             name,
             model,
@@ -117,6 +120,7 @@ class TrunkServer(Keeper):
             replicas,
             proposals,
             shares,
+            self._statistics,
             ports.passes,
             job.lease_s,
         )
@@ -251,6 +255,8 @@ class TrunkServer(Keeper):
         if not may_propose(channel.peer, entry):
             raise DeclinedError("forbidden")
         is_wanted = role_of(channel.peer) != "hospital" or await self._screen(channel.peer, entry)
+        if is_wanted and isinstance(entry, Part) and entry.statistics:
+            await self._statistics.keep_for_good(entry.party, entry.snapshot, entry.statistics)
         is_able = self._reader.ready or isinstance(entry, Add)  # all the others may have left
         if not is_able or (is_wanted and not await self._reader.propose(entry)):
             raise DeclinedError("not-ready")

@@ -14,7 +14,13 @@ from typing import NamedTuple
 from splitledger.audit import disks
 from splitledger.audit.disks import HospitalDisk
 from splitledger.audit.log import Log
-from splitledger.audit.replay.tasks import gradients_of, served_at, state_of, sum_through
+from splitledger.audit.replay.tasks import (
+    gradients_of,
+    served_at,
+    state_of,
+    statistics_in,
+    sum_through,
+)
 from splitledger.audit.sources.source import Source
 from splitledger.config.folder import RunFolder
 from splitledger.hospital.state import HospitalState
@@ -40,8 +46,8 @@ def in_log(log: Log) -> Iterator[Claim]:
                 private, shared, norm = gradients_of(index)
                 yield Claim(private, save.private_digest, f"{step}: the hospital's gradient")
                 yield Claim(shared, save.trunk_digest, f"{step}: the trunk's gradient")
-                norms = digest(encode((save.gradient_norm, save.activation_rms)))
-                yield Claim(norm, norms, f"{step}: its activations' size or its gradient norm")
+                logged = digest(encode(save.gradient_norm))
+                yield Claim(norm, logged, f"{step}: its gradient norm")
                 steps, what = digest(encode(save.version_steps)), f"{step}: its staleness"
                 yield Claim(_steps_in(save.version), steps, what)
             case Closed(round=closing):
@@ -53,6 +59,9 @@ def in_log(log: Log) -> Iterator[Claim]:
             case Filed(part=part):
                 what = f"snapshot {part.snapshot} ({at}): the part of {part.party}"
                 yield Claim(part_of(log, part.snapshot, part.party), part.digest, what)
+                if part.statistics:
+                    what = f"snapshot {part.snapshot} ({at}): the statistics of {part.party}"
+                    yield Claim(statistics_in(part.snapshot, part.party), part.statistics, what)
 
 
 def counted(log: Log) -> dict[str, bytes]:

@@ -1,6 +1,6 @@
 """Does the tasks whose values come from elsewhere: from a disk, or from the trunk servers."""
 
-from splitledger.audit.replay.tasks import Fetching, Made, RemotePass
+from splitledger.audit.replay.tasks import Fetching, Made, RemotePass, RemoteStatistics
 from splitledger.audit.sources.source import Source
 from splitledger.hospital.state import HospitalState
 from splitledger.process import ThreadWorkers
@@ -19,6 +19,11 @@ class Fetcher:
     async def fetch(self, task: Fetching, needed: list[bytes]) -> Made:
         if isinstance(task, RemotePass):
             return await self._through_a_server(task.save, *needed)
+        if isinstance(task, RemoteStatistics):
+            assert self._recomputer
+            if self._has_differed:
+                return [b""], [b""]
+            return [await self._recomputer.statistics(needed[0], task.version, task.batches)], [b""]
         if task.blob:
             value = await self._thread.run(self._source.fetch, task.blob)
             return [digest(value)], [value]
@@ -34,7 +39,6 @@ class Fetcher:
             return [b""] * 3, [b""] * 3
         gradient, said, _ = await self._recomputer.saved_step(save, state)
         own = private_digest(feed.secret, gradient)
-        norms = said.gradient_norm, said.activation_rms
-        digests = [own, said.trunk_digest, digest(encode(norms))]
+        digests = [own, said.trunk_digest, digest(encode(said.gradient_norm))]
         self._has_differed |= own != save.private_digest
         return digests, [gradient, b"", b""]

@@ -5,8 +5,8 @@ and each hospital's updates form chains.
 
 A party that is *gone* is one that cannot be computed here: at a hospital the trunk, at an operator
 every hospital, and in a run's folder a retired hospital that has taken its studies with it. Only
-two tasks trust anything that was computed elsewhere, and they stand in for such a party or for
-pruned history: `Recall` and `RemotePass`.
+three tasks trust anything that was computed elsewhere, and they stand in for such a party or for
+pruned history: `Recall`, `RemotePass` and `RemoteStatistics`.
 
 A step's weight is the log's. It follows from the norms of the steps so far and from how stale the
 step was, and `claims.py` holds the log to both.
@@ -21,8 +21,9 @@ from typing import assert_never
 import msgspec
 
 from splitledger.audit.log import Log
-from splitledger.audit.models import measured_step
-from splitledger.protocol.entries import TRUNK, Closed, Save, Saved, Tagged, encode
+from splitledger.audit.models import measured_step, statistics_of
+from splitledger.protocol.accounts import Batches
+from splitledger.protocol.entries import TRUNK, Closed, Filed, Save, Saved, Tagged, encode
 from splitledger.protocol.models import HospitalModel, NonFiniteError, RoundFacts, TrunkModel
 from splitledger.protocol.rounds import by_first_of_shard
 from splitledger.protocol.steps import Blob, digest, private_digest
@@ -46,8 +47,13 @@ def sum_through(index: int) -> str:
 
 
 def gradients_of(index: int) -> tuple[str, str, str]:
-    """Names the hospital's gradient, the trunk's, and the norms that weigh the step."""
+    """Names the hospital's gradient, the trunk's, and the norm that weighs the step."""
     return f"private gradient/{index}", f"trunk gradient/{index}", f"norm/{index}"
+
+
+def statistics_in(snapshot: int, hospital: str) -> str:
+    """Names the trunk's running statistics that a hospital has in a snapshot."""
+    return f"statistics/{snapshot}/{hospital}"
 
 
 class _Task(Tagged, frozen=True):
@@ -96,8 +102,23 @@ class Advance(_Task, frozen=True):
     facts: RoundFacts
 
 
-_Computing = Start | Pass | Update | Add | Advance
-Fetching = Recall | RemotePass  # no worker does these, as the connections are not theirs
+class Statistics(_Task, frozen=True):
+    """Measures the trunk's running statistics on some batches of a hospital."""
+
+    hospital: str
+    batches: list[int]
+
+
+class RemoteStatistics(_Task, frozen=True):
+    """`Statistics` whose trunk is a server's."""
+
+    version: int
+    batches: list[int]
+
+
+_Computing = Start | Pass | Update | Add | Advance | Statistics
+# No worker does these, as the connections are not theirs.
+Fetching = Recall | RemotePass | RemoteStatistics
 Task = _Computing | Fetching
 Made = tuple[list[bytes], list[bytes]]  # a task's digests, and its values
 _decode_task = msgspec.msgpack.Decoder(_Computing).decode
@@ -114,6 +135,36 @@ def rounds_with_steps(log: Log) -> Iterator[tuple[Closed | None, list[Saved]]]:
 
 def plan(log: Log, gone: set[str], first: int = 0) -> Iterator[Task]:
     """If only one party is not `gone`, it may begin after its `first` steps or rounds."""
+    following = collections.defaultdict(list)  # by the last value that they need
+    for each in _statistics(log, gone):
+        following[each.needs[-1]].append(each)
+    for task in _training(log, gone, first):
+        yield task
+        for value in task.makes:
+            yield from following.pop(value, ())
+
+
+def _statistics(log: Log, gone: set[str]) -> Iterator[Task]:
+    saved = collections.defaultdict[str, Batches](lambda: Batches(0))
+    steps = collections.defaultdict[str, list[int]](list)  # each hospital's batches, in order
+    for each in log.facts(Saved):
+        steps[each.save.step.id.hospital].append(each.save.step.batch)
+    for filed in sorted(log.facts(Filed), key=lambda each: each.part.snapshot):
+        name, snapshot, version = filed.part.party, filed.part.snapshot, filed.version
+        if not filed.part.statistics or name in gone or version is None:
+            continue
+        applied = log.updates_at(snapshot, name) or 0
+        for batch in steps[name][saved[name].saved : applied]:
+            saved[name].add(batch)
+        batches = saved[name].to_measure(log.job.batches_of(name))
+        state, makes = state_of(name, applied), (statistics_in(snapshot, name),)
+        if TRUNK in gone:
+            yield RemoteStatistics(TRUNK, (state,), makes, version, batches)
+        else:
+            yield Statistics(TRUNK, (state, served_at(version)), makes, name, batches)
+
+
+def _training(log: Log, gone: set[str], first: int) -> Iterator[Task]:
     parties = [party for party in (TRUNK, *log.job.hospitals) if party not in gone]
     yield from (_start(log, party, first) for party in parties)
     applied: collections.Counter[str] = collections.Counter()
@@ -207,8 +258,11 @@ class Performer:
                 return [state := trunk.initial_state(), trunk.served(state)]
             case Pass():
                 model, (state, served) = self._hospitals[task.party], needed
-                *gradients, norms = measured_step(model, state, task.batch, trunk, served)
-                return [*gradients, encode(norms)]
+                *gradients, norm = measured_step(model, state, task.batch, trunk, served)
+                return [*gradients, encode(norm)]
+            case Statistics():
+                model, (state, served) = self._hospitals[task.hospital], needed
+                return [statistics_of(model, state, task.batches, trunk, served)]
             case Add():
                 total = needed[0] if len(needed) > len(task.weights) else None
                 gradients = needed[-len(task.weights) :]

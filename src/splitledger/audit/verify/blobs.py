@@ -62,6 +62,8 @@ def check_replicas(
     needed |= dict.fromkeys(filter(None, states), "the checkpoint of round")
     parts = filter(None, (snapshot.trunk_blob for snapshot in log.state.snapshots))
     needed |= {blob: "the snapshot of round" for blob in parts if blob not in needed}
+    kept = (blob for snapshot in log.state.snapshots for blob in snapshot.blobs)
+    needed |= {blob: "a hospital's statistics of round" for blob in kept if blob not in needed}
     machines = log.state.roster.machines
     on_disks, on_machines = min(REPLICAS, len(servers)), min(REPLICAS, machines.count(servers))
     is_any_silent = len(servers) < len(log.remaining(log.job.servers))

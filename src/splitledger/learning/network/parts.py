@@ -4,8 +4,9 @@ Passes run side by side on different versions, so no module holds weights. Each 
 copy of the module, and a pass lends it the tensors of the version that it reads.
 
 Running statistics are weights too, and a pass may not change them. It reports what its own batch
-measured, beside its gradients and under the statistic's name. They are blended in when the step is
-applied, so a refused step leaves no trace in them.
+measured, beside its gradients and under the statistic's name. A bottom's and a head's are blended
+in when the step is applied, so a refused step leaves no trace in them. For the trunk's, see
+`learning/trunk.py`.
 
 A part is given its input channels last, because convolutions are then up to a third quicker. A part
 that cannot take that, as one with `x.view(len(x), -1)` cannot, is given plain tensors instead.
@@ -14,8 +15,10 @@ A bottom that was cut from a whole model may also give *skips*: tensors for the 
 leave the hospital. The head's pass finds their gradients, and the bottom's pass is handed those.
 """
 
+import collections
 import contextlib
 import copy
+import functools
 import threading
 from collections.abc import Callable, Sequence
 
@@ -33,6 +36,8 @@ Skips = Sequence[Tensor]
 
 _USUAL_MOMENTUM = 0.1  # for a layer that asks for a plain average, which would never forget
 _PLACE = "_place_in_network"  # an attribute of each layer, such as "trunk.norm1"
+_CALLS = "calls"  # beside a layer's statistics: how often it ran in the pass, if more than once
+_this_pass = threading.local()
 
 
 class Part:
@@ -66,9 +71,13 @@ class Part:
         trained = {each: weights[each].detach().requires_grad_() for each in self.trained}
         statistics = {each: weights[each].clone() for each in self.momenta}
         taken = [skip.detach().requires_grad_(skip.requires_grad) for skip in skips]
+        _this_pass.calls = calls = collections.Counter[str]()
         with self._chance(key):
             outputs = self._call(weights | trained | statistics, inputs, taken, training=True)
-        return PartPass(outputs, trained, statistics, taken)
+        again = {
+            f"{layer}.{_CALLS}": torch.tensor([float(n)]) for layer, n in calls.items() if n > 1
+        }
+        return PartPass(outputs, trained, statistics | again, taken)
 
     def infer(self, weights: Tensors, inputs: Tensor, skips: Skips = ()) -> Tensor:
         with torch.no_grad():
@@ -86,10 +95,11 @@ class Part:
         with torch.no_grad(), self._chance(()):
             return self._call(weights, inputs, (), training=False)[1:]
 
-    def blend_statistics(self, state: Tensors, measured: Tensors, steps: float) -> None:
-        """Moves the running statistics as `steps` batches that each measured the same would."""
+    def blend_statistics(self, state: Tensors, measured: Tensors) -> None:
+        """Moves the running statistics as the pass that has `measured` would have in PyTorch."""
         for name, momentum in self.momenta.items():
-            state[name].lerp_(measured[name], 1 - (1 - momentum) ** steps)
+            calls = float(measured.get(f"{name.rpartition('.')[0]}.{_CALLS}", 1))
+            state[name].lerp_(measured[name], 1 - (1 - momentum) ** calls)
 
     def own_module(self) -> nn.Module:
         """The calling thread's hollow copy, for training."""
@@ -138,7 +148,7 @@ class PartPass:
         self.skip_gradients: dict[int, Tensor] = {}  # of those that it took, by their places
         self._taken = {str(place): skip for place, skip in enumerate(taken) if skip.requires_grad}
         self.trained = trained
-        self._statistics = statistics
+        self.statistics = statistics
 
     def gradients(
         self, of: Tensor, gradient: Tensor, head: "PartPass | None" = None, **inputs: Tensor
@@ -148,7 +158,7 @@ class PartPass:
         seeds = [(of, gradient), *((self.skips[place], each) for place, each in of_skips)]
         found = pull_back(seeds, self.trained | inputs | self._taken)
         self.skip_gradients = {int(place): found.pop(place) for place in self._taken}
-        return found | self._statistics
+        return found | self.statistics
 
 
 def follow_layers(tell: Callable[[str], None]) -> None:
@@ -172,11 +182,21 @@ def follow_layers(tell: Callable[[str], None]) -> None:
 
 
 def _take_over_statistics(part: str, module: nn.Module) -> dict[str, float]:
-    """Makes each layer's statistics those of its last batch. Returns the momentum of each."""
+    """Makes each layer's statistics those of its last pass. Returns the momentum of each."""
     momenta: dict[str, float] = {}
     for name, layer in module.named_modules(prefix=part):
         if isinstance(layer, _NormBase) and layer.track_running_stats:
             momentum = _USUAL_MOMENTUM if layer.momentum is None else layer.momentum
             momenta |= {f"{name}.running_mean": momentum, f"{name}.running_var": momentum}
-            layer.momentum, layer.num_batches_tracked = 1.0, None
+            layer.num_batches_tracked = None
+            if momentum:  # or else its statistics are frozen
+                layer.register_forward_pre_hook(functools.partial(_count_call, name, momentum))
     return momenta
+
+
+def _count_call(name: str, momentum: float, layer: nn.Module, _: object) -> None:
+    """A layer may run several times in a pass. Its calls are weighed as PyTorch weighs them."""
+    if layer.training:
+        calls = vars(_this_pass).setdefault("calls", collections.Counter())
+        calls[name] += 1
+        vars(layer)["momentum"] = 1 / sum((1 - momentum) ** age for age in range(calls[name]))

@@ -6,7 +6,7 @@ its own gradients are durable, is `Save` proposed. Whatever else happens after t
 `Refuse`, and the log decides between the two.
 
 `train` follows the diagram in `protocol/messages.py` from top to bottom. `recompute` runs the same
-pass for a hospital that is scoring or rebuilding its weights, and keeps nothing.
+pass for a hospital that is scoring, measuring or rebuilding its weights, and saves nothing.
 """
 
 import asyncio
@@ -28,6 +28,7 @@ from splitledger.protocol.messages import (
     Done,
     FeatureGradient,
     Features,
+    Measured,
     Recompute,
     Redirect,
     Vote,
@@ -49,6 +50,7 @@ from splitledger.trunk.log.archive import LogView
 from splitledger.trunk.passes.admission import Admission, Granted
 from splitledger.trunk.passes.proposals import Proposals
 from splitledger.trunk.passes.shares import Shares
+from splitledger.trunk.passes.statistics import Statistics
 from splitledger.trunk.replicas.placement import Replicas
 
 log = logging.getLogger(__name__)
@@ -63,7 +65,6 @@ class _Kept(NamedTuple):
     version_steps: int
     gradient: Blob
     gradient_norm: float
-    activation_rms: float
     shard: tuple[str, ...]
 
 
@@ -78,6 +79,7 @@ class Passes:
     _replicas: Replicas
     _proposals: Proposals
     _shares: Shares
+    _statistics: Statistics
     _workers: Workers
     _lease_s: float | None  # the job's
     computing_s: float = 0.0  # what going forward or backward has lately taken, queueing included
@@ -168,8 +170,7 @@ class Passes:
             granted.send_last(said, activation_gradient),
             self._keep_while_in_touch(blob, gradient),
         )
-        norms = trunk_pass.gradient_norm, trunk_pass.activation_rms
-        return _Kept(served.version, served.steps, blob, *norms, shard)
+        return _Kept(served.version, served.steps, blob, trunk_pass.gradient_norm, shard)
 
     def _save_of(self, channel: Channel, studies: int, kept: _Kept, vote: Vote) -> Save:
         features_bytes = studies * self._model.cut.feature_bytes
@@ -185,7 +186,6 @@ class Passes:
             activation_bytes=channel.payload_bytes_received - features_bytes,
             gradient_bytes=channel.payload_bytes_sent - features_bytes,
             gradient_norm=kept.gradient_norm,
-            activation_rms=kept.activation_rms,
             signature=vote.signature,
         )
 
@@ -204,10 +204,14 @@ class Passes:
         except DeclinedError:
             self._require_unretired(channel.peer)  # which may be why its history was pruned
             raise
+        statistics = await self._statistics.own(channel.peer, request.statistics)
         held_bytes = self._model.held_bytes(request.studies)
         async with self._admission.admit(channel, held_bytes) as granted:
-            run = self._pass_again if request.backward else self._infer
-            await run(granted, served, request.studies)
+            if request.backward:
+                await self._pass_again(granted, served, request.studies)
+            else:
+                run = self._measure if request.measures else self._infer
+                await run(granted, served, request, statistics)
 
     def _require_unretired(self, hospital: str) -> None:
         if hospital in self._log.state.retired:
@@ -218,13 +222,22 @@ class Passes:
         trunk_pass = await self._forward(granted, served, activations)
         del activations
         activation_gradient, gradient = await self._backward(granted, studies, trunk_pass)
-        norms = trunk_pass.gradient_norm, trunk_pass.activation_rms
-        said = ActivationGradient(served.version, digest(gradient), *norms)
+        said = ActivationGradient(served.version, digest(gradient), trunk_pass.gradient_norm)
         await granted.channel.send(said, activation_gradient)
 
-    async def _infer(self, granted: Granted, served: Served, studies: int) -> None:
-        activations = await self._receive_activations(granted, studies)
-        features = await self._compute(self._model.infer, served.weights, activations)
+    async def _measure(
+        self, granted: Granted, served: Served, request: Recompute, so_far: bytes
+    ) -> None:
+        activations = await self._receive_activations(granted, request.studies)
+        statistics = await self._compute(self._model.measure, served.weights, activations, so_far)
+        named = self._statistics.remember(granted.channel.peer, statistics, request.statistics)
+        await granted.channel.send(Measured(named))
+
+    async def _infer(
+        self, granted: Granted, served: Served, request: Recompute, statistics: bytes
+    ) -> None:
+        activations = await self._receive_activations(granted, request.studies)
+        features = await self._compute(self._model.infer, served.weights, activations, statistics)
         await granted.channel.send(Features(), features)
 
     async def _receive_activations(self, granted: Granted, studies: int) -> Buffer:

@@ -214,7 +214,7 @@ class Census:
         first_kept = checkpoint_of(state.pruned)
         self._rounds = {at: entry for at, entry in self._rounds.items() if at >= first_kept}
         history = (blob for each in self._rounds.values() for blob in history_in(each, first_kept))
-        trunks = filter(None, (snapshot.trunk_blob for snapshot in state.snapshots))
+        trunks = (blob for snapshot in state.snapshots for blob in snapshot.blobs)
         needed = dict.fromkeys([*history, *trunks, *(save.blob for save in state.unsummed())])
         listed = (blob for each in answers.values() for blob in (*each.blobs, *each.placing))
         others = (blob for blob in listed if blob not in needed and blob.is_well_named)
@@ -224,7 +224,10 @@ class Census:
         if blob.kind == "gradient":
             return not self._state.is_over(blob.step)
         unfiled = (each.version for each in self._state.snapshots if not each.trunk_blob)
+        pending = (each.version for each in self._state.snapshots if not each.complete)
         version = int(blob.label)
+        if blob.kind == "statistics" and version in pending:
+            return True
         return version > self._state.version or (blob.kind == "state" and version in unfiled)
 
     async def _short(
@@ -280,6 +283,7 @@ class Census:
     def _describe(self, short: _Short) -> str:
         kinds = collections.Counter(blob.kind for blob in short.blobs)
         names = {"gradient": "gradient", "sum": "sum", "state": "checkpoint"}
+        names["statistics"] = "statistics file"
         things = [
             *(["the log"] if short.position else []),
             *(f"{count:,} {names[kind]}{'s' * (count > 1)}" for kind, count in kinds.items()),

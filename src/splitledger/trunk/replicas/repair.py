@@ -147,8 +147,9 @@ class Repair:
             if version % 100 == 0:
                 await asyncio.sleep(0)
         for snapshot in self._state.snapshots:  # which, once pruned, nothing else could make again
-            if snapshot.trunk_blob:
-                self._share_out(snapshot.trunk_blob)
+            for blob in snapshot.blobs:
+                if blob not in self._logged:
+                    self._share_out(blob)
 
     def _share_out(self, blob: Blob) -> None:
         self._logged.add(blob)
@@ -204,6 +205,10 @@ class Repair:
         if blob.kind == "gradient":
             return self._state.is_over(blob.step)
         version = int(blob.label)
+        if blob.kind == "statistics":  # a hospital may have yet to file them
+            of_version = (each for each in self._state.snapshots if each.version == version)
+            is_wanted = any(blob in each.blobs or not each.complete for each in of_version)
+            return version < self._state.version and not is_wanted
         # A `Mark` that this server has yet to read may make a snapshot of the newest version.
         in_snapshot = version in (self._state.version, *(s.version for s in self._state.snapshots))
         return 0 < version <= self._looked_through and not (blob.kind == "state" and in_snapshot)

@@ -1,0 +1,53 @@
+"""Has the trunk's running statistics measured on this hospital's own studies.
+
+A few of its trained batches go forward through one version of the trunk, as in a step. The server
+keeps the statistics in its memory, and the hospital knows only their digest. So whatever uses them
+must go to the same server, and another server must first measure them anew, to the same bits.
+"""
+
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from typing import TypeVar
+
+from splitledger.hospital.boundary import Boundary, Parcel, begin_pass
+from splitledger.protocol.models import HospitalModel
+from splitledger.protocol.ports import DeclinedError, Workers
+
+T = TypeVar("T")
+
+
+@dataclass
+class Measurement:
+    """Of one state of the bottom with one version of the trunk. With no batches it names none."""
+
+    _model: HospitalModel
+    _workers: Workers
+    _boundary: Boundary
+    _state: bytes
+    _version: int
+    _batches: list[int]
+
+    def __post_init__(self) -> None:
+        self._so_far: dict[str, list[bytes]] = {}  # by server, the digest after each batch
+
+    async def using(self, server: str, use: Callable[[bytes | None], Awaitable[T]]) -> T:
+        """Calls `use` with their digest. After a `LinkError` it can go on from where it was."""
+        digests = self._so_far.setdefault(server, [])
+        try:
+            for batch in self._batches[len(digests) :]:
+                activations = await self._workers.run(self._activations, batch)
+                so_far = digests[-1] if digests else None
+                digests.append(
+                    await self._boundary.measure(server, self._version, activations, so_far)
+                )
+            return await use(digests[-1] if digests else None)
+        except DeclinedError as declined:
+            if declined.reason == "not-found":  # the server has restarted, say
+                digests.clear()
+            raise
+
+    def _activations(self, batch: int) -> Parcel:
+        return begin_pass(self._model, self._state, batch)[1]
+
+
+Measuring = Callable[[bytes, int, list[int]], Measurement]  # given a state, a version and batches

@@ -1,0 +1,154 @@
+"""Each hospital scores by running statistics of its own, measured on the trunk that scores."""
+
+import json
+from pathlib import Path
+
+import numpy as np
+import pytest
+import safetensors.torch
+import torch
+from torch import nn
+
+from splitledger import Setting
+from splitledger.audit import models
+from splitledger.config.folder import RunFolder
+from splitledger.config.job import Data, Job
+from splitledger.config.network import NetworkChoice
+from splitledger.config.training import Training
+from splitledger.console.report.scores import final_scores, read_notes
+from splitledger.data.opening import open_hospital
+from splitledger.identity.credentials import Credentials
+from splitledger.learning.hospital import BottomAndHead
+from splitledger.learning.network.building import network_of
+from splitledger.learning.studies import Batch, Studies
+from splitledger.learning.tensors import decode
+from splitledger.learning.trunk import Trunk
+from splitledger.protocol.models import RoundFacts
+from tests.alliance.kits import Kits
+from tests.clusters import splitledger, wait_until
+from tests.learning import normed
+from tests.learning.plain import weights_in
+
+EARLY, LATE = "hospital-0", "hospital-1"
+JOB = """
+studies = [80, 320]
+epochs = 2
+trunk_servers = 2
+[network]
+build = "normed:build"
+path = "%s"
+cut = "float32"
+[data]
+held_out = 64
+"""
+
+
+def in_plain_pytorch(weights: dict[str, torch.Tensor], twice: bool = False) -> nn.Sequential:
+    whole = nn.ModuleDict(normed.build(Setting(14), twice).parts)
+    whole.load_state_dict(weights, strict=False)
+    return nn.Sequential(*whole.values()).requires_grad_(False)
+
+
+def test_a_layer_that_runs_twice_in_a_pass_has_the_statistics_of_plain_pytorch() -> None:
+    network = NetworkChoice(
+        build=f"{normed.__name__}:build", options={"twice": True}, cut="float32"
+    )
+    job = Job(studies=(32,), network=network, training=Training(round_steps=1))
+    hospital, trunk = open_hospital(job, EARLY, b"secret"), Trunk(job)
+    own, served = hospital.initial_state(), trunk.served(trunk.initial_state())
+    plain = in_plain_pytorch(weights_in(own, served), twice=True)
+    plain(scans := network_of(job).images(hospital.read(0).scans))
+    own_after = decode(
+        hospital.apply(own, models.train_step(hospital, own, 0, trunk, served)[0], 0)
+    )
+    for name, norm in ("bottom.1.norm", plain[0][1].norm), ("head.0.norm", plain[2][0].norm):
+        torch.testing.assert_close(own_after[f"{name}.running_mean"], norm.running_mean)
+        torch.testing.assert_close(own_after[f"{name}.running_var"], norm.running_var)
+    for _ in range(100):
+        plain(scans)
+    measured = decode(models.statistics_of(hospital, own, [0], trunk, served))
+    torch.testing.assert_close(measured["trunk.1.norm.running_mean"], plain[1][1].norm.running_mean)
+    torch.testing.assert_close(measured["trunk.1.norm.running_var"], plain[1][1].norm.running_var)
+
+
+def assert_own_and_fresh(path: Path, folder: RunFolder, name: str) -> None:
+    """The exported trunk's running mean is that of the hospital's last epoch, on these weights."""
+    job, weights = folder.job(), safetensors.torch.load_file(path)
+    hospital = open_hospital(job, name, Credentials(folder.credentials(name)).secret())
+    bottom, trunk, _ = in_plain_pytorch(weights)
+    batches = (hospital.read(n).scans for n in range(job.batches_of(name), job.steps_of(name)))
+    inputs = torch.cat([trunk[0](bottom(network_of(job).images(each))) for each in batches])
+    exported = weights["trunk.1.0.running_mean"]
+    torch.testing.assert_close(exported, inputs.mean((0, 2, 3)), atol=1e-4, rtol=0)
+
+
+def test_a_hospital_that_has_finished_early_gets_its_own_statistics_of_the_final_trunk(
+    tmp_path: Path,
+) -> None:
+    (tmp_path / "code").mkdir()
+    (tmp_path / "code" / "normed.py").write_text(Path(normed.__file__).read_text())
+    trunk, model = tmp_path / "trunk.safetensors", tmp_path / "model.safetensors"
+    with Kits(tmp_path, JOB % (tmp_path / "code")) as kits:
+        kits.provision("--trial")
+        kits.start(*(name for name in kits.job.nodes if name != LATE))
+        wait_until(lambda: kits.saved_by(EARLY) == kits.job.steps_of(EARLY))
+        kits.start(LATE)
+        assert [kits.processes[name].wait(300) for name in (EARLY, LATE)] == [0, 0]
+        early = RunFolder(kits.kit(EARLY))
+
+        for others in (), ("--hospital", LATE), ("--hospital", EARLY):
+            splitledger("export", kits.root, "--out", trunk, *others)
+            status = 0 if EARLY in others else 2
+            done = splitledger(
+                "export", early.root, "--trunk", trunk, "--out", model, status=status
+            )
+            assert not status or f"--hospital {EARLY}" in done.stderr
+        figures = json.loads(splitledger("evaluate", early.root, "--json").stdout)[EARLY]
+        own = final_scores(read_notes(early, [EARLY]))["hospitals_by_finding"][EARLY]
+        assert {finding: each["auroc"] for finding, each in figures.items()} == pytest.approx(own)
+        splitledger("replay", early.root)
+
+        folder = kits.gather()
+        assert_own_and_fresh(model, folder, EARLY)
+        splitledger("export", folder.root, "--hospital", LATE, "--out", model)
+        assert_own_and_fresh(model, folder, LATE)
+        splitledger("replay", folder.root)
+
+
+def striped(seed: int, share_ill: float, gain: float, offset: float) -> Studies:
+    draws = np.random.default_rng(seed)
+    labels = np.float32(draws.random((1792, 1)) < share_ill)
+    stripes = 0.02 * labels[:, :, None, None] * np.tile([1, 1, -1, -1], 16)
+    scans = np.float32(gain * (draws.normal(0, 0.5, (1792, 1, 64, 64)) + stripes) + offset)
+
+    def read(rows: np.ndarray) -> Batch:
+        return Batch(scans[rows], labels[rows])
+
+    return Studies(("stripes",), read, lambda rows: read(1280 + rows), held_out_count=512)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="The trunk moves on after a head has stopped."
+)
+def test_a_long_late_finish_leaves_the_probabilities_of_a_hospital_that_differs() -> None:
+    network = NetworkChoice(build=f"{normed.__name__}:as_in_the_readme", cut="float32")
+    job = Job(studies=(1280,) * 3, epochs=10, network=network, data=Data(findings=("stripes",)))
+    kinds = striped(0, 0.3, 1, 0), striped(1, 0.8, 1.3, 0.4), striped(2, 0.3, 1, 0)
+    sites = [
+        BottomAndHead(job, n, n.encode(), own) for n, own in zip(job.hospitals, kinds, strict=True)
+    ]
+    trunk, own = Trunk(job), [site.initial_state() for site in sites]
+    shared, losses = trunk.initial_state(), []
+    steps = [(n, batch) for batch in range(400) for n in (0, 1)] + [(2, b) for b in range(400)]
+    for number, first in enumerate(range(0, 1200, size := job.round_steps), start=1):
+        served, terms = trunk.served(shared), []
+        for n, batch in steps[first : first + size]:
+            gradient, of_trunk = models.train_step(sites[n], own[n], batch, trunk, served)
+            own[n] = sites[n].apply(own[n], gradient, first / 1200)
+            terms.append((1.0, of_trunk))
+        facts = RoundFacts(number, len(terms), len(terms), 0.0, first / 1200)
+        shared = trunk.advance(shared, trunk.add(None, terms), facts)
+        if first < 800 <= first + size or first + size >= 1200:
+            losses.append(models.evaluate(sites[1], own[1], trunk, trunk.served(shared)).loss)
+    at_its_own_end, at_the_end = losses
+    assert at_the_end < 1.25 * at_its_own_end
