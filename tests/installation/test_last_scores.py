@@ -20,7 +20,7 @@ def test_a_job_waits_for_the_scores_that_choose_its_best_epoch(
     job = mock.Mock(job=Job(studies=(32,)), stays_away=lambda _: False, site_is=lambda *_: False)
     final = Snapshot(10, True, 3, [], epochs=5)
     status = SimpleNamespace(settled=True, position=7, snapshots=[final], roster=mock.Mock())
-    watch = steward._Watch("trunk-0", mock.Mock(survey=mock.AsyncMock(return_value={})), job)
+    watch = steward._Watch(mock.Mock(), mock.Mock(survey=mock.AsyncMock(return_value={})), "run")
     assert asyncio.run(watch._end_of_log(job, status)) is None and "hospital-0" in watch.awaited
     final.scores["hospital-0"] = "withheld"
     assert asyncio.run(watch._end_of_log(job, status)) == 7
