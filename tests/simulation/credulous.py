@@ -90,11 +90,14 @@ class Credulous(Nemesis):
             await asyncio.sleep(0.005)
 
     async def _until_whole(self) -> None:
-        calm_s = self._world.now_s
+        """A server that has vanished may hide a step that is held open, for two leases."""
+        alliance, calm_s = self._alliance, self._world.now_s
+        has_vanished = any(server.is_gone for server in alliance.servers)
+        limit_s = WHOLE_S + has_vanished * 2 * alliance.shape.job.usual_lease_s
         while not await self._operator.is_told_it_is_whole():
             if self._unmended:
                 calm_s = self._world.now_s
             waited_s = self._world.now_s - calm_s
             words = f"repair: the job is not whole {waited_s:.0f} s after the faults"
-            self._world.require_within(waited_s, WHOLE_S, words)
+            self._world.require_within(waited_s, limit_s, words)
             await asyncio.sleep(0.2)
