@@ -12,6 +12,7 @@ checkpoint before it. Until then the mirror deletes nothing and the hospital wai
 finds such damage starts again. A hospital that has lost a part for good finishes the job, and then exits with 1. Before
 any other change, the first two seeds took the part from the checkpoint, and the third computed it from the mirror's
 `checkpoint-4`.
+`run` lets the other hospitals finish and writes its report, and then exits with that error.
 
 **Test.** `tests/simulation/test_mirror_losses.py`: `test_a_part_that_is_damaged_before_it_is_mirrored_is_made_again`,
 `test_a_damaged_final_part_comes_back_from_the_checkpoint` and

@@ -87,6 +87,7 @@ def test_damage_to_old_snapshots_after_pruning_costs_no_weights(tmp_path: Path) 
                 for snapshot in (0, 2):
                     garble_record(state, "snapshots", snapshot)
             await cluster.finish()
+            assert "lost its part of these snapshots: 0." in str(cluster.nodes[SITE].loss)
 
     asyncio.run(harm())
     assert run.report["saved_steps"] == 300

@@ -45,7 +45,7 @@ def run(
 
     logging.basicConfig(level=logging.INFO, handlers=[Printer()])
     try:
-        asyncio.run(_train(job_file, root, console))
+        losses = asyncio.run(_train(job_file, root, console))
     except (KeyboardInterrupt, asyncio.CancelledError):
         raise FatalError(
             "Stopped, with no saved step lost. Run the same command to resume."
@@ -57,6 +57,8 @@ def run(
     print(
         f"For each finding's metrics, confidence intervals and plots: splitledger evaluate {root}"
     )
+    if losses:
+        raise losses[0]
 
 
 @app.command(rich_help_panel=_PANEL)
@@ -74,7 +76,8 @@ def drill(
     print(f"Wrote a job with {len(job.event)} faults. To run it: splitledger run {out} --dir DIR")
 
 
-async def _train(job_file: Path, root: Path, console: str | None) -> None:
+async def _train(job_file: Path, root: Path, console: str | None) -> list[Exception]:
+    """Returns the errors of hospitals that have finished without a part of some snapshot."""
     from splitledger.cluster.launcher import launch
     from splitledger.cluster.machine import usable_cores
     from splitledger.console.terminal.progress import show_progress
@@ -96,7 +99,7 @@ async def _train(job_file: Path, root: Path, console: str | None) -> None:
                 asyncio.get_running_loop().add_signal_handler(number, task.cancel)
         if cluster.logbook.is_over:
             print(f"The run in {root} has already finished.")
-            return
+            return []
         verb = "Resuming" if len(cluster.logbook.stretches) > 1 else "Starting"
         print(f"{verb} run {cluster.logbook.run} in {root}: {_describe(cluster.job)}", flush=True)
         if verb == "Starting":
@@ -104,6 +107,7 @@ async def _train(job_file: Path, root: Path, console: str | None) -> None:
         following = Following(cluster.folder)
         serving = [serve(following, console)] if console else []
         await race(cluster.finish(), show_progress(cluster), keep_watch(following), *serving)
+        return [node.loss for node in cluster.nodes.values() if node.loss]
 
 
 def _describe(job: Job) -> str:

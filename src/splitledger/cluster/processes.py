@@ -49,6 +49,7 @@ class NodeProcess:
         self.usage = self._logbook.usage.setdefault(self.name, Usage())
         self.pid: int | None = None  # of its process, and of that one's group
         self.is_done = False  # a hospital that has ended of its own accord
+        self.loss: Exception | None = None  # of a part, which it reported as it ended
         self.is_gone = False  # vanished or retired
         self.is_struck = False  # we have killed the present process
         self._downs = self._pauses = 0
@@ -69,13 +70,15 @@ class NodeProcess:
             if self.is_struck:
                 continue
             if status == 0 and role_of(self.name) == "hospital":
-                self.is_done = True
+                self.is_done, self.loss = True, None
             elif status < 0 and short_lives < _SHORT_LIVES:
                 short_lives = short_lives + 1 if now_s() - started_s < _SHORT_LIFE_S else 0
                 with self._logbook.outage(self.name, restarts=True):
                     await asyncio.sleep(_RESTART_S)
             elif "has been retired" in (words := self._last_words(log_start)):
                 self.is_gone = True
+            elif words.startswith("This hospital has finished"):  # so the others may finish too
+                self.is_done, self.loss = True, self._failure(status, words)
             else:
                 raise self._failure(status, words)
             self._changed.notify()
