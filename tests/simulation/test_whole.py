@@ -6,9 +6,11 @@ from unittest import mock
 import pytest
 
 from splitledger.config.timing import ABSENT_S, CENSUS_S
+from splitledger.operations import orders
 from splitledger.protocol.messages import Inspect, Status
-from splitledger.protocol.steps import Blob
+from splitledger.protocol.steps import Blob, StepId, digest
 from splitledger.trunk.replicas import repair
+from splitledger.trunk.replicas.placement import Replicas
 from tests.simulation.disk import Harm
 from tests.simulation.machines import Alliance, Machine
 from tests.simulation.outsiders import Operator
@@ -127,6 +129,23 @@ def test_files_that_a_server_has_not_read_since_it_started_do_not_count() -> Non
         with mock.patch.object(repair.Repair, "scrub", lambda _: asyncio.sleep(10_000)):
             run_for(alliance, 10)
         assert "still being checked at trunk-1" in status_at(alliance, first).shortfall
+
+
+def test_a_finished_job_needs_no_gradient_that_was_left_over() -> None:
+    """Nothing copies one once the job is closed, so that job would never be whole."""
+    with training_on(*"ab") as alliance:
+        (operator := Operator(alliance)).is_calm = True
+        operator._begin(operator._give(orders.stop))
+        run_for(alliance, 10)
+        first, second = alliance.servers
+        second.go_down(power=False)
+        left_over = Blob.gradient(StepId("hospital-0", 1, 10**6), digest(b"gradient"))
+        second.disk.blobs.change({left_over: b"gradient"})
+        with mock.patch.object(Replicas, "add_to", mock.AsyncMock(return_value=False)):
+            second.come_up()
+            run_for(alliance, 10)
+            status = status_at(alliance, first)
+        assert status.finished and status.whole
 
 
 def test_a_scrub_finds_a_damaged_part_of_a_snapshot(monkeypatch: pytest.MonkeyPatch) -> None:

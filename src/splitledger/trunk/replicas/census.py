@@ -221,6 +221,8 @@ class Census:
         return needed | dict.fromkeys(filter(self._may_be_named, others))
 
     def _may_be_named(self, blob: Blob) -> bool:
+        if self._state.finished:
+            return False
         if blob.kind == "gradient":
             return not self._state.is_over(blob.step)
         unfiled = (each.version for each in self._state.snapshots if not each.trunk_blob)
