@@ -161,7 +161,7 @@ def repair_assumed_once_each_has_done_its_share(patch: Patch) -> None:
 
     async def shortfall(census: Census) -> str:
         await asyncio.sleep(3)
-        peers, servers = census._peers, census._asked()
+        peers, servers = census._peers, census._peers.holders
         with_room = [each for each in servers if not repairs[each]._blobs._medium._disk.failing]
         is_done = all(each in peers.ready and repairs[each].settled for each in with_room)
         return "" if is_done else "a server is repairing"
@@ -199,10 +199,10 @@ def unreadable_blob_taken_for_damaged(patch: Patch) -> None:
 @breaks("durable", seeds=HOST_SEEDS)
 def placement_ignores_machines(patch: Patch) -> None:
     @around(patch, Replicas, "_keep")
-    async def _(true, self, blob, data, ring):
+    async def _(true, self, *arguments):
         peers = copy.copy(self._peers)
-        peers.machines = Machines()
-        return await true.func(dataclasses.replace(self, _peers=peers), blob, data, ring)
+        peers.__class__ = type("Blind", (Peers,), {"machines": Machines()})
+        return await true.func(dataclasses.replace(self, _peers=peers), *arguments)
 
 
 @breaks("repair", seeds=HOST_SEEDS)
@@ -232,6 +232,9 @@ def trimming_gives_up_on_the_second_machine_too(patch: Patch) -> None:
 
 @breaks("durable", seeds=DRAINING_SEEDS[:40])
 def trimming_counts_a_server_that_drains(patch: Patch) -> None:
+    """A drain's wait for a whole job would make up for it, so that goes too."""
+    patch.setattr(Census, "until_whole", lambda _: asyncio.sleep(0))
+
     def archived_on(self: Peers, replicas: int) -> int:
         return self._copied_through(self.ring(0), replicas)
 
