@@ -55,6 +55,7 @@ def test_the_tutorial_and_what_follows_a_run(tmp_path: Path) -> None:
 
         (reader.desk / "hospital-3").symlink_to(tmp_path / "site-2/hospital-2")
         reader.instead |= {"/srv/new": "sites/new", **QUICK_LEAKAGE}
+        reader.instead["--hospital hospital-3"] = "--hospital hospital-2"
         for page in AFTERWARDS:
             reader.follow(page)
         for n in range(4):

@@ -12,7 +12,7 @@ from tests.independent.retraining import Retraining
 
 TRUNK_FILE = re.compile(
     r"|lock|waiting|(owner|end)(\.draft)?|(damaged-\d+/)?records\.sqlite(-shm|-wal)?"
-    r"|(blobs/(gradient|sum|state)\.[^/]+|snapshots/\d+)\.(safetensors|draft)"
+    r"|(blobs/(gradient|sum|state|statistics)\.[^/]+|snapshots/\d+)\.(safetensors|draft)"
 )
 
 
@@ -183,7 +183,8 @@ def trunk_disks(evidence: Evidence, reading: Reading, _):
                     yield f"{server} holds {name}, which is not the end of its log of a closed job"
             elif name.endswith(".safetensors"):
                 for tensor in safetensors.numpy.load_file(path):
-                    if "trunk." not in tensor and tensor != "optimiser.updates":
+                    count = "optimiser.studies" if "/statistics." in name else "optimiser.updates"
+                    if "trunk." not in tensor and tensor != count:
                         yield f"{server} holds {tensor} in {name}"
 
 

@@ -114,7 +114,7 @@ def test_kits(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
             (kit / "egress/hospital-0.checks.log").read_text()
         )
         trunk, model = tmp_path / "trunk.safetensors", tmp_path / "model.pt2"
-        splitledger("export", kits.root, "--out", trunk)
+        splitledger("export", kits.root, "--hospital", "hospital-0", "--out", trunk)
         splitledger("export", kit, "--trunk", trunk, "--out", model)
         assert_model_gives(scores[f"{private}.png"], model, new / f"{private}.png")
         trunk.write_bytes(trunk.read_bytes()[:-1] + b"\x55")

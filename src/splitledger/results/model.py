@@ -68,7 +68,10 @@ class TrainedModel(OwnModel):
                 f"{number}. {fix}"
             )
         if own != (digest(statistics) if statistics else None):
-            raise BadInputError(f"{path} does not have the running statistics of {name}. {fix}")
+            raise BadInputError(
+                f"{path} does not have the running statistics whose digest the log has for {name}. "
+                f"{fix}"
+            )
         return own_statistics.in_place(part, statistics)
 
 

@@ -81,6 +81,7 @@ class Repair:
             self.is_scrubbed
             and self._peers.machines.survive_a_loss(self._shared_by.present, self._peers.keepers(0))
             and (self._looked_through, self._shared_by) == (self._state.version, self._outlook())
+            and all(self._logged.issuperset(each.blobs) for each in self._state.snapshots)
             and not self._lacking()
             and all(
                 self._blobs.holds(s.blob) for s in filter(self._is_duty, self._state.unsummed())
