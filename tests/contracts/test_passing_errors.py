@@ -6,6 +6,8 @@ import errno
 import os
 import shutil
 import sqlite3
+import subprocess
+import sys
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -169,3 +171,53 @@ def test_no_page_is_lost_whose_sync_fails_after_a_reader_has_held_it_up(tmp_path
             asyncio.run(records.write([("rounds", 1, b"one")]))
     with contextlib.closing(SqliteRecords(tmp_path, Waits())) as records:
         assert list(records.rows("log")) == rows
+
+
+KILLED_AT_A_FAILED_SYNC = """
+import asyncio, os, pathlib, sys
+from splitledger.concurrency import Waits
+from splitledger.storage.records import SqliteRecords
+
+records = SqliteRecords(pathlib.Path(sys.argv[1]), Waits())
+for keys in range(10), range(10, 60):
+    asyncio.run(records.write([("log", key, bytes([key]) * 100_000) for key in keys]))
+    print(flush=True), input()
+os._exit(0)
+"""
+READS_ON = """
+import pathlib, sys
+from splitledger.storage.records import RecordReader
+
+records = RecordReader(pathlib.Path(sys.argv[1]))
+next(reading := records.rows())
+print(flush=True), input()
+print(1 + len(list(reading)), flush=True), input()
+records.check()
+"""
+
+
+def test_no_page_is_lost_by_a_kill_at_a_failed_sync_while_a_reader_stays(tmp_path: Path) -> None:
+    """The reader keeps SQLite's index of the journal alive, which says what has been copied."""
+
+    def start(program: str) -> subprocess.Popen[bytes]:
+        command, pipe = [sys.executable, "-c", program, tmp_path], subprocess.PIPE
+        child = children.enter_context(subprocess.Popen(command, 0, stdin=pipe, stdout=pipe))
+        assert child.stdout.readline()
+        return child
+
+    def go_on(child: subprocess.Popen[bytes]) -> bytes:
+        child.stdin.write(b"\n")
+        return child.stdout.readline()
+
+    with contextlib.ExitStack() as children:
+        writer, reader = start(KILLED_AT_A_FAILED_SYNC), start(READS_ON)
+        synced = (path := records_path(tmp_path)).read_bytes()
+        go_on(writer), go_on(writer)
+        assert writer.wait() == 0 and path.stat().st_size > len(synced)
+        assert go_on(reader) == b"10\n"
+        path.write_bytes(synced.ljust(path.stat().st_size, b"\0"))  # all that the disk gets
+        with contextlib.closing(SqliteRecords(tmp_path, Waits())) as records:
+            asyncio.run(records.write([("rounds", 1, b"one")]))
+            assert [key for _, key, _ in records.rows("log")] == [*range(60)]
+        go_on(reader)
+        assert reader.wait() == 0

@@ -6,7 +6,7 @@ import errno
 import random
 import shutil
 import sqlite3
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from unittest import mock
 
@@ -77,6 +77,39 @@ def test_nothing_is_concluded_from_records_that_cannot_be_read(tmp_path: Path) -
         for look in (lambda: is_malformed(tmp_path)), (lambda: list(salvage(tmp_path, ["log"]))):
             with pytest.raises(OSError, match="I/O"):
                 look()
+
+
+@pytest.fixture
+def too_large_for_an_image() -> Iterator[None]:
+    with mock.patch("splitledger.storage.sqlite_image.LARGEST_BYTES", 0):
+        yield
+
+
+@pytest.mark.usefixtures("too_large_for_an_image")
+def test_nothing_is_concluded_from_large_records_whose_reads_fail_now_and_then(tmp_path) -> None:
+    failed = sqlite3.DatabaseError("database disk image is malformed")
+    failed.sqlite_errorcode, chance = sqlite3.SQLITE_CORRUPT, random.Random(0)
+
+    def unless_it_fails(_: sqlite3.Cursor, row: object) -> object:
+        if chance.random() < 0.02:
+            raise failed
+        return row
+
+    def flaky(*arguments: str, **options: bool) -> sqlite3.Connection:
+        (connection := sqlite3.Connection(*arguments, **options)).row_factory = unless_it_fails
+        return connection
+
+    write(write(tmp_path, ROWS) / "damaged-1", ROWS)
+    with mock.patch("sqlite3.connect", flaky):
+        for look in (lambda: is_malformed(tmp_path)), (lambda: list(salvage(tmp_path, ["log"]))):
+            with pytest.raises(OSError, match="differently"):
+                look()
+    assert not is_malformed(tmp_path) and list(salvage(tmp_path, ["log"])) == [ROWS]
+
+
+@pytest.mark.usefixtures("too_large_for_an_image")
+def test_damage_to_large_records_is_believed(tmp_path: Path) -> None:
+    test_a_damaged_page_costs_only_its_own_records(tmp_path, page=8, most_lost=20)
 
 
 def test_an_image_has_what_sqlite_finds_in_a_journal_that_is_torn_or_damaged(tmp_path) -> None:

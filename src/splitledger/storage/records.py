@@ -9,9 +9,10 @@ import asyncio
 import contextlib
 import errno
 import sqlite3
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import TypeVar
 
 from splitledger.concurrency import Waits
 from splitledger.errors import StartAgainError
@@ -26,6 +27,8 @@ from splitledger.storage.files import (
     sync_folder,
     write_again,
 )
+
+T = TypeVar("T")
 
 _SCHEMA = """
     PRAGMA journal_mode = WAL;
@@ -48,6 +51,8 @@ _PASSING = (
 )
 _PAGE_BYTES = 4096
 _JOURNAL_BYTES = 2 << 20  # as estimated, at which it is emptied. It may have twice as many.
+_INDEX_HEADER_BYTES = 48
+_LOOKS = 3  # at records that are too large for an image
 _PAGE_COUNT = slice(28, 32)  # in the file's header. If it is 0, the file's length counts.
 _WRITE_VERSION_AT = 18  # in the file's header. Any but these makes it read-only for good.
 _WRITE_VERSIONS = (b"", b"\0", b"\1", b"\2")
@@ -109,13 +114,19 @@ class RecordReader:
 
 
 class RecordImage(RecordReader):
-    """Records that nobody writes, read once and without an error. So their damage is real."""
+    """Records that nobody writes, read once and without an error. So their damage is real.
+
+    Records that are too large for that stay on the disk: see `_believed`.
+    """
 
     def __init__(self, state: Path, mends_header: bool = False) -> None:
-        self._path = records_path(state)
-        if not self._path.exists() or self._path.stat().st_size > sqlite_image.LARGEST_BYTES:
-            _read_through(state)  # the best that can be done for records that are so large
+        self._path, self.progress = records_path(state), 0
+        size_bytes = sum(path.stat().st_size for path in record_files(state))
+        self.is_on_disk = size_bytes > sqlite_image.LARGEST_BYTES or not self._path.exists()
+        if self.is_on_disk:
+            _read_through(state)
             super().__init__(state)
+            self._reader.set_progress_handler(self._note_progress, 100)  # of SQLite's instructions
             return
         image = sqlite_image.read_image(self._path)
         if mends_header:
@@ -126,6 +137,17 @@ class RecordImage(RecordReader):
             if image:
                 self._reader.deserialize(image)
 
+    def _note_progress(self) -> None:
+        self.progress += 1
+
+    def damage(self) -> str:
+        """The first that is found, if any."""
+        try:
+            self.check()
+        except DamagedError as error:
+            return str(error)
+        return ""
+
     def whole_rows(self, table: str) -> list[Row]:
         """A damaged page ends a reading, so it reads from both ends."""
         query, whole = "SELECT key, checksum, value FROM records WHERE kind = ? ORDER BY key", {}
@@ -135,6 +157,19 @@ class RecordImage(RecordReader):
                     if _is_whole(table, key, checksum, value):
                         whole[key] = value
         return [(table, key, whole[key]) for key in sorted(whole)]
+
+
+def _believed(state: Path, look: Callable[[RecordImage], T], mends_header: bool = False) -> T:
+    """Damage ends every reading at the same place, and errors that come and go do not."""
+    first = None
+    for _ in range(_LOOKS):
+        with contextlib.closing(RecordImage(state, mends_header)) as records:
+            found = look(records)
+        if not records.is_on_disk:
+            break
+        if (first := first or (found, records.progress)) != (found, records.progress):
+            raise OSError(errno.EIO, "it reads differently each time", str(records_path(state)))
+    return found
 
 
 def _first_page() -> bytearray:
@@ -166,6 +201,7 @@ class SqliteRecords(RecordReader):
         # SQLite would write on behind a commit whose sync failed, and ignores all behind a hole.
         with contextlib.suppress(FileNotFoundError):
             write_again(journal)
+        _forget_what_was_copied(path)
         with contextlib.ExitStack() as unless_opened, _classified(path):
             self._writer = sqlite3.connect(path, check_same_thread=False)
             unless_opened.callback(self._writer.close)
@@ -203,7 +239,7 @@ class SqliteRecords(RecordReader):
     def _empty_the_journal(self) -> None:
         """SQLite copies it as far as readers allow, and syncs that only once it has copied all.
 
-        It never copies a page twice. So if that sync fails, it must forget how far it had come.
+        It never copies a page twice. So if that sync fails, the records must be opened again.
         """
         if self._must_keep_journal:  # and whoever was told so had given up
             raise StartAgainError(f"{self._path} could not be synced")
@@ -228,9 +264,18 @@ class SqliteRecords(RecordReader):
         self._thread.shutdown()
         if self._must_keep_journal:
             self._writer.close()
-            Path(f"{self._path}-shm").unlink(missing_ok=True)  # which says how far it had come
         super().close()
         self._writer.close()
+
+
+def _forget_what_was_copied(path: Path) -> None:
+    """The journal's index says how far the journal has been copied, even if that was never synced.
+
+    A reader keeps the index alive across a restart. SQLite makes it anew if its header is spoilt,
+    as by a writer that died there, and that disturbs no reader.
+    """
+    with contextlib.suppress(FileNotFoundError), Path(f"{path}-shm").open("r+b", 0) as index:
+        index.write(bytes(_INDEX_HEADER_BYTES))
 
 
 def record_files(state: Path) -> list[Path]:
@@ -246,21 +291,20 @@ def set_aside(state: Path) -> Path:
 def is_malformed(state: Path) -> bool:
     """A second look, once the records are closed. It raises `OSError` while they cannot be read."""
     try:
-        with contextlib.closing(RecordImage(state)) as records:
-            records.check()
+        return bool(_believed(state, RecordImage.damage))
     except DamagedError:
         return True
-    return False
 
 
 def salvage(state: Path, tables: Sequence[str]) -> Iterator[list[Row]]:
     """What is whole of these tables, in each folder of records that were set aside."""
+
+    def whole_rows(old: RecordImage) -> list[Row]:
+        return [row for table in tables for row in old.whole_rows(table)]
+
     for aside in files_in(state, "damaged-*"):
-        with (
-            contextlib.suppress(DamagedError, NotADirectoryError),
-            contextlib.closing(RecordImage(aside, mends_header=True)) as old,
-        ):
-            yield [row for table in tables for row in old.whole_rows(table)]
+        with contextlib.suppress(DamagedError, NotADirectoryError):
+            yield _believed(aside, whole_rows, mends_header=True)
 
 
 def _checksum(table: str, key: int, value: bytes) -> bytes:
