@@ -2,6 +2,8 @@
 
 Each is written under another name, synced, and renamed. So a kill, a full disk or a power cut
 leaves either the old file or the new one. A node's own files are written by `storage/`.
+
+Folders are listed here too, as `glob` hides every error from Python 3.12 on.
 """
 
 import contextlib
@@ -68,6 +70,26 @@ def make_folder(folder: Path) -> Path:
                 folder.rmdir()
             raise
     return folder
+
+
+def files_in(folder: Path, pattern: str) -> list[Path]:
+    """Unlike `glob`, it does not take a folder that cannot be read for an empty one."""
+    try:
+        return sorted(path for path in folder.iterdir() if path.match(pattern))
+    except FileNotFoundError:
+        return []
+
+
+def files_under(folder: Path, pattern: str) -> list[Path]:
+    """Unlike `rglob`, it leaves out no folder because of an error that may pass."""
+
+    def raise_if_passing(error: OSError) -> None:
+        if not isinstance(error, FileNotFoundError | NotADirectoryError | PermissionError):
+            raise error
+
+    levels = os.walk(folder, onerror=raise_if_passing)
+    paths = (Path(at, name) for at, folders, files in levels for name in [*folders, *files])
+    return sorted(path for path in paths if path.match(pattern))
 
 
 def _copy_rights(path: Path, descriptor: int) -> None:

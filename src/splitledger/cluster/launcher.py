@@ -37,6 +37,7 @@ from splitledger.protocol.messages import Status
 from splitledger.protocol.rounds import checkpoint_of
 from splitledger.storage import room
 from splitledger.storage.blobs import blob_at, blob_folder
+from splitledger.whole_files import files_in
 
 log = logging.getLogger(__name__)
 
@@ -113,7 +114,7 @@ async def prune_finished_run(
 
 
 def _has_sums_through(version: int, state: Path) -> bool:
-    blobs = filter(None, map(blob_at, blob_folder(state).glob("sum.*")))
+    blobs = filter(None, map(blob_at, files_in(blob_folder(state), "sum.*")))
     return any(int(blob.label) <= version for blob in blobs)
 
 

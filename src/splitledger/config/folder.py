@@ -32,6 +32,7 @@ from splitledger.config.first_release import refuse_its_run, refuse_its_state
 from splitledger.config.job import Job, load_job
 from splitledger.config.node import NodeConfig, load_node, role_of
 from splitledger.errors import BadInputError
+from splitledger.whole_files import files_in
 
 OPERATOR = "operator"
 STARTING_WEIGHTS = "start.safetensors"  # with the credentials of a node whose job has `[start]`
@@ -109,7 +110,7 @@ class RunFolder:
         return RunFolder(self.root / "kits" / name)
 
     def kits(self) -> list["RunFolder"]:
-        return [RunFolder(path) for path in sorted((self.root / "kits").glob("*"))]
+        return [RunFolder(path) for path in files_in(self.root / "kits", "*")]
 
     def node_file(self, name: str) -> Path:
         """A folder has one operator at most, whatever that one's name."""
@@ -117,7 +118,10 @@ class RunFolder:
 
     def node_files(self) -> list[Path]:
         refuse_its_run(self.job_file)
-        return sorted((self.root / "config").glob("*.toml"))
+        try:
+            return files_in(self.root / "config", "*.toml")
+        except NotADirectoryError:  # it is a user's own project, or no folder at all
+            return []
 
     def credentials(self, name: str) -> Path:
         return self.root / "credentials" / name

@@ -21,6 +21,7 @@ from splitledger.protocol.messages import Content
 from splitledger.protocol.notices import CodeFile, Plan
 from splitledger.protocol.ports import Channel, LinkError
 from splitledger.storage.files import make_folder, move_aside, sync_folder
+from splitledger.whole_files import files_under
 
 log = logging.getLogger(__name__)
 
@@ -30,7 +31,7 @@ _PIECE_BYTES = 1 << 20
 
 def listed(folder: Path) -> dict[str, CodeFile]:
     """Every file but what Python has compiled from them."""
-    files = filter(Path.is_file, sorted(folder.rglob("*")))
+    files = filter(Path.is_file, files_under(folder, "*"))
     own = (path for path in files if path.parent.name != "__pycache__")
     return {path.relative_to(folder).as_posix(): described(path) for path in own}
 
@@ -152,7 +153,7 @@ async def receive(channel: Channel, plan: Plan, folder: Path) -> None:
 
 def put_in_place(draft: Path, folder: Path) -> None:
     """Unless another process has been quicker."""
-    for path in [*draft.rglob("*"), draft]:
+    for path in [*files_under(draft, "*"), draft]:
         sync_folder(path)
     try:
         draft.rename(folder)

@@ -27,7 +27,7 @@ from splitledger.protocol.machines import Machines
 from splitledger.protocol.notices import Answer, Key, Notice, Offer, Statement, key_of, rank_of
 from splitledger.protocol.queue import Queue, Queued
 from splitledger.protocol.steps import digest, private_digest
-from splitledger.storage.files import make_folder, write_durably
+from splitledger.storage.files import files_in, make_folder, write_durably
 
 log = logging.getLogger(__name__)
 
@@ -121,7 +121,7 @@ class Copy:
         if changed_s == self._read_at_s:
             return
         is_settled = abs(time.time() - changed_s) > _COARSE_S
-        for path in self._folder.glob("*.notice"):
+        for path in files_in(self._folder, "*.notice"):
             if path.name not in self._files:
                 with contextlib.suppress(FileNotFoundError, msgspec.DecodeError, ValueError):
                     found.append(msgspec.msgpack.decode(path.read_bytes(), type=Notice))

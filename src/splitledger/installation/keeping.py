@@ -16,6 +16,7 @@ from splitledger.installation.code import described
 from splitledger.protocol.entries import encode
 from splitledger.storage.files import write_durably
 from splitledger.storage.ownership import owned_by, server_of
+from splitledger.whole_files import files_in, files_under
 
 _WHOLE = "whole"
 # The first job's state folder may be a disk of its own, and then holds the later jobs' too.
@@ -37,7 +38,7 @@ def is_whole(state: Path, stamp: object) -> bool:
 def delete(state: Path, run: str) -> None:
     """Only what is that run's: the folder may be a wrong disk, with the only copy of a model."""
     set_aside = state / "set-aside"
-    of_a_member = [*state.glob(f"*-{run}-*"), *set_aside.glob(f"*-{run}-*")]
+    of_a_member = [*files_in(state, f"*-{run}-*"), *files_in(set_aside, f"*-{run}-*")]
     for path in [*owned_by(state, server_of(run)), *of_a_member]:
         shutil.rmtree(path) if path.is_dir() else path.unlink()
     with contextlib.suppress(OSError):
@@ -48,12 +49,12 @@ def delete(state: Path, run: str) -> None:
 
 
 def _things_in(state: Path) -> Iterator[Path]:
-    return (path for path in sorted(state.glob("*")) if path.name not in _NOT_ITS_OWN)
+    return (path for path in files_in(state, "*") if path.name not in _NOT_ITS_OWN)
 
 
 def _digest(state: Path, stamp: object) -> bytes:
     whole = blake3(encode(stamp))
     for thing in (path for path in _things_in(state) if path.name not in _PASSING):
-        for path in filter(Path.is_file, [thing, *sorted(thing.rglob("*"))]):
+        for path in filter(Path.is_file, [thing, *files_under(thing, "*")]):
             whole.update(encode((path.relative_to(state).as_posix(), described(path))))
     return whole.hexdigest().encode()

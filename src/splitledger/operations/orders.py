@@ -22,7 +22,7 @@ from splitledger.protocol.entries import Add, Admit, Drain, Pause, Prune, Resume
 from splitledger.protocol.messages import Status
 from splitledger.protocol.roster import FEWEST_STAYING
 from splitledger.protocol.snapshots import Snapshot
-from splitledger.storage.files import is_in_use
+from splitledger.storage.files import files_in, is_in_use
 
 T = TypeVar("T")
 Args = TypeVarTuple("Args")
@@ -56,7 +56,7 @@ def is_at_rest(folder: RunFolder) -> bool:
 
     A server that answers at its ports then belongs to another copy of the folder.
     """
-    places = [folder.launcher, *folder.state(OPERATOR).parent.glob("*")]
+    places = [folder.launcher, *files_in(folder.state(OPERATOR).parent, "*")]
     return folder.is_on_one_machine and not any(map(is_in_use, places))
 
 

@@ -17,6 +17,7 @@ from splitledger.config.timing import FOLDER_LOCK_S, LOOK_S
 from splitledger.errors import BadInputError
 from splitledger.protocol.models import Buffer
 from splitledger.protocol.steps import digest
+from splitledger.whole_files import files_in as files_in
 from splitledger.whole_files import make_folder as make_folder
 from splitledger.whole_files import sync_folder as sync_folder
 
@@ -70,14 +71,6 @@ def read_line(path: Path) -> bytes | None:
         return None
     line = content.partition(b"\n")[0]
     return line if content == with_checksum(line) else None
-
-
-def files_in(folder: Path, pattern: str) -> list[Path]:
-    """Unlike `glob`, it does not take a folder that cannot be read for an empty one."""
-    try:
-        return sorted(path for path in folder.iterdir() if path.match(pattern))
-    except FileNotFoundError:
-        return []
 
 
 def identity_of(path: Path) -> tuple[int, int] | None:

@@ -21,6 +21,7 @@ from splitledger.config.network import STAND_IN
 from splitledger.config.node import load_node, role_of
 from splitledger.config.policy import Policy
 from splitledger.learning.network.user_code import PIP_FOLDERS, code_digest, sources
+from splitledger.whole_files import files_under
 
 log = logging.getLogger(__name__)
 
@@ -76,7 +77,7 @@ def _approved_in(folder: Path, job: Job) -> set[Path]:
         files |= {folder / name for name in job.network.files}
     if (scans := job.scans) and scans.dataset and scans.path and folder == _absolute(scans.path):
         own = scans.dataset.partition(":")[0].partition(".")[0]  # which the site itself has named
-        files |= {folder / f"{own}.py", *(folder / own).rglob("*.py")}
+        files |= {folder / f"{own}.py", *files_under(folder / own, "*.py")}
     return {place for file in files for place in (file, *file.parents) if folder in place.parents}
 
 

@@ -21,7 +21,7 @@ from blake3 import blake3
 from splitledger.config.folder import RunFolder
 from splitledger.config.network import STAND_IN, NetworkChoice
 from splitledger.errors import BadInputError
-from splitledger.whole_files import copy_whole
+from splitledger.whole_files import copy_whole, files_under
 
 PIP_FOLDERS = "site-packages", "dist-packages"
 
@@ -118,9 +118,9 @@ def sources(choice: NetworkChoice) -> list[tuple[str, Path]]:
     roots = _roots(choice)
     if roots[0].is_file():
         return [(package_of(choice), roots[0])]
-    jobs = (job for root in roots for job in root.rglob("job.toml"))
+    jobs = (job for root in roots for job in files_under(root, "job.toml"))
     copies = {RunFolder(job.parent).code for job in jobs if (job.parent / "credentials").exists()}
-    found = ((p.relative_to(r).as_posix(), p) for r in roots for p in r.rglob("*.py"))
+    found = ((p.relative_to(r).as_posix(), p) for r in roots for p in files_under(r, "*.py"))
     # A run's folder may lie inside the package.
     return sorted((name, path) for name, path in found if copies.isdisjoint(path.parents))
 
