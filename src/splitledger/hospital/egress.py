@@ -72,7 +72,6 @@ class EgressFile:
                     "the node file to another path."
                 ) from None
             self._end = self._recover(path)
-            os.fsync(self._file.fileno())
             write_durably(anchor_path(path), _anchor(secret, self._end))
             self._anchor = files.enter_context(anchor_path(path).open("r+b", 0))
             self._writer = files.enter_context(ThreadPoolExecutor(1, "egress"))
@@ -130,6 +129,7 @@ class EgressFile:
             )
             write_again(path)
             self._write_at(size_bytes, scar := b"\nbroken off here\n")
+            os.fsync(self._file.fileno())
             return End(size_bytes + len(scar))
         write_again(path, end.size_bytes)  # as the sync of what follows the anchor may have failed
         with contextlib.suppress(DamagedError):
@@ -139,6 +139,7 @@ class EgressFile:
         if torn := self._file.read():
             write_durably(path.with_name(f"{path.name}.torn-{time.time_ns()}"), torn)
             self._file.truncate(end.size_bytes)
+            os.fsync(self._file.fileno())
         return end
 
 
