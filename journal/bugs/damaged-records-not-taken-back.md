@@ -17,4 +17,6 @@ that has heard the most.
 `test_a_hospital_takes_back_its_latest_state_though_the_clock_has_jumped`.
 
 **Cost.** After damage, a server reads its whole log before it answers anybody, and holds that log in memory until its
-first write.
+first write. With 100,000 steps, that took 328 MiB for 70 MiB of records. After a long run, the kernel would have killed
+the server at every start. So a server leaves out a folder that is larger than an eighth of the machine's available
+memory, and says so (`test_damaged_records_never_take_more_memory_than_there_is`). It does not see a container's limit.

@@ -6,6 +6,7 @@ import errno
 import random
 import shutil
 import sqlite3
+import tracemalloc
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from unittest import mock
@@ -33,8 +34,8 @@ from splitledger.storage.records import (
     salvage,
     set_aside,
 )
-from splitledger.trunk.log.archive import Archive
-from splitledger.trunk.log.salvage import SALVAGED_TABLES, take_back
+from splitledger.trunk.log.archive import Archive, Logged
+from splitledger.trunk.log.salvage import salvaged_logs, take_back
 from tests.trunk.lone import JOB, OPENING, chain_hash_of, encoded
 
 PAGE_BYTES = 4096
@@ -187,8 +188,24 @@ def test_a_server_takes_back_what_continues_its_log(tmp_path, folders, generatio
     for number, rows in enumerate(folders()):
         write(tmp_path / f"damaged-{number}", rows)
     archive = Archive(JOB, "run", mock.Mock(read=lambda *_: None), generation)
-    take_back(archive, salvage(tmp_path, SALVAGED_TABLES))
+    take_back(archive, salvaged_logs(tmp_path))
     assert (archive.state.position, archive.state.chain_hash) == (taken, chain_hash_of(LOG[:taken]))
+
+
+def test_damaged_records_never_take_more_memory_than_there_is(tmp_path: Path, caplog) -> None:
+    """The server would be killed for it at every start, though the others have the log."""
+    rows = [("log", key, encode(Logged(b"hash", bytes(100_000)))) for key in range(100)]
+    size_bytes = records_path(write(tmp_path, rows)).stat().st_size
+    archive = Archive(JOB, "run", mock.Mock(read=lambda *_: None))
+    with mock.patch("psutil.virtual_memory", return_value=mock.Mock(available=size_bytes)):
+        tracemalloc.start()
+        try:
+            is_malformed(tmp_path), set_aside(tmp_path)
+            take_back(archive, salvaged_logs(tmp_path))
+            _, most_bytes = tracemalloc.get_traced_memory()
+        finally:
+            tracemalloc.stop()
+    assert most_bytes < size_bytes and "too little memory" in caplog.text
 
 
 def having_heard(facts: int) -> bytes:

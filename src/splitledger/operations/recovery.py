@@ -151,8 +151,9 @@ class _Recovery:
                 f"The trunk servers had stored the log up to position {stored:,}, but the longest "
                 f"log that they now hold ends at position {longest.position:,}, with "
                 f"{longest.saved:,} saved steps. So the ledger has not been replaced. They have "
-                "already taken what is whole from their folders `damaged-TIME`. If a disk or a "
-                "backup has a longer log, start a server with it and run the command again. To "
+                "already taken what they can from their folders `damaged-TIME`. If a disk or a "
+                "backup has a longer log, or a server says that it has too little memory for such "
+                "a folder, start a server that can read it and run the command again. To "
                 f"lose all later steps for good, add `--accept-loss-after {longest.position}`."
             )
 

@@ -8,11 +8,14 @@ then takes back what is whole of them.
 import asyncio
 import contextlib
 import errno
+import logging
 import sqlite3
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
+
+import psutil
 
 from splitledger.concurrency import Waits
 from splitledger.errors import StartAgainError
@@ -27,6 +30,8 @@ from splitledger.storage.files import (
     sync_folder,
     write_again,
 )
+
+log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
@@ -52,6 +57,7 @@ _PASSING = (
 _PAGE_BYTES = 4096
 _JOURNAL_BYTES = 2 << 20  # as estimated, at which it is emptied. It may have twice as many.
 _INDEX_HEADER_BYTES = 48
+_IMAGE_MEMORY_PER_BYTE = 4  # twice what it takes
 _LOOKS = 3  # at records that are too large for an image
 _PAGE_COUNT = slice(28, 32)  # in the file's header. If it is 0, the file's length counts.
 _WRITE_VERSION_AT = 18  # in the file's header. Any but these makes it read-only for good.
@@ -121,8 +127,11 @@ class RecordImage(RecordReader):
 
     def __init__(self, state: Path, mends_header: bool = False) -> None:
         self._path, self.progress = records_path(state), 0
-        size_bytes = sum(path.stat().st_size for path in record_files(state))
-        self.is_on_disk = size_bytes > sqlite_image.LARGEST_BYTES or not self._path.exists()
+        self.is_on_disk = (
+            not self._path.exists()
+            or _size_bytes(state) > sqlite_image.LARGEST_BYTES
+            or not _fits(state, _IMAGE_MEMORY_PER_BYTE)
+        )
         if self.is_on_disk:
             _read_through(state)
             super().__init__(state)
@@ -157,6 +166,14 @@ class RecordImage(RecordReader):
                     if _is_whole(table, key, checksum, value):
                         whole[key] = value
         return [(table, key, whole[key]) for key in sorted(whole)]
+
+
+def _size_bytes(state: Path) -> int:
+    return sum(path.stat().st_size for path in record_files(state))
+
+
+def _fits(state: Path, memory_per_byte: int) -> bool:
+    return _size_bytes(state) * memory_per_byte <= psutil.virtual_memory().available
 
 
 def _believed(state: Path, look: Callable[[RecordImage], T], mends_header: bool = False) -> T:
@@ -296,7 +313,7 @@ def is_malformed(state: Path) -> bool:
         return True
 
 
-def salvage(state: Path, tables: Sequence[str]) -> Iterator[list[Row]]:
+def salvage(state: Path, tables: Sequence[str], memory_per_byte: int = 0) -> Iterator[list[Row]]:
     """What is whole of these tables, in each folder of records that were set aside."""
 
     def whole_rows(old: RecordImage) -> list[Row]:
@@ -304,7 +321,10 @@ def salvage(state: Path, tables: Sequence[str]) -> Iterator[list[Row]]:
 
     for aside in files_in(state, "damaged-*"):
         with contextlib.suppress(DamagedError, NotADirectoryError):
-            yield _believed(aside, whole_rows, mends_header=True)
+            if _fits(aside, memory_per_byte):
+                yield _believed(aside, whole_rows, mends_header=True)
+            else:
+                log.warning("has too little memory to take anything back from %s", aside)
 
 
 def _checksum(table: str, key: int, value: bytes) -> bytes:

@@ -27,14 +27,13 @@ from splitledger.storage.blobs import BlobFiles, BlobStore
 from splitledger.storage.files import PartFiles
 from splitledger.storage.log_end import LogEnd
 from splitledger.storage.ownership import own_records, server_of
-from splitledger.storage.records import salvage
 from splitledger.storage.room import Gauge
 from splitledger.storage.stored_note import StoredNote
 from splitledger.transport.network import TlsNetwork
 from splitledger.transport.upkeep import keep_up, watch
 from splitledger.trunk.forks import FORK_BYTES, ROUNDS_FORK_BYTES, ForkedTrunk
 from splitledger.trunk.keeper import Closing, Keeper, ServerPorts
-from splitledger.trunk.log.salvage import SALVAGED_TABLES, take_back
+from splitledger.trunk.log.salvage import salvaged_logs, take_back
 from splitledger.trunk.server import TrunkServer
 
 log = logging.getLogger(__name__)
@@ -140,7 +139,7 @@ async def _live(
             server = make(ports)
             archive = server.archive
             if records.read("checkpoint", 0) is None:
-                take_back(archive, salvage(state, SALVAGED_TABLES))
+                take_back(archive, salvaged_logs(state))
             note = StoredNote(credentials.folder, config.run, generation.number)
             archive.note_stored(note.position)
             network.trust.has_left = lambda name: name in server.archive.state.retired

@@ -7,18 +7,25 @@ The state and the indexes follow from the entries, as when they are copied from 
 
 import collections
 import logging
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from pathlib import Path
 
 import msgspec
 
 from splitledger.protocol.generations import FIRST_GENERATION, Generation
 from splitledger.protocol.ports import Row
 from splitledger.protocol.steps import next_chain_hash
+from splitledger.storage.records import salvage
 from splitledger.trunk.log.archive import Archive, Checkpoint, Logged
 
 log = logging.getLogger(__name__)
 
-SALVAGED_TABLES = ("checkpoint", "log")
+_MEMORY_PER_BYTE = 8  # of the records, to take the log back. About 5 were measured.
+
+
+def salvaged_logs(state: Path) -> Iterator[list[Row]]:
+    """Not those that would get the server killed at every start: it can copy the log instead."""
+    return salvage(state, ("checkpoint", "log"), _MEMORY_PER_BYTE)
 
 
 def take_back(archive: Archive, set_aside: Iterable[list[Row]]) -> None:
