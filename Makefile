@@ -22,7 +22,8 @@ apt_install = $(if $(shell command -v apt-get), \
 		apt-get install -qq --yes --no-install-recommends $(1), \
 	@echo "There is no apt-get here. Install what Debian calls: $(1)" >&2; exit 1)
 
-.PHONY: demo test docs drills mutants bench wheel lint install system-packages browser container-tools
+.PHONY: demo test docs drills mutants promises bench wheel lint install system-packages browser container-tools \
+	namespace-tools
 
 demo: install  ## trains a small alliance, kills nodes on the way, and checks the promises
 	$(BIN)/python examples/demo.py
@@ -40,6 +41,9 @@ drills: install container-tools  ## the full-size and timed checks, one at a tim
 mutants: install  ## breaks the code that bears on safety in small ways; MUTANTS holds options
 	$(BIN)/pip install --quiet --editable '.[mutants]'
 	$(BIN)/python -m tests.mutants $(MUTANTS)
+
+promises: install namespace-tools  ## holds real nodes to the promises; give a new SEED, and perhaps SCENARIOS
+	$(BIN)/python -m tests.promises $(or $(SEED),$(error Give a seed, as in: make promises SEED=7)) $(SCENARIOS)
 
 bench: install  ## splitledger and its references side by side; BENCH holds options
 	$(BIN)/python -m benchmarks $(BENCH)
@@ -79,6 +83,11 @@ system-packages:
 browser: | system-packages  # the console is tested in a real one
 	$(if $(shell command -v chromium || command -v chromium-browser),, \
 		$(call apt_install,chromium fonts-dejavu-core))
+
+namespace-tools: | system-packages  # each machine of `make promises` is a network namespace
+	$(if $(shell for tool in ip tc unshare nsenter; \
+		do PATH="$$PATH:/usr/sbin:/sbin" command -v $$tool >/dev/null || echo $$tool; done), \
+		$(call apt_install,iproute2 util-linux))
 
 container-tools: | system-packages  # the drills of deploy/ run it under podman and systemd-nspawn
 	$(if $(shell for tool in podman runc catatonit docker-compose debootstrap systemd-nspawn; \

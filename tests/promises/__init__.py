@@ -1,0 +1,1 @@
+"""Holds real processes to PROMISES.md from outside, and imports nothing of splitledger."""

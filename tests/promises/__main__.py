@@ -1,0 +1,148 @@
+"""Checks splitledger against PROMISES.md from outside. From the project's root:
+
+    .venv/bin/python -m tests.promises SEED [SCENARIO...]
+
+Exits 0 if every promise that it checked holds, 1 if any is broken, and 2 if it could not do its
+work. See README.md.
+"""
+
+import argparse
+import collections
+import contextlib
+import json
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from tests.promises import forgeries
+from tests.promises.judge import judge
+from tests.promises.rig import Launcher, Rig, Stuck, enclosed
+from tests.promises.scenarios import ALONE, SCENARIOS
+
+LONGEST_S = 800  # of one scenario
+
+
+def play_inside(seed, scenario, home):
+    os.environ["PATH"] += ":/usr/sbin:/sbin"  # Debian has `tc` there, on root's path alone
+    rig = (Launcher if scenario == "launcher" else Rig)(home, scenario, seed)
+    with contextlib.suppress(Stuck):
+        SCENARIOS[scenario](rig)
+    rig.close()
+    (home / "record.json").write_text(json.dumps(rig.record))
+
+
+def play(seed, scenario, keep=None):
+    """Plays one scenario in namespaces of its own. Returns its record, or why there is none."""
+    with tempfile.TemporaryDirectory(prefix="promises-") as place:
+        home = Path(place).resolve()
+        try:
+            done = subprocess.run(
+                enclosed(sys.executable, "-m", "tests.promises", seed, scenario, "--inside", home),
+                capture_output=True,
+                text=True,
+                timeout=LONGEST_S,
+            )
+            record = (
+                json.loads((home / "record.json").read_text())
+                if done.returncode == 0
+                else done.stderr[-1500:] or "it was killed"
+            )
+        except subprocess.TimeoutExpired:
+            record = f"it had not ended after {LONGEST_S} s"
+        if keep and (
+            isinstance(record, str) or any(broken for _, broken in judge(record).values())
+        ):
+            shutil.copytree(
+                home,
+                keep / f"{scenario}-{seed}",
+                ignore=shutil.ignore_patterns("etcd-*", "old", "sites", "scans", "gathered"),
+                dirs_exist_ok=True,
+            )
+        elif keep:
+            shutil.copy(home / "record.json", keep / f"{scenario}-{seed}.json")
+    return record
+
+
+def main():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
+    parser.add_argument("seed", type=int)
+    parser.add_argument("scenarios", nargs="*", metavar="SCENARIO", help=", ".join(SCENARIOS))
+    parser.add_argument(
+        "--keep",
+        type=Path,
+        help="a folder for every record, and for the files of each scenario that breaks a promise",
+    )
+    parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
+    given = parser.parse_args()
+    if unknown := set(given.scenarios) - SCENARIOS.keys():
+        parser.error(f"no scenario {min(unknown)}")
+    if given.inside:
+        return play_inside(given.seed, given.scenarios[0], given.inside)
+    if given.keep:
+        given.keep.mkdir(parents=True, exist_ok=True)
+    chosen = given.scenarios or list(SCENARIOS)
+    counts, broken, troubles, caught = (
+        collections.Counter(),
+        collections.defaultdict(list),
+        [],
+        set(),
+    )
+
+    def one(scenario):
+        began = time.monotonic()
+        if isinstance(record := play(given.seed, scenario, given.keep), str):
+            troubles.append(f"{scenario} could not be played: {record}")
+            print(troubles[-1], flush=True)
+            return
+        verdicts = judge(record)
+        for promise, (count, whats) in verdicts.items():
+            counts[promise] += count
+            broken[promise] += [f"{scenario}: {what}" for what in whats]
+        for forgery, promise, is_caught in forgeries.tried(record, verdicts):
+            caught.add(forgery) if is_caught else troubles.append(
+                f"{scenario}: {promise} misses the forgery `{forgery}`"
+            )
+        saved = sum(
+            step["outcome"] == "saved"
+            for job in record["jobs"].values()
+            for step in job.get("log", ())
+        )
+        bad = " ".join(sorted(promise for promise, (_, whats) in verdicts.items() if whats))
+        print(
+            f"{scenario}: {time.monotonic() - began:.0f} s, {saved} steps saved, "
+            f"{len(record['faults']) + len(record['stalls'])} faults, "
+            f"{len(record['commands'])} commands: {f'BREAKS {bad}' if bad else 'nothing broken'}",
+            flush=True,
+        )
+
+    with ThreadPoolExecutor(max(1, min(3, len(os.sched_getaffinity(0)) * 3 // 8))) as pool:
+        list(pool.map(one, [each for each in chosen if each not in ALONE]))
+    for scenario in (each for each in chosen if each in ALONE):
+        one(scenario)
+    print()
+    for promise, text in re.findall(
+        r"^\| ([A-Z]\d+) \| (.*?) \|", Path(__file__).with_name("PROMISES.md").read_text(), re.M
+    ):
+        verdict = "BROKEN" if broken[promise] else "holds" if counts[promise] else "not checked"
+        print(f"{promise:4}{verdict:12}{counts[promise] or '':>8}  {text.partition(' **')[0][:90]}")
+        for what in broken[promise][:3]:
+            print(f"{'':26}{what[:700]}")
+    bad = [promise for promise, whats in broken.items() if whats]
+    print(*troubles, sep="\n")
+    print(
+        f"Seed {given.seed}: {len(counts)} promises checked, {len(caught)} kinds of forged "
+        f"record caught. Broken: {' '.join(sorted(bad)) or 'none'}."
+    )
+    return 1 if bad else 2 if troubles else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,165 @@
+"""Reads what the nodes have left on their disks.
+
+Only this module knows a format, and it imports nothing of splitledger.
+"""
+
+import contextlib
+import json
+import mmap
+import shutil
+import sqlite3
+import struct
+import tempfile
+from pathlib import Path
+
+import msgspec
+from blake3 import blake3
+
+
+def digest(data, secret=None):
+    """A hospital's digests are keyed by its secret."""
+    key = secret and blake3(secret, derive_key_context="splitledger private digest").digest()
+    return blake3(data, key=key).digest(16).hex()
+
+
+def tensors(data):
+    size = struct.unpack("<Q", data[:8])[0]
+    header = json.loads(data[8 : 8 + size])
+    header.pop("__metadata__", None)
+    return {name: data[8 + size :][slice(*about["data_offsets"])] for name, about in header.items()}
+
+
+def snapshots(state, secret=None):
+    found = {}
+    for path in state.glob("snapshots/*.safetensors"):
+        with contextlib.suppress(FileNotFoundError):
+            data = path.read_bytes()
+            try:
+                updates = struct.unpack("<q", tensors(data)["optimiser.updates"])[0]
+            except Exception:
+                updates = None
+            found[path.stem] = {"digest": digest(data, secret), "updates": updates}
+    return found
+
+
+def blobs(state):
+    """The names, as KIND.LABEL.DIGEST, of those that have the digest in their name."""
+    paths = state.glob("blobs/*.safetensors")
+    return [path.stem for path in paths if path.stem.endswith(digest(path.read_bytes()))]
+
+
+def rows(state, kind):
+    """From a copy, so that reading repairs nothing."""
+    with (
+        tempfile.TemporaryDirectory() as place,
+        contextlib.suppress(sqlite3.Error, UnicodeDecodeError),
+    ):
+        for name in "records.sqlite", "records.sqlite-wal":
+            if (state / name).exists():
+                shutil.copy(state / name, place)
+        with contextlib.closing(sqlite3.connect(Path(place, "records.sqlite"))) as records:
+            query = "SELECT key, value FROM records WHERE kind = ? ORDER BY key"
+            return records.execute(query, (kind,)).fetchall()
+    return []
+
+
+def log_copy(state, run):
+    """A server's chain hash at each position, and its entries, as far as the chain is whole."""
+    chain, chains, entries = blake3(run.encode()).digest(16), [], []
+    for position, value in rows(state, "log"):
+        try:
+            stored, entry = msgspec.msgpack.decode(value)
+            chain = blake3(chain + entry).digest(16)
+        except Exception:
+            break
+        if (position, stored) != (len(chains) + 1, chain):
+            break
+        chains.append(chain.hex())
+        with contextlib.suppress(msgspec.DecodeError):
+            entries += (
+                {"at": position, **each} for each in _plain(msgspec.msgpack.decode(entry), run)
+            )
+    return chains, entries
+
+
+def _plain(entry, run):
+    def name(step):
+        return "/".join(map(str, [run, *step]))
+
+    match entry:
+        case ["GroupCommit", inner]:
+            return [plain for each in inner for plain in _plain(each, run)]
+        case ["Save", [step, _], _, shard, _, _, _, gradient, *_]:
+            return [{"kind": "Save", "step": name(step), "shard": shard, "digest": gradient.hex()}]
+        case ["Seal", step, left_ms]:
+            return [{"kind": "Seal", "step": name(step), "left_ms": left_ms}]
+        case ["Round", version, steps, _, total, *_]:
+            return [{"kind": "Round", "version": version, "steps": steps, "digest": total.hex()}]
+        case ["Part", snapshot, party, _, part, *_]:
+            return [{"kind": "Part", "snapshot": snapshot, "party": party, "digest": part.hex()}]
+        case ["Prune", snapshot, version]:
+            return [{"kind": "Prune", "snapshot": snapshot, "version": version}]
+        case [("Mark" | "Retire" | "Drain" | "Leave" | "Pause" | "Resume") as kind, about, *_]:
+            return [{"kind": kind, "about": about}]
+    return [{"kind": entry[0]}]
+
+
+def hospital(state):
+    """The step before which its checkpoint has applied all, and those whose gradients it holds."""
+    stored = [msgspec.msgpack.decode(value) for _, value in rows(state, "checkpoint")]
+    applied = [stored[0]["incarnation"], stored[0]["sequence"]] if stored else [0, 0]
+    return {
+        "applied": applied,
+        "gradients": [list(divmod(key, 1 << 32)) for key, _ in rows(state, "gradients")],
+    }
+
+
+def search(paths, planted):
+    """Which of the planted byte strings are in these files."""
+    found = []
+    for path in paths:
+        if path.is_file() and path.stat().st_size:
+            with (
+                path.open("rb") as file,
+                mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data,
+            ):
+                found += [
+                    f"{what} in {path.name}"
+                    for what, text in planted.items()
+                    if data.find(text) >= 0
+                ]
+    return found
+
+
+def damage(folder, chance):
+    """Flips bits in about half of the files, cuts them short or deletes them."""
+    for path in sorted(folder.rglob("*")):
+        if path.is_file() and (chance.random() < 0.5 or path.name == "records.sqlite"):
+            with path.open("r+b") as file:
+                used, how = len(file.read(8 << 20).rstrip(b"\0")), chance.random()
+                if used and how < 0.2:
+                    file.truncate(chance.randrange(used))
+                elif used and how < 0.9:
+                    for at in [chance.randrange(used) for _ in range(chance.randint(1, 16))]:
+                        file.seek(at)
+                        byte = file.read(1)[0] ^ 1 << chance.randrange(8)
+                        file.seek(at)
+                        file.write(bytes([byte]))
+            if how >= 0.9:
+                path.unlink()
+
+
+def scratch(state):
+    """SQLite's journal is first folded into its database, as it is from time to time.
+
+    A bad journal would only make the disk an old one.
+    """
+    with contextlib.closing(sqlite3.connect(state / "records.sqlite")) as records:
+        records.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    last = max(state.glob("snapshots/*.safetensors"), key=lambda path: int(path.stem))
+    weights = tensors(last.read_bytes())["head.weight"]
+    for path in last, state / "records.sqlite":
+        data = path.read_bytes()
+        for piece in weights[:16], weights[64:80]:  # one may straddle two pages
+            data = data.replace(piece, bytes([piece[0] ^ 1]) + piece[1:])
+        path.write_bytes(data)

@@ -1,0 +1,204 @@
+"""Proves that the checks can fail.
+
+Each forgery falsifies a true record in one way, and the promise that it names must then be broken.
+"""
+
+import json
+
+from tests.promises.judge import judge
+
+FORGERIES = []
+
+
+def breaks(promise):
+    return lambda forge: FORGERIES.append((promise, forge)) or forge
+
+
+def tried(record, verdicts):
+    """Tries each forgery whose promise this record has checked and kept."""
+    text = json.dumps(record)
+    for promise, forge in FORGERIES:
+        if (
+            promise in verdicts
+            and not verdicts[promise][1]
+            and record["jobs"]["first"].get("is_finished")
+        ):
+            forged = json.loads(text)
+            try:
+                forge(forged, forged["jobs"]["first"])
+            except (
+                IndexError,
+                KeyError,
+                StopIteration,
+            ):  # this record has nothing to forge in that way
+                continue
+            yield forge.__name__, promise, bool(judge(forged)[promise][1])
+
+
+def saved(job, hospital="hospital-0"):
+    return [
+        step for step in job["log"] if step["outcome"] == "saved" and step["hospital"] == hospital
+    ]
+
+
+def entry(job, kind, step):
+    return [
+        each for each in job["entries"] if each["kind"] == kind and each["step"] == step["step_id"]
+    ]
+
+
+def last_file(job, node):
+    return job["files"][node][max(job["files"][node], key=int)]
+
+
+@breaks("S3")
+def a_saved_step_vanishes_from_the_log(record, job):
+    job["log"].remove(saved(job)[-1])
+
+
+@breaks("S10")
+def a_step_is_decided_twice(record, job):
+    job["log"].append(saved(job)[0])
+
+
+@breaks("S8")
+def a_batch_is_saved_twice(record, job):
+    saved(job)[1].update(epoch=saved(job)[0]["epoch"], batch=saved(job)[0]["batch"])
+
+
+@breaks("S2")
+def a_step_is_applied_twice(record, job):
+    last_file(job, "hospital-0")["updates"] += 1
+
+
+@breaks("S1")
+def a_hospital_has_no_gradients_in_a_blackout(record, job):
+    lost = {
+        name
+        for fault in record["faults"]
+        if fault["kind"] in ("wipe", "rollback", "damage")
+        for name in fault["nodes"]
+    }
+    record["autopsies"][0]["hospitals"][sorted(job["told"].keys() - lost)[0]] = {
+        "applied": [0, 0],
+        "gradients": [],
+    }
+
+
+@breaks("S1")
+def the_servers_have_no_gradients_in_a_blackout(record, job):
+    record["autopsies"][-1]["servers"] = {
+        name: of | {"blobs": []} for name, of in record["autopsies"][-1]["servers"].items()
+    }
+
+
+@breaks("S4")
+def a_hospital_hears_of_a_step_that_is_on_no_disk(record, job):
+    for autopsy in record["autopsies"][0], record["autopsies"][-1]:
+        autopsy["servers"] = {name: of | {"seals": []} for name, of in autopsy["servers"].items()}
+
+
+@breaks("S5")
+def a_step_is_on_one_machine(record, job):
+    entry(job, "Save", saved(job)[0])[0]["shard"] = [
+        name for name in job["chains"] if record["machines"][name] == record["machines"]["trunk-0"]
+    ]
+
+
+@breaks("S6")
+def a_machine_lacks_its_sums(record, job):
+    job["blobs"] = {
+        name: blobs[:0] if name in ("trunk-0", "trunk-1") else blobs
+        for name, blobs in job["blobs"].items()
+    }
+
+
+@breaks("S7")
+def a_server_has_another_log(record, job):
+    job["chains"]["trunk-1"][5] = "0" * 32
+
+
+@breaks("O1")
+def two_steps_change_places(record, job):
+    one, other = (job["log"].index(step) for step in saved(job)[:2])
+    job["log"][one], job["log"][other] = job["log"][other], job["log"][one]
+
+
+@breaks("O2")
+def a_step_is_sealed_after_its_lease(record, job):
+    for seal in entry(job, "Seal", saved(job)[0]):
+        seal["left_ms"] = 0
+
+
+@breaks("O2")
+def a_vote_comes_after_the_lease(record, job):
+    step = saved(job)[0]["step_id"].partition("/")[2]
+    next(line for line in job["egress"]["hospital-0"] if line[2:4] == ["Vote", step])[0] += job[
+        "spec"
+    ]["lease_s"]
+
+
+@breaks("O3")
+def a_refused_step_is_applied(record, job):
+    next(line for line in job["told"]["hospital-0"] if line["event"] == "saved")["event"] = (
+        "refused"
+    )
+
+
+@breaks("O4")
+def an_outcome_is_told_twice(record, job):
+    job["told"]["hospital-0"].append(job["told"]["hospital-0"][-1])
+
+
+@breaks("O6")
+def a_history_is_rewritten(record, job):
+    job["kept"]["hospital-0 history"][1] = "0"
+
+
+@breaks("N1")
+def a_part_is_one_step_behind(record, job):
+    last_file(job, "hospital-0")["updates"] -= 1
+
+
+@breaks("N2")
+def a_part_is_missing(record, job):
+    del job["files"]["hospital-0"]["0"]
+
+
+@breaks("R1")
+def the_weights_are_not_those_of_replay(record, job):
+    last_file(job, "trunk-0")["digest"] = "0" * 32
+
+
+@breaks("B1")
+def scans_leave_a_hospital(record, job):
+    job["egress"]["hospital-0"].append([0.0, "trunk-0", "Scans", "-", 100])
+
+
+@breaks("B3")
+def a_link_carries_twice_what_is_recorded(record, job):
+    record["sent_bytes"]["hospital-0"] += max(record["sent_bytes"]["hospital-0"], 1 << 24)
+
+
+@breaks("L1")
+def a_stalled_hospital_stops_another(record, job):
+    stall = record["stalls"][-1]
+    other = next(name for name in job["told"] if name != stall["node"])
+    for line in job["told"][other]:
+        line["time"] += 6 * (line["time"] > stall["began"])
+
+
+@breaks("Q1")
+def two_jobs_train_at_once(record, job):
+    record["jobs"]["a"]["told"]["hospital-0"][0]["time"] = job["told"]["hospital-0"][8]["time"]
+    record["jobs"]["a"]["log"].append(
+        {
+            **saved(record["jobs"]["a"])[0],
+            "step_id": record["jobs"]["a"]["told"]["hospital-0"][0]["step_id"],
+        }
+    )
+
+
+@breaks("Q3")
+def code_runs_before_its_approval(record, job):
+    record["marks"].append([0.0, "hospital-0", "kit/jobs/a/network/tiny.py"])

@@ -1,0 +1,803 @@
+"""Holds a record against the promises. It reads nothing but the record.
+
+Each check yields `(promise, holds, what)` for everything that it has compared.
+"""
+
+import base64
+import collections
+import json
+import math
+import re
+
+from tests.promises.rig import fingerprint
+
+GAP_S = 5.0
+LOSSES = ("wipe", "rollback", "damage", "rewind", "stranded", "scratch")
+SMALL = {
+    "Ask",
+    "Recompute",
+    "Vote",
+    "Follow",
+    "AskRevoked",
+    "AskSnapshots",
+    "Propose",
+    "AskQueue",
+    "FetchCode",
+    "SiteNotice",
+    "Failure",
+}
+
+
+def judge(record):
+    """Returns, by promise, how many things were compared and which of them break it."""
+    verdicts = collections.defaultdict(lambda: [0, []])
+    findings = [*whole_run(record), *queue(record)]
+    for name, job in record["jobs"].items():
+        if "run" in job:
+            view = Job(record, name, job)
+            for check in (
+                steps,
+                histories,
+                boundary,
+                log_copies,
+                replicas,
+                snapshots,
+                replay,
+                autopsies,
+                orders,
+                liveness,
+            ):
+                findings += (
+                    (promise, holds, f"job {name}: {what}") for promise, holds, what in check(view)
+                )
+    if any(
+        not holds and promise[0] in "SON" for promise, holds, _ in findings
+    ):  # then `verify` is right to complain
+        findings = [finding for finding in findings if finding[0] != "R4"]
+    for promise, holds, what in findings:
+        verdicts[promise][0] += 1
+        if not holds:
+            verdicts[promise][1].append(what)
+    return dict(verdicts)
+
+
+class Job:
+    def __init__(self, record, name, job):
+        self.record, self.name, self.job, self.spec = record, name, job, job["spec"]
+        self.log, self.is_finished = job["log"], job.get("is_finished", False)
+        self.outcome = {step["step_id"]: step["outcome"] for step in self.log}
+        self.saved = [step for step in self.log if step["outcome"] == "saved"]
+        self.entries = collections.defaultdict(list)
+        for entry in job["entries"]:
+            self.entries[entry["kind"]].append(entry)
+        self.gone = {*record["dismissed"], *job.get("absent", ())}
+        self.hospitals = [each for each in self.spec["studies"] if each not in self.gone]
+        self.servers = [each for each in job["chains"] if each not in self.gone]
+        self.times = {
+            (line["step_id"], line["event"]): line["time"]
+            for told in job["told"].values()
+            for line in told
+        }
+        folder = "alliance" if name == "first" else f"alliance/jobs/{name}"
+        self.commands = [each for each in record["commands"] if folder in each["words"]]
+        self.statuses = [
+            (name, of)
+            for each in self.succeeded("status")
+            for name, of in json.loads(each["out"]).items()
+            if of
+        ]
+        self.is_stopped = bool(self.entries["Stop"])
+
+    def succeeded(self, verb):
+        return [each for each in self.commands if verb in each["words"][:2] and each["status"] == 0]
+
+    def machines(self, servers):
+        return {self.record["machines"][name] for name in servers}
+
+    def lost_disk(self, node, before, after=0):
+        return any(
+            f["kind"] in LOSSES
+            and node in f["nodes"]
+            and f["began"] <= before
+            and f["ended"] >= after
+            for f in self.record["faults"]
+        )
+
+    def between(self, earlier, later):
+        """The seconds between two times of day, less any jump of that clock.
+
+        Leases run on the monotonic clock.
+        """
+        return (
+            later
+            - earlier
+            - sum(
+                jump_s
+                for before, after, jump_s in self.record.get("jumps", ())
+                if before < later and after > earlier
+            )
+        )
+
+    def pruned(self, position=math.inf):
+        """No version from this one on has been pruned.
+
+        For an operator's `Prune` it is an upper bound.
+        """
+        versions = [
+            each["version"]
+            if each["snapshot"] is None
+            else max(r["version"] for r in self.entries["Round"] if r["at"] < each["at"])
+            for each in self.entries["Prune"]
+            if each["at"] <= position
+        ]
+        return max(versions, default=0)
+
+
+def number(step_id):
+    return [int(part) for part in step_id.split("/")[2:]]
+
+
+def steps(job):
+    yield "S10", len(job.outcome) == len(job.log), "a step is decided twice in the log"
+    for name, studies in job.spec["studies"].items():
+        own = [step for step in job.saved if step["hospital"] == name]
+        batches = [(step["epoch"], step["batch"]) for step in own]
+        yield "S8", len(set(batches)) == len(batches), f"{name} has saved a batch twice"
+        if job.is_finished and not job.is_stopped and name in job.hospitals:
+            wanted = {
+                (epoch, batch)
+                for epoch in range(job.spec["epochs"])
+                for batch in range(math.ceil(studies / job.spec["batch_size"]))
+            }
+            is_whole = (
+                set(batches) == wanted
+                and sum(step["studies"] for step in own) == studies * job.spec["epochs"]
+            )
+            yield (
+                "S8",
+                is_whole,
+                f"{name} has saved {len(own)} of {len(wanted)} batches in a finished run",
+            )
+    saves, seals = {}, collections.defaultdict(list)
+    for entry in job.entries["Save"]:
+        saves.setdefault(entry["step"], entry)
+    for entry in job.entries["Seal"]:
+        seals[entry["step"], entry["at"]].append(entry["left_ms"])
+    sent = {}
+    for lines in job.job["egress"].values():
+        for when, _, kind, step, _ in lines:
+            sent.setdefault((f"{job.job['run']}/{step}", kind), when)
+    for step in job.saved:
+        name, save = step["step_id"], saves.get(step["step_id"])
+        is_sealed = (
+            save
+            and save["at"] <= step["position"]
+            and max(seals[name, step["position"]], default=0) > 0
+        )
+        yield "O2", is_sealed, f"{name} is saved without a Save and then a Seal with time left"
+        if save and len(job.machines(job.job["chains"])) > 1:
+            yield (
+                "S5",
+                len(job.machines(save["shard"])) > 1,
+                f"{name} is saved on one machine: {save['shard']}",
+            )
+        has_lines = all(
+            (name, kind) in sent for kind in ("Ask", "Activations", "FeatureGradient", "Vote")
+        )
+        yield "B3", has_lines, f"{name} is saved, but lacks a line in the egress record"
+        if (
+            has_lines and "lease_s" in job.spec
+        ):  # the Grant came before the one, and the Save after the other
+            took_s = job.between(sent[name, "Activations"], sent[name, "Vote"])
+            yield (
+                "O2",
+                took_s <= job.spec["lease_s"],
+                f"{name} is saved, although it took {took_s:.1f} s",
+            )
+    if job.is_finished:
+        last = max(job.entries["Round"], key=lambda each: (each["version"], each["steps"]))
+        versions = {each["version"] for each in job.entries["Round"]}
+        is_whole = last["steps"] == len(job.saved) and versions == set(
+            range(1, last["version"] + 1)
+        )
+        yield "S9", is_whole, f"the rounds contain {last['steps']} of {len(job.saved)} saved steps"
+
+
+def histories(job):
+    for name, told in job.job["told"].items():
+        submitted = [line["step_id"] for line in told if line["event"] == "submitted"]
+        outcomes = [
+            (line["step_id"], line["event"]) for line in told if line["event"] != "submitted"
+        ]
+        logged = [
+            (step["step_id"], step["outcome"]) for step in job.log if step["hospital"] == name
+        ]
+        yield "S10", len(set(submitted)) == len(submitted), f"{name} has submitted one ID twice"
+        for step, event in outcomes:
+            if event == "saved":
+                yield (
+                    "S3",
+                    job.outcome.get(step) == "saved",
+                    f"{step} was reported saved, and the log has it as {job.outcome.get(step)}",
+                )
+            else:
+                yield (
+                    "O3",
+                    job.outcome.get(step) != "saved",
+                    f"{step} was reported refused, and is saved",
+                )
+        saved = [step for step, outcome in logged if outcome == "saved"]
+        yield (
+            "O1",
+            saved == [step for step in submitted if job.outcome.get(step) == "saved"],
+            f"{name}'s steps are not saved in the order of their submission",
+        )
+        if name in job.hospitals and job.is_finished:
+            is_exact = outcomes == logged and [step for step, _ in outcomes] == submitted
+        else:  # the log has no line for the steps that a retired hospital left open
+            heard = [each for each in outcomes if each[0] in job.outcome]
+            is_exact = (
+                heard == logged[: len(heard)]
+                and [step for step, _ in outcomes] == submitted[: len(outcomes)]
+            )
+        yield (
+            "O4",
+            is_exact,
+            f"{name} submitted {len(submitted)} steps and was told {len(outcomes)} outcomes, "
+            f"which are not the log's {len(logged)}",
+        )
+        most = count = 0
+        for line in told:
+            most = max(most, count := count + (1 if line["event"] == "submitted" else -1))
+        yield "O5", most <= job.spec["in_flight"], f"{name} had {most} steps open"
+        for promise, kind in ("O6", "history"), ("B4", "egress"):
+            copy, file = job.job["kept"][f"{name} {kind}"]
+            yield (
+                promise,
+                copy == file,
+                f"{name}'s {kind} no longer begins with the lines that it once had",
+            )
+
+
+def boundary(job):
+    for name, lines in job.job["egress"].items():
+        for _, peer, kind, _, size in lines:
+            most = (
+                5 << 10
+                if kind in SMALL
+                else job.job["cut_bytes"]
+                if kind in ("Activations", "FeatureGradient")
+                else -1
+            )
+            yield (
+                "B1",
+                size <= most and peer in job.job["chains"],
+                f"{name} has sent {peer} a {kind} of {size} bytes",
+            )
+    if not job.spec.get("training", {}).get(
+        "keep_best"
+    ):  # for which a trial's policy shares scores
+        yield (
+            "B6",
+            not job.entries["Score"] and not job.entries["Evaluation"],
+            "the log has a score that no policy allows",
+        )
+
+
+def log_copies(job):
+    longest = max(job.job["chains"].values(), key=len)
+    for name, chain in job.job["chains"].items():
+        yield (
+            "S7",
+            chain == longest[: len(chain)],
+            f"{name}'s copy of the log differs from the longest",
+        )
+        if job.is_finished and name in job.servers and job.log:
+            yield (
+                "C5",
+                len(chain) >= job.log[-1]["position"],
+                f"{name} ends with {len(chain)} of {len(longest)} entries",
+            )
+    for command in job.succeeded("log"):
+        is_prefix = fingerprint(job.log[: command["steps"]]) == command["fingerprint"]
+        yield (
+            "S7",
+            is_prefix,
+            f"`log` once printed {command['steps']} steps with which the final log does not begin",
+        )
+    for name, status in job.statuses:
+        if 0 < status["durable"] <= len(longest):
+            yield (
+                "S7",
+                longest[status["durable"] - 1] == base64.b64decode(status["chain_hash"]).hex(),
+                f"{name} once had another log up to {status['durable']}",
+            )
+        if status["position"] <= len(longest):
+            count = sum(step["position"] <= status["position"] for step in job.saved)
+            yield (
+                "P8",
+                status["saved"] == count,
+                f"{name} reported {status['saved']} saved steps where the log has {count}",
+            )
+        yield (
+            "L2",
+            status["peak_held_bytes"] <= job.spec.get("trunk_memory_mib", 512) << 20,
+            f"{name} held {status['peak_held_bytes'] >> 20} MiB",
+        )
+
+
+def replicas(job):
+    if not job.is_finished:
+        return
+    holders, most = collections.defaultdict(list), collections.Counter()
+    for server in job.servers:
+        for blob in job.job["blobs"][server]:
+            holders[blob].append(server)
+    for each in job.entries["Round"]:  # of two entries for one version, one has counted
+        most[each["version"]] = max(
+            most[each["version"]],
+            len(job.machines(holders[f"sum.{each['version']}.{each['digest']}"])),
+        )
+    wanted, pruned = min(3, len(job.machines(job.servers))), job.pruned()
+    for version, count in most.items():
+        if version > pruned:
+            yield (
+                "S6",
+                count >= wanted,
+                f"the sum of round {version} is on {count} of {wanted} machines",
+            )
+
+
+def snapshots(job):
+    files, filed = job.job["files"], collections.defaultdict(set)
+    for part in job.entries["Part"]:
+        filed[str(part["snapshot"]), part["party"]].add(part["digest"])
+    numbers = sorted({snapshot for snapshot, _ in filed}, key=int)
+    sizes = {}  # how many saved steps each snapshot holds
+    for snapshot in numbers:
+        good = {}
+        for node in files:
+            digests, file = (
+                filed[snapshot, "trunk" if node in job.job["chains"] else node],
+                files[node].get(snapshot),
+            )
+            if file and file["digest"] in digests:
+                good[node] = file["updates"]
+            if job.is_finished and node not in job.gone:
+                yield (
+                    "N2",
+                    node in good,
+                    f"{node}'s file of snapshot {snapshot} "
+                    f"{'has not the digest in the log' if file else 'is missing'}",
+                )
+        versions = {updates for node, updates in good.items() if node in job.job["chains"]}
+        yield (
+            "R2",
+            len(
+                {files[node][snapshot]["digest"] for node in job.servers if snapshot in files[node]}
+            )
+            <= 1
+            or not job.is_finished,
+            f"the servers differ in snapshot {snapshot}",
+        )
+        if versions:
+            counts = {
+                node: updates for node, updates in good.items() if node in job.spec["studies"]
+            }
+            ends = {
+                each["steps"] for each in job.entries["Round"] if {each["version"]} == versions
+            } | ({0} if versions == {0} else set())
+            fitting = [
+                end
+                for end in ends
+                if all(
+                    count == sum(step["hospital"] == node for step in job.saved[:end])
+                    for node, count in counts.items()
+                )
+            ]
+            yield (
+                "N1",
+                fitting,
+                f"snapshot {snapshot} has the trunk after step {sorted(ends)}, "
+                f"and hospitals after {counts} updates",
+            )
+            sizes[snapshot] = max(fitting, default=None)
+    if job.is_finished:
+        yield (
+            "N4",
+            numbers and sizes.get(numbers[-1]) == len(job.saved),
+            f"the last snapshot does not hold all {len(job.saved)} saved steps",
+        )
+        for name in job.hospitals if numbers else ():
+            if file := files[name].get(numbers[-1]):
+                count = sum(step["hospital"] == name for step in job.saved)
+                yield (
+                    "S2",
+                    file["updates"] == count,
+                    f"{name} has applied {file['updates']} updates for {count} saved steps",
+                )
+    for noted in job.job["complete"]:
+        snapshot = noted["snapshot"]
+        yield (
+            "N3",
+            filed[snapshot, "trunk"],
+            f"snapshot {snapshot} was complete, and the log lacks the trunk's part",
+        )
+        for name, file in noted["files"].items():
+            if name in job.hospitals and not job.lost_disk(name, noted["time"]):
+                yield (
+                    "N3",
+                    file and file["digest"] in filed[snapshot, name],
+                    f"snapshot {snapshot} was complete while {name} had no such file as the "
+                    "log now names",
+                )
+    for command in job.succeeded("snapshot"):
+        snapshot, size = re.match(r"snapshot (\d+), at step ([\d,]+)", command["out"]).groups()
+        size = int(size.replace(",", ""))
+        lacks = [
+            step
+            for step in job.saved[size:]
+            if job.times.get((step["step_id"], "saved"), math.inf) < command["began"]
+        ]
+        late = [
+            step
+            for step in job.saved[:size]
+            if job.times.get((step["step_id"], "submitted"), 0) > command["ended"]
+        ]
+        is_right = not lacks and not late and sizes.get(snapshot, size) == size
+        yield (
+            "N5",
+            is_right,
+            f"snapshot {snapshot}, said to be at step {size}, is at {sizes.get(snapshot)}, "
+            f"lacks {len(lacks)} earlier steps and has {len(late)} later ones",
+        )
+
+
+def replay(job):
+    if not job.is_finished or "replay" not in job.job:
+        return
+    verify, replayed = job.job["verify"], job.job["replay"]
+    yield (
+        "R4",
+        verify["status"] == 0,
+        f"verify exits {verify['status']}: {(verify['out'] + verify['err'])[:400]}",
+    )
+    yield (
+        "R1",
+        replayed["status"] == 0,
+        f"replay exits {replayed['status']}: {replayed['err'][-400:]}",
+    )
+    parties = json.loads(replayed["out"] or "{}")
+    for node in job.hospitals + job.servers if parties else ():
+        if files := job.job["files"][node]:
+            own, said = files[max(files, key=int)]["digest"], parties.get(node, {})
+            yield (
+                "R1",
+                own == said.get("replayed") == said.get("live"),
+                f"{node}'s last snapshot has the digest {own}, and replay says {said}",
+            )
+    if "exported" in job.job and not job.spec.get("training", {}).get("keep_best"):
+        wanted = {
+            digest for name, digest in job.job["last_trunk"].items() if name.startswith("trunk.")
+        }
+        yield (
+            "V1",
+            wanted <= set(job.job["exported"].values()),
+            "the exported trunk is not the last snapshot's",
+        )
+
+
+def autopsies(job):
+    for autopsy in job.record["autopsies"]:
+        when, servers = autopsy["time"], autopsy["servers"]
+        lost = job.machines(
+            name for name in servers if job.lost_disk(name, when)
+        )  # which may have had a copy
+        seals = {step for server in servers.values() for step in server["seals"]}
+        length = max(server["length"] for server in servers.values())
+        holders = collections.defaultdict(list)
+        for name, server in servers.items():
+            for blob in server["blobs"]:
+                holders[blob].append(name)
+        saves = {entry["step"]: entry for entry in reversed(job.entries["Save"])}
+        pruned = job.pruned(length + 50)
+
+        def is_safe(blob, holders=holders, lost=lost):
+            machines = job.machines(holders[blob])
+            return machines and len(machines | lost) >= 2
+
+        summed = 0  # the steps before this one are in sums that are safe, or pruned
+        for version in sorted({each["version"] for each in job.entries["Round"]}):
+            rounds = [each for each in job.entries["Round"] if each["version"] == version]
+            if not (
+                safe := [
+                    each
+                    for each in rounds
+                    if version <= pruned or is_safe(f"sum.{version}.{each['digest']}")
+                ]
+            ):
+                break
+            summed = max(each["steps"] for each in safe)
+        for index, step in enumerate(job.saved):
+            name, hospital = step["step_id"], step["hospital"]
+            if job.times.get((name, "saved"), math.inf) > when:
+                continue
+            if not any(
+                job.lost_disk(server, when, job.times[name, "submitted"]) for server in servers
+            ):
+                yield (
+                    "S4",
+                    name in seals,
+                    f"{name} was reported saved, and no server's disk had its Seal",
+                )
+            gradient = (
+                f"gradient.{'_'.join(name.split('/')[1:])}.{saves.get(name, {}).get('digest')}"
+            )
+            yield (
+                "S1",
+                index < summed or is_safe(gradient),
+                f"{name} was reported saved, and its gradient was at {holders[gradient]} only",
+            )
+            if not job.lost_disk(hospital, when, job.times[name, "submitted"]):
+                disk = autopsy["hospitals"][hospital]
+                yield (
+                    "S1",
+                    number(name) < disk["applied"] or number(name) in disk["gradients"],
+                    f"{name} was reported saved, and was not on {hospital}'s disk",
+                )
+
+
+def orders(job):
+    in_flight = job.spec["in_flight"]
+
+    def most_saved_after(position):
+        return max(
+            collections.Counter(
+                step["hospital"] for step in job.saved if step["position"] > position
+            ).values(),
+            default=0,
+        )
+
+    for verb, kind in (
+        ("pause", "Pause"),
+        ("stop", "Stop"),
+        ("retire", "Retire"),
+        ("drain", "Leave"),
+    ):
+        for command in job.succeeded(verb):
+            node = command["words"][2:3]
+            if verb != "stop" or not job.is_finished or job.is_stopped:
+                yield (
+                    "P1",
+                    any(not node or [each["about"]] == node for each in job.entries[kind]),
+                    f"`{' '.join(command['words'])}` succeeded, and the log has no {kind}",
+                )
+    for command in job.succeeded("retire"):
+        late = [
+            step
+            for step in job.saved
+            if step["hospital"] == command["words"][2]
+            and job.times.get((step["step_id"], "submitted"), 0) > command["ended"]
+        ]
+        yield (
+            "P5",
+            not late and job.is_finished,
+            f"{command['words'][2]} has saved {len(late)} steps since it was retired, "
+            "or the run has not finished",
+        )
+    for command in job.succeeded("revoke"):
+        late = [
+            step
+            for step in job.saved
+            if step["hospital"] == command["words"][3]
+            and job.times.get((step["step_id"], "submitted"), 0) > command["ended"]
+        ]
+        yield (
+            "X3",
+            not late,
+            f"{command['words'][3]} has saved {len(late)} steps since it was revoked",
+        )
+    for entry in job.entries["Stop"][:1]:
+        yield (
+            "P4",
+            (most := most_saved_after(entry["at"])) <= in_flight and job.is_finished,
+            f"a hospital has saved {most} steps after `stop`, or the run has not finished",
+        )
+    if prunes := [each["words"] for each in job.commands if each["words"][0] == "prune"]:
+        allowed = {int(words[3]) for words in prunes if "--yes" in words}
+        yield (
+            "P7",
+            all(each["snapshot"] in allowed for each in job.entries["Prune"]),
+            "the log has a Prune that no `--yes` asked for",
+        )
+    for outage in job.record["outages"]:
+        inside = [
+            step
+            for step in job.saved
+            if outage["began"] < job.times.get((step["step_id"], "submitted"), 0)
+            and job.times.get((step["step_id"], "saved"), math.inf) < outage["ended"]
+        ]
+        most = max(collections.Counter(step["hospital"] for step in inside).values(), default=0)
+        promise, allowed = {"pause": ("P3", in_flight), "lost ledger": ("C8", 0)}.get(
+            outage["kind"], ("L6", 0)
+        )
+        yield promise, most <= allowed, f"a hospital saved {most} steps during: {outage['kind']}"
+
+
+def liveness(job):
+    for stall in job.record["stalls"]:
+        for name in job.hospitals if stall["kind"] != "nothing" else ():
+            if name != stall["node"]:
+                told = [line["time"] for line in job.job["told"][name] if line["event"] == "saved"]
+                times = [
+                    stall["began"],
+                    *(when for when in told if stall["began"] < when < stall["ended"]),
+                    stall["ended"],
+                ]
+                gap_s = max(map(job.between, times, times[1:]))
+                yield (
+                    "L1",
+                    gap_s <= GAP_S,
+                    f"{name} waited {gap_s:.1f} s between saved steps, during: "
+                    f"{stall['kind']} of {stall['node']}",
+                )
+    for name, mib in job.record["memory"].items():
+        yield (
+            "L2",
+            max(mib) - mib[0] <= 1.25 * job.spec["trunk_memory_mib"] + 150,
+            f"{name} grew from {mib[0]} to {max(mib)} MiB",
+        )
+    if job.record["scenario"] != "launcher" and job.name == "first":
+        for name in job.hospitals:
+            if job.lost_disk(name, math.inf):
+                errors = [each["said"] for each in job.record["exits"] if each["node"] == name]
+                yield (
+                    "C3" if job.entries["Prune"] else "C2",
+                    not errors,
+                    f"{name} lost its state folder, and stopped: {errors}",
+                )
+
+
+def whole_run(record):
+    for seen in record["seen"]:
+        yield seen["promise"], seen["holds"], seen["what"]
+    yield "C1", not record["exits"], f"nodes stopped by themselves: {record['exits']}"
+    yield "C1", not record["tracebacks"], f"tracebacks: {record['tracebacks']}"
+    yield "B2", not record["leaked"], f"found on the operator's machines: {record['leaked']}"
+    for command in record["commands"]:
+        is_fine = command["status"] in (0, 1, 2, "killed") and "Traceback" not in command["err"]
+        yield (
+            "P10",
+            is_fine,
+            f"`{' '.join(command['words'])}` ended with {command['status']}: "
+            f"{command['err'][-300:]}",
+        )
+    for name, sockets in record["sockets"].items():
+        strange = set(sockets) - set(record.get("addresses", {}).values())
+        yield (
+            "B5",
+            not strange,
+            f"{name} has other sockets than those to trunk servers: {sorted(strange)}",
+        )
+    for name, sent in record["sent_bytes"].items():
+        lines = [line for job in record["jobs"].values() for line in job["egress"][name]]
+        explained = sum(1.2 * line[4] + 1500 for line in lines) + 20_000 * (
+            record["ended"] - record["began"]
+        )  # headers, acknowledgements and keepalives
+        yield (
+            "B3",
+            sent <= explained,
+            f"{name}'s link carried {sent:,} bytes, and its record explains {explained:,.0f}",
+        )
+
+
+def queue(record):
+    listings = [
+        {job["name"]: job for job in json.loads(each["out"])}
+        for each in record["commands"]
+        if each["words"][::2] == ["jobs", "--json"] and each["status"] == 0
+    ]
+    if not listings:
+        return
+    spans, last = {}, listings[-1]
+    for name, job in record["jobs"].items():
+        saved = {step["step_id"] for step in job.get("log", ()) if step["outcome"] == "saved"}
+        if times := sorted(
+            line["time"]
+            for told in job["told"].values()
+            for line in told
+            if line["event"] == "submitted" and line["step_id"] in saved
+        ):
+            spans[name] = times
+        for listing in listings:
+            if listing.get(name, {}).get("state") == "finished":
+                is_kept = last.get(name, {}).get("state") == "finished" and last[name][
+                    "saved_steps"
+                ] == len(saved)
+                yield (
+                    "Q6",
+                    is_kept,
+                    f"job {name} was finished, has {len(saved)} saved steps, "
+                    f"and is now shown as {last.get(name)}",
+                )
+        if any(job.get("is_finished") for job in record["jobs"].values()):
+            yield "Q7", job.get("is_finished"), f"job {name} has not finished: {last.get(name)}"
+    for name, times in spans.items():
+        for other in spans.keys() - {name}:
+            inside = [when for when in spans[other] if times[0] < when < times[-1]]
+            yield (
+                "Q1",
+                not inside,
+                f"job {other} saved {len(inside)} steps after job {name} had begun and before "
+                "it had finished",
+            )
+    asked, done = {}, {}  # when each was first given, and when it first succeeded
+    for command in record["commands"]:
+        verb, words = command["words"][0], command["words"]
+        if verb in ("submit", "retry", "approve", "decline") and "changed.toml" not in words:
+            key = verb, words[-1], command["by"]
+            asked.setdefault(key, command["began"])
+            if command["status"] == 0:
+                done.setdefault(key, command["ended"])
+    for (verb, name, by), when in done.items():
+        shown = last.get(name)
+        if verb == "approve":
+            is_kept = shown and (by in shown["hospitals"] or ("decline", name, by) in asked)
+        else:
+            is_kept = (
+                shown
+                and (verb != "decline" or by in shown["declined"])
+                and (verb != "retry" or shown["state"] != "failed")
+            )
+        yield "Q5", is_kept, f"`{verb}` of {name} by {by} succeeded, and `jobs` now shows {shown}"
+        if verb == "decline":
+            late = [
+                line
+                for line in record["jobs"][name]["told"][by]
+                if line["event"] == "submitted" and line["time"] > when + 10
+            ]
+            yield (
+                "Q4",
+                not late,
+                f"{by} submitted {len(late)} steps of job {name} after declining it",
+            )
+    ready = {}
+    for name in record["jobs"].keys() - {"first"}:
+        hospitals = record["jobs"][name]["spec"]["studies"]
+        first, sure = (
+            [
+                min(times.get((verb, name, by), math.inf) for verb in ("approve", "decline"))
+                for by in hospitals
+            ]
+            for times in (asked, done)
+        )
+        offered = done.get(("retry", name, "operator")) or done.get(
+            ("submit", name, "operator"), math.inf
+        )
+        ready[name] = offered, max(offered, *sure)
+        if name in spans:
+            yield (
+                "Q2",
+                spans[name][0] > max(first),
+                f"job {name} began before every hospital had answered",
+            )
+        for by in hospitals:
+            early = [
+                when
+                for when, node, file in record["marks"]
+                if node == by
+                and f"/jobs/{name}/" in file
+                and when < asked.get(("approve", name, by), math.inf)
+            ]
+            yield "Q3", not early, f"{by} ran the code of job {name} before it had approved"
+    for name in ready.keys() & spans.keys():
+        free = max(
+            (times[-1] for times in spans.values() if times[-1] < spans[name][0]), default=0
+        )  # it cannot have begun before this
+        for other in ready.keys() & spans.keys():
+            if ready[other][0] < ready[name][0] and ready[other][1] < free:
+                yield (
+                    "Q2",
+                    spans[other][0] < spans[name][0],
+                    f"job {name} began before job {other}, which was offered earlier and was ready",
+                )

@@ -1,0 +1,769 @@
+"""An alliance of real processes, and the record of what it is told.
+
+Each machine is a network namespace. The whole runs inside namespaces of its own (see `enclosed`),
+so nothing that it starts can outlive it or reach another machine.
+"""
+
+import collections
+import contextlib
+import hashlib
+import json
+import os
+import random
+import re
+import shutil
+import signal
+import subprocess
+import threading
+import time
+import tomllib
+from pathlib import Path
+
+from tests.promises import disks
+
+COMMAND = str(Path(".venv/bin/splitledger").absolute())
+MEMBERS = [f"ledger-{n}" for n in range(4)]
+STILL_S = 120  # a job that stands still this long, with no fault left, is stuck
+
+# A small network, with 32 KiB of activations in a step. Importing it leaves a mark.
+NETWORK = """
+import os, time
+from torch import nn
+from splitledger import SplitNetwork
+
+with open(os.environ["PROMISES_MARKS"], "a") as marks:
+    marks.write(f"{time.time()} {os.environ['PROMISES_NODE']} {__file__}\\n")
+
+
+def build(setting):
+    bottom = nn.Sequential(nn.Conv2d(1, 4, 3, 2, 1), nn.BatchNorm2d(4), nn.ReLU())
+    trunk = nn.Sequential(nn.Conv2d(4, 8, 3, 2, 1), nn.BatchNorm2d(8), nn.ReLU(), nn.Flatten(),
+                          nn.Dropout(0.1), nn.Linear(512, 64), nn.ReLU())
+    head = nn.Linear(64, setting.findings)
+    return SplitNetwork(bottom=bottom, trunk=trunk, head=head, input_shape=(1, 32, 32))
+"""
+
+
+class SetUpError(Exception):
+    """The checker could not do its work. That says nothing about a promise."""
+
+
+class Stuck(Exception):
+    """The system has not done what a scenario needs in order to go on. The record says what."""
+
+
+def enclosed(*words):
+    """The command line that runs these words in new namespaces for processes and the network."""
+    rights = [] if os.geteuid() == 0 else ["--map-root-user"]
+    return [
+        "unshare",
+        *rights,
+        "--net",
+        "--pid",
+        "--fork",
+        "--mount-proc",
+        "--kill-child",
+        "sh",
+        "-c",
+        '"$@"; exit $?',
+        "sh",
+        *map(str, words),
+    ]
+
+
+def shell(line):
+    done = subprocess.run(line, shell=True, capture_output=True, text=True)
+    if done.returncode:
+        raise SetUpError(f"{line}: {done.stderr.strip()}")
+
+
+def until(holds, within_s, every_s=0.1):
+    end = time.monotonic() + within_s
+    while not (result := holds()) and time.monotonic() < end:
+        time.sleep(every_s)
+    return result
+
+
+def lines(text):
+    return [json.loads(line) for line in text.splitlines() if line.strip()]
+
+
+def fingerprint(steps):
+    return hashlib.sha256(json.dumps(steps, sort_keys=True).encode()).hexdigest()
+
+
+class Machine:
+    def __init__(self, number):
+        self.address, self.port = f"10.77.0.{10 + number}", f"v{number}"
+        self.mbit_s, self.muted, self.deafened, self._lock = None, 0, 0, threading.Lock()
+        own = Path("/proc/self/ns/net").readlink()
+        self.holder = subprocess.Popen(["unshare", "--net", "sleep", "infinity"])
+        until(
+            lambda: Path(f"/proc/{self.holder.pid}/ns/net").readlink() != own,
+            20,
+            0.01,
+        )
+        self.inside = f"nsenter --target {self.holder.pid} --net"
+        shell(
+            f"ip link add name {self.port} type veth peer name eth0 netns {self.holder.pid} "
+            f"&& ip link set dev {self.port} master hub up"
+        )
+        shell(
+            f"{self.inside} sh -c 'ip address add {self.address}/24 dev eth0 && ip link set "
+            "dev eth0 up && ip link set dev lo up'"
+        )
+
+    def shape(self, mbit_s=..., mute=0, deafen=0):
+        """A cut link drops every packet."""
+        with self._lock:
+            self.mbit_s = self.mbit_s if mbit_s is ... else mbit_s
+            self.muted, self.deafened = self.muted + mute, self.deafened + deafen
+            paced = (
+                f"tbf rate {self.mbit_s}mbit burst 32k limit 256k"
+                if self.mbit_s
+                else "pfifo limit 10000"
+            )
+            for prefix, device, is_cut in (
+                (self.inside, "eth0", self.muted),
+                ("", self.port, self.deafened),
+            ):
+                shell(
+                    f"{prefix} tc qdisc replace dev {device} root "
+                    f"{'pfifo limit 0' if is_cut else paced}"
+                )
+
+    def sockets(self):
+        found = set()
+        for line in Path(f"/proc/{self.holder.pid}/net/tcp").read_text().splitlines()[1:]:
+            _, _, peer, state, *_ = line.split()
+            host = ".".join(map(str, bytes.fromhex(peer[:8])[::-1]))
+            found.add("listens" if state == "0A" else f"{host}:{int(peer[9:], 16)}")
+        return found
+
+    def sent_bytes(self):
+        return int(re.search(rf"\b{self.port}:\s*(\d+)", Path("/proc/self/net/dev").read_text())[1])
+
+
+class Rig:
+    """Starts and strikes nodes, gives commands, and keeps the `record` that `judge.py` sees."""
+
+    def __init__(self, home, scenario, seed):
+        self.home, self.dir, self.verb = home, home / "alliance", "start"
+        self.chance = random.Random(f"{scenario} {seed}")
+        self.record = {
+            "scenario": scenario,
+            "seed": seed,
+            "began": time.time(),
+            "jobs": {},
+            "machines": {},
+        }
+        self.record |= {
+            key: []
+            for key in (
+                "faults",
+                "commands",
+                "exits",
+                "seen",
+                "autopsies",
+                "outages",
+                "stalls",
+                "jumps",
+            )
+        }
+        self.hospitals, self.servers, self.machines, self.running, self.dismissed = (
+            [],
+            [],
+            {},
+            {},
+            set(),
+        )
+        self.copies = collections.defaultdict(
+            bytearray
+        )  # of each history and egress record, as it grew
+        self.told = collections.defaultdict(list)
+        self.sockets, self.memory = collections.defaultdict(set), collections.defaultdict(list)
+        self.is_paced, self.planted = False, {}
+        self._reading, self._is_over = threading.RLock(), False
+        shell(
+            "ip link set dev lo up && ip link add name hub type bridge && ip address add "
+            "10.77.0.1/24 dev hub && ip link set dev hub up"
+        )
+        (home / "tiny.py").write_text(NETWORK)
+        self._watcher = threading.Thread(target=self._watch, daemon=True)
+        self._watcher.start()
+
+    # Setting up.
+
+    def write_job(self, name, studies, servers, top="", tables="", is_small=True, epochs=1):
+        network = (
+            '[network]\nbuild = "tiny:build"\npath = "."\ncut = "float32"\n' if is_small else ""
+        )
+        text = (
+            f"seed = {self.chance.randrange(1000)}\nstudies = {studies}\nepochs = {epochs}\n"
+            "in_flight = 4\n"
+            f"batch_size = {8 if is_small else 32}\ntrunk_servers = {servers}\n{top}\n"
+            f"{network}{tables}\n"
+        )
+        (path := self.home / f"{name}.toml").write_text(text)
+        spec = tomllib.loads(text)
+        spec["studies"] = {f"hospital-{n}": count for n, count in enumerate(studies)}
+        self.record["jobs"][name] = {
+            "spec": spec,
+            "cut_bytes": 32 << 10 if is_small else 16 << 20,
+            "complete": [],
+        }
+        if name == "first":
+            self.hospitals, self.servers = (
+                list(spec["studies"]),
+                [f"trunk-{n}" for n in range(servers)],
+            )
+        return path
+
+    def provision(self, together=(), mirrors=False):
+        """`together` lists the groups of nodes that share a machine. Returns the command."""
+        core = [*self.servers, *MEMBERS]
+        groups = [
+            *together,
+            *(
+                [name]
+                for name in core + self.hospitals
+                if not any(name in group for group in together)
+            ),
+        ]
+        for number, group in enumerate(groups):
+            self.machines |= dict.fromkeys(group, Machine(number))
+        self.record["machines"] = {name: machine.address for name, machine in self.machines.items()}
+        hosts = "".join(f'{name} = "{self.machines[name].address}"\n' for name in core)
+        (self.home / "alliance.toml").write_text(
+            f'job = "first.toml"\n[threads]\ntrunk = 2\nhospital = 1\n[hosts]\n{hosts}'
+        )
+        if (
+            done := self.call(
+                "provision", self.home / "alliance.toml", "--dir", self.dir, "--trial"
+            )
+        )["status"]:
+            return done
+        for name in self.servers + self.hospitals:
+            text = (path := self.kit(name) / "config" / f"{name}.toml").read_text()
+            if (
+                len({self.machines[server] for server in self.servers}) > 1
+            ):  # only the keys are a trial's
+                text = text.replace("trial = true", "trial = false")
+            if mirrors and name in self.hospitals:
+                self.mirror(name).mkdir(parents=True)
+                text = f'mirror = "{self.mirror(name)}"\n{text}'
+            path.write_text(text)
+        self.record["addresses"] = tomllib.loads(text)["servers"]
+        return done
+
+    def launch(self, together=(), mirrors=False, mbit_s=None, verb="start"):
+        if (done := self.provision(together, mirrors))["status"]:
+            raise SetUpError(f"provision: {done['err']}")
+        self.verb = verb
+        self.pace(mbit_s)
+        self.start(*self.nodes)
+        if not until(lambda: all(self.saved(name) >= 3 for name in self.hospitals), 180):
+            raise SetUpError(f"the alliance does not start: {self.waits()} {self.record['exits']}")
+
+    @property
+    def nodes(self):
+        return [*MEMBERS, *self.servers, *self.hospitals]
+
+    def kit(self, name, job="first"):
+        kit = self.dir if name == "operator" else self.dir / "kits" / name
+        return kit if job == "first" else kit / "jobs" / job
+
+    def state(self, name, job="first"):
+        return self.kit(name, job) / "nodes" / name
+
+    def mirror(self, name):
+        return self.home / "mirrors" / name
+
+    def secret(self, name):
+        return (
+            bytes.fromhex((self.kit(name) / "credentials" / name / "secret").read_text())
+            if name in self.hospitals
+            else None
+        )
+
+    def run_of(self, job):
+        return tomllib.loads((self.kit("operator", job) / "config/operator.toml").read_text())[
+            "run"
+        ]
+
+    def beside(self, name):
+        return [each for each in self.nodes if self.machines[each] is self.machines[name]]
+
+    def pace(self, mbit_s, *names):
+        self.is_paced = bool(mbit_s)
+        for name in names or self.hospitals:
+            self.machines[name].shape(mbit_s)
+
+    # Processes.
+
+    def _environment(self, name):
+        return os.environ | {
+            "PROMISES_NODE": name,
+            "PROMISES_MARKS": str(self.home / "marks"),
+            "PYTHONDONTWRITEBYTECODE": "1",
+        }
+
+    def spawn(self, name, words):
+        with (self.home / f"{name}.log").open("ab") as log:
+            log.write(f"--- started at {time.time():.3f}\n".encode())
+            log.flush()
+            process = subprocess.Popen(
+                list(map(str, words)),
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                process_group=0,
+                env=self._environment(name),
+            )
+        process.is_accounted_for = False
+        self.running[name] = process
+
+    def start(self, *names):
+        for name in names:
+            self.spawn(
+                name, [*self.machines[name].inside.split(), COMMAND, self.verb, self.kit(name)]
+            )
+
+    def signal(self, number, *names):
+        for name in names:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(self.running[name].pid, number)
+
+    def kill(self, *names):
+        self._note_exits()
+        for name in names:
+            self.running[name].is_accounted_for = True
+        self.signal(signal.SIGKILL, *names)
+        for name in names:
+            self.running[name].wait()
+            until(lambda name=name: not self._group(name), 20, 0.02)
+
+    def _group(self, name):
+        """The living processes of a node."""
+        found = []
+        for path in Path("/proc").glob("[0-9]*/stat"):
+            with contextlib.suppress(OSError, IndexError):
+                fields = path.read_text().rpartition(")")[2].split()
+                if int(fields[2]) == self.running[name].pid and fields[0] != "Z":
+                    found.append(path.parent)
+        return found
+
+    def log_of(self, name):
+        return (self.home / f"{name}.log").read_text(errors="replace")
+
+    def is_voting(self, member):
+        return "voting" in self.log_of(member).rpartition("--- started")[2]
+
+    def waits(self, job="first"):
+        found = {}
+        for name in self.nodes:
+            with contextlib.suppress(OSError):
+                found[name] = (self.state(name, job) / "waiting").read_text().strip()[:200]
+        return found
+
+    # Commands.
+
+    def call(self, *words, by="operator", killed_after_s=None, within_s=200):
+        began = time.time()
+        process = subprocess.Popen(
+            [COMMAND, *map(str, words)],
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+            process_group=0,
+            env=self._environment(by),
+        )
+        try:
+            (out, err), status = (
+                process.communicate(timeout=killed_after_s or within_s),
+                process.returncode,
+            )
+        except subprocess.TimeoutExpired:
+            os.killpg(process.pid, signal.SIGKILL)
+            (out, err), status = process.communicate(), "killed" if killed_after_s else "hung"
+        short = [str(word).replace(f"{self.home}/", "") for word in words]
+        done = {
+            "words": short,
+            "by": by,
+            "began": began,
+            "ended": time.time(),
+            "status": status,
+            "out": out.replace(f"{self.home}/", ""),
+            "err": err[-1500:].replace(f"{self.home}/", ""),
+        }
+        noted = dict(done)
+        if words[0] == "log" and status == 0:
+            noted |= {
+                "out": "",
+                "steps": len(steps := lines(out)),
+                "fingerprint": fingerprint(steps),
+            }
+        self.record["commands"].append(noted)
+        return done
+
+    def insist(self, *words, by="operator", chance=None):
+        """Gives a command until it succeeds.
+
+        With `chance`, it may be killed first, and given twice.
+        """
+        if chance and chance.random() < 0.5:
+            self.call(*words, by=by, killed_after_s=chance.uniform(0.3, 1.5))
+        end = time.monotonic() + 180
+        for _ in range(2 if chance and chance.random() < 0.3 else 1):
+            while (
+                (done := self.call(*words, by=by))["status"] == 1
+                and time.monotonic() < end
+                and "has finished" not in done["err"]
+            ):
+                time.sleep(1)
+            is_fine = done["status"] == 0 or "has finished" in done["err"]
+            self.see(
+                "P2",
+                is_fine,
+                f"`{' '.join(done['words'])}` exits {done['status']}: {done['err'][-200:]}",
+            )
+        return done
+
+    def statuses(self, job="first"):
+        done = self.call("status", self.kit("operator", job), "--json")
+        return (
+            {name: of for name, of in json.loads(done["out"]).items() if of}
+            if done["status"] == 0
+            else {}
+        )
+
+    def snapshot(self, chance=None):
+        """Returns its number if it is complete, and then keeps the digests of its files."""
+        done = self.insist("snapshot", self.dir, "--wait-s", 4, chance=chance)
+        if found := re.match(r"snapshot (\d+), .*: complete", done["out"]):
+            files = {
+                name: disks.snapshots(self.state(name), self.secret(name)).get(found[1])
+                for name in self.hospitals
+            }
+            self.record["jobs"]["first"]["complete"].append(
+                {"snapshot": found[1], "time": time.time(), "files": files}
+            )
+            return int(found[1])
+        return None
+
+    # The record.
+
+    def see(self, promise, holds, what):
+        """Notes something that only the scenario can see, at that moment."""
+        self.record["seen"].append(
+            {"promise": promise, "holds": bool(holds), "what": what, "time": time.time()}
+        )
+        return holds
+
+    @contextlib.contextmanager
+    def noting(self, key, **about):
+        self.record[key].append(noted := {**about, "began": time.time(), "ended": 1e18})
+        yield noted
+        noted["ended"] = time.time()
+
+    def _watch(self):
+        last, ahead = time.time(), time.time() - time.monotonic()
+        for turn in range(1 << 60):
+            if self._is_over:
+                return
+            if (
+                jump_s := time.time() - time.monotonic() - ahead
+            ) > 0.5:  # as when a virtual machine is suspended
+                self.record["jumps"].append([last, time.time(), jump_s])
+            last, ahead = time.time(), ahead + jump_s
+            self.read()
+            self._note_exits()
+            for name in self.hospitals if self.machines and turn % 5 == 0 else ():
+                with contextlib.suppress(KeyError):
+                    self.sockets[name] |= self.machines[name].sockets()
+            time.sleep(0.1)
+
+    def _note_exits(self):
+        with self._reading:
+            for name, process in list(self.running.items()):
+                if process.poll() and not process.is_accounted_for and name not in self.dismissed:
+                    process.is_accounted_for = True
+                    said = self.log_of(name).strip().splitlines()[-1][-300:]
+                    self.record["exits"].append(
+                        {
+                            "node": name,
+                            "status": process.returncode,
+                            "time": time.time(),
+                            "said": said,
+                        }
+                    )
+
+    def _files(self):
+        for job in list(self.record["jobs"]):
+            for name in self.hospitals:
+                yield (job, name, "history"), self.kit(name, job) / "history" / f"{name}.jsonl"
+                yield (job, name, "egress"), self.kit(name, job) / "egress" / f"{name}.log"
+
+    def read(self):
+        """Copies the whole lines that are new. Nothing that was copied is ever read again."""
+        with self._reading:
+            for key, path in self._files():
+                with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+                    file.seek(len(self.copies[key]))
+                    new = file.read()
+                    self.copies[key] += (new := new[: new.rfind(b"\n") + 1])
+                    if key[2] == "history":
+                        self.told[key[:2]] += lines(new)
+
+    def saved(self, name=None, job="first", submitted_after=0):
+        with self._reading:
+            told = [
+                line
+                for each in ([name] if name else self.hospitals)
+                for line in self.told[job, each]
+            ]
+        fresh = {
+            line["step_id"]
+            for line in told
+            if line["event"] == "submitted" and line["time"] > submitted_after
+        }
+        return sum(line["event"] == "saved" and line["step_id"] in fresh for line in told)
+
+    def progress(self):
+        with self._reading:
+            return sum(map(len, self.told.values())), sum(
+                copy.count(b" Recompute ") for copy in self.copies.values()
+            )
+
+    def weigh_servers(self):
+        """Notes each server's memory, with that of its child processes."""
+        for name in self.servers:
+            kib = 0
+            for process in self._group(name):
+                with contextlib.suppress(OSError, TypeError):
+                    kib += int(
+                        re.search(r"Pss_Anon:\s+(\d+)", (process / "smaps_rollup").read_text())[1]
+                    )
+            self.memory[name].append(kib >> 10)
+
+    def autopsy(self):
+        """What is on the disks while every node is dead."""
+        self.read()
+        servers = {}
+        for name in self.servers:
+            _, entries = disks.log_copy(self.state(name), self.run_of("first"))
+            servers[name] = {
+                "seals": [each["step"] for each in entries if each["kind"] == "Seal"],
+                "blobs": disks.blobs(self.state(name)),
+                "length": entries[-1]["at"] if entries else 0,
+            }
+        hospitals = {name: disks.hospital(self.state(name)) for name in self.hospitals}
+        self.record["autopsies"].append(
+            {"time": time.time(), "servers": servers, "hospitals": hospitals}
+        )
+
+    # The end of a scenario.
+
+    def wait_for(self, promise, what, holds, job="first"):
+        """Waits as long as anything moves, up to a point."""
+        last, moved, began = None, time.monotonic(), time.monotonic()
+        while not holds():
+            if (now := self.progress()) != last:
+                last, moved = now, time.monotonic()
+            if self.record["exits"] or time.monotonic() > min(moved + STILL_S, began + 3 * STILL_S):
+                self.see(
+                    promise,
+                    False,
+                    f"waited in vain for {what}. Exits: {self.record['exits']}. Waits: "
+                    f"{self.waits(job)}",
+                )
+                raise Stuck
+            time.sleep(0.5)
+        self.see(promise, True, what)
+
+    def finish(self):
+        """Lets the first job end, on healthy nodes and fast links."""
+        self.pace(None)
+        staying = [name for name in self.hospitals if name not in self.dismissed]
+        self.wait_for(
+            "L4",
+            "the hospitals to finish",
+            lambda: all(self.running[name].poll() == 0 for name in staying),
+        )
+        servers = [name for name in self.servers if name not in self.dismissed]
+
+        def is_settled():
+            statuses = self.statuses()
+            return all(name in statuses and statuses[name]["settled"] for name in servers)
+
+        self.wait_for("C5", "every server to be settled", is_settled)
+        self.wait_for("C6", "every member to vote", lambda: all(map(self.is_voting, MEMBERS)))
+        self.record["jobs"]["first"]["is_finished"] = True
+
+    def check_apart(self, job, hospital):
+        """The checks that the operator and one hospital can make with their own kits."""
+        for name in "operator", hospital:
+            for verb, *more in ["verify"], ["replay", "--workers", 2]:
+                done = self.call(verb, self.kit(name, job), *more, by=name)
+                self.see(
+                    "R3",
+                    done["status"] == 0,
+                    f"{verb} of {job} at {name} exits {done['status']}: "
+                    f"{(done['out'] + done['err'])[-400:]}",
+                )
+        done = self.call(
+            "export", self.kit("operator", job), "--out", out := self.home / f"{job}.safetensors"
+        )
+        exported = disks.tensors(out.read_bytes()) if done["status"] == 0 else {}
+        self.record["jobs"][job]["exported"] = {
+            name: disks.digest(data) for name, data in exported.items()
+        }
+
+    def gathered(self):
+        """The contents of all kits in one folder, as docs/how-to/checking.md describes."""
+        folder = self.home / "gathered"
+        folder.mkdir()
+        for name in "operator", *self.hospitals, *self.servers:
+            for part in self.kit(name).iterdir():
+                if part.name != "kits":
+                    shell(f"cp -a --no-clobber '{part}' '{folder}' || true")
+        return folder
+
+    def close(self):
+        """Stops every node, and completes the record from their disks."""
+        self._note_exits()
+        self.record["running"] = {name: process.poll() for name, process in self.running.items()}
+        self.kill(*self.running)
+        self.read()
+        self._is_over = True
+        self._watcher.join()
+        record, folder = self.record, self.gathered()
+        record["ended"], record["dismissed"], record["memory"] = (
+            time.time(),
+            sorted(self.dismissed),
+            self.memory,
+        )
+        record["sockets"] = {name: sorted(found) for name, found in self.sockets.items()}
+        record["sent_bytes"] = {
+            name: self.machines[name].sent_bytes() for name in self.hospitals if self.machines
+        }
+        logs = [*self.home.glob("*.log"), *self.dir.glob("logs/*.log")]
+        record["tracebacks"] = {
+            path.stem: "Traceback" + text.partition("Traceback")[2][:1500]
+            for path in logs
+            if "Traceback" in (text := path.read_text(errors="replace"))
+        }
+        marks = (
+            (self.home / "marks").read_text().splitlines() if (self.home / "marks").exists() else []
+        )
+        record["marks"] = [[float(when), node, file] for when, node, file in map(str.split, marks)]
+        for job in record["jobs"].values():
+            job |= {"told": {}, "egress": {}, "kept": {}}
+        for (name, hospital, kind), path in self._files():
+            copy, job = bytes(self.copies[name, hospital, kind]), record["jobs"][name]
+            job["kept"][f"{hospital} {kind}"] = [
+                disks.digest(copy),
+                disks.digest(path.read_bytes()[: len(copy)] if path.exists() else b""),
+            ]
+            if kind == "history":
+                job["told"][hospital] = self.told[name, hospital]
+            else:
+                job["egress"][hospital] = [
+                    [float(f[0]), f[1], f[2], f[3], int(f[4])]
+                    for f in map(str.split, copy.decode().splitlines())
+                ]
+        for name, job in record["jobs"].items():
+            if (self.kit("operator", name) / "config").exists():
+                self._read_disks(name, job, folder if name == "first" else folder / "jobs" / name)
+        self._search_core()
+
+    def _read_disks(self, name, job, folder):
+        job["run"] = run = self.run_of(name)
+        copies = {server: disks.log_copy(self.state(server, name), run) for server in self.servers}
+        job["chains"] = {server: chains for server, (chains, _) in copies.items()}
+        job["entries"] = max(copies.values(), key=lambda copy: len(copy[0]))[1]
+        job["blobs"] = {server: disks.blobs(self.state(server, name)) for server in self.servers}
+        job["files"] = {
+            node: disks.snapshots(self.state(node, name), self.secret(node))
+            for node in self.hospitals + self.servers
+        }
+        job["log"] = lines(self.call("log", folder, "--json")["out"])
+        if not job["log"]:
+            return
+        job["verify"] = self.call("verify", folder, "--json")
+        job["replay"] = self.call(
+            "replay", folder, "--json", "--workers", 8 if self.record["stalls"] else 4, within_s=400
+        )
+        last = max(
+            self.state(self.servers[0], name).glob("snapshots/*.safetensors"),
+            key=lambda path: int(path.stem),
+            default=None,
+        )
+        with contextlib.suppress(Exception):
+            job["last_trunk"] = {
+                key: disks.digest(data) for key, data in disks.tensors(last.read_bytes()).items()
+            }
+        if name == "first" and job.get("is_finished"):
+            self._spoil(folder, job)
+
+    def _spoil(self, folder, job):
+        """The system's own checks must notice one flipped bit in the gathered copy."""
+        name = next(name for name in self.hospitals if name not in self.dismissed)
+        done = self.call("egress", self.kit(name) if self.kit(name) != self.dir else folder)
+        self.see(
+            "B4",
+            done["status"] == 0,
+            f"egress of {name} exits {done['status']}: {done['err'][-200:]}",
+        )
+        if self.record["scenario"] != "launcher":
+            return
+        for path in (
+            folder / "nodes" / name / "snapshots/0.safetensors",
+            folder / "egress" / f"{name}.log",
+        ):
+            data = bytearray(path.read_bytes())
+            data[len(data) // 2] ^= 1
+            path.write_bytes(data)
+        for promise, verb in ("R5", "verify"), ("R5", "replay"), ("B4", "egress"):
+            status = self.call(verb, folder)["status"]
+            self.see(promise, status == 1, f"{verb} exits {status} after a bit was flipped")
+
+    def _search_core(self):
+        planted = dict(self.planted)
+        for name in self.hospitals:
+            planted |= {
+                f"{name}'s secret": self.secret(name),
+                f"{name}'s secret as text": self.secret(name).hex().encode(),
+            }
+            for path in sorted(self.state(name).glob("snapshots/*.safetensors"))[-1:]:
+                with contextlib.suppress(Exception):
+                    weights = max(
+                        (
+                            data
+                            for key, data in disks.tensors(path.read_bytes()).items()
+                            if key.startswith("head.")
+                        ),
+                        key=len,
+                    )
+                    planted[f"{name}'s head"] = weights[:48]
+        core = [*self.servers, *MEMBERS]
+        places = [
+            self.state(name) if self.kit(name) == self.dir else self.kit(name) for name in core
+        ]
+        paths = [path for place in places for path in place.rglob("*") if path.suffix != ".tmp"] + [
+            self.home / f"{name}.log" for name in core
+        ]
+        self.record["leaked"] = disks.search(paths, planted)
+
+
+class Launcher(Rig):
+    """The same record, of `splitledger run`, which keeps all nodes in one folder."""
+
+    def kit(self, name, job="first"):
+        return self.dir
+
+    def gathered(self):
+        return shutil.copytree(
+            self.dir, self.home / "gathered", ignore=shutil.ignore_patterns("etcd-*")
+        )
