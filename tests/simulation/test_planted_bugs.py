@@ -364,9 +364,9 @@ def steps_leave_before_the_history_is_durable(patch: Patch) -> None:
 @breaks("history")
 def fenced_steps_reported_only_if_the_log_names_them(patch: Patch) -> None:
     @around(patch, History, "hear")
-    def _(true, self, fact):
+    def _(true, self, fact, *more):
         if isinstance(fact, Saved | Refused):
-            true(fact)
+            true(fact, *more)
 
 
 # Replay and snapshots.
