@@ -400,10 +400,10 @@ def round_across_a_snapshot(patch: Patch) -> None:
 @breaks("snapshots")
 def part_written_from_older_weights(patch: Patch) -> None:
     @around(patch, OwnParts, "write")
-    async def _(true, self, marked):
+    async def _(true, self, *arguments):
         state = self._store.state
         states, state.states = state.states, state.states[:1]
-        await true(marked)
+        await true(*arguments)
         state.states = states
 
 
