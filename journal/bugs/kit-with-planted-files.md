@@ -7,9 +7,11 @@ package took the place of the module that the hospital had reviewed. Nothing nam
 
 **Fix.** `certificate request` refuses a hospital's kit that has any file or link which `provision` does not write. No
 file can prove that a kit has been used before, so a renewal needs `--used-kit`. A `job.json` must name a job. The
-message that asks for a digest to be approved lists the files that the digest covers.
+message that asks for a digest to be approved lists the files that the digest covers. An empty folder counts as a
+file, since `run` asks no policy where there is one called `launcher`. The node file may not take its policy or its job
+from another of the kit's files.
 
-**Test.** `tests/boundary/test_hostile_operator.py`: `test_a_new_kit_with_a_planted_file_is_refused` and the three tests
+**Test.** `tests/boundary/test_hostile_operator.py`: `test_a_new_kit_with_a_planted_file_is_refused` and the six tests
 that follow it.
 
 **Cost.** A hospital requests its certificate before it puts scans and code into its kit, and adds an option to renew.

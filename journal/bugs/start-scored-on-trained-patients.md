@@ -15,7 +15,8 @@ finds. Weights whose record is lost are refused.
 **Test.** `tests/scans/test_sides.py`: `test_a_side_does_not_depend_on_the_other_studies`,
 `test_no_patient_is_held_out_who_trained_any_earlier_run_of_a_chain`,
 `test_the_record_follows_the_weights_through_the_jobs_of_a_queue`. Others in that file cover `data.npz`, `fit` and a
-lost record.
+lost record. `tests/scans/test_lost_sides.py` covers a picture that moves between `data.npz` and a folder, a renamed
+hospital, and a job that a hospital sat out under `serve`.
 
 **Cost.** With 180,000 studies, dividing them and making the record takes 8 s and 250 MiB at a hospital's start.
 The held-out share is approximate, and other studies are held out than before. Where the draw leaves a side

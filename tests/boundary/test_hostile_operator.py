@@ -6,6 +6,7 @@ import importlib.util
 import py_compile
 import random
 import shutil
+import zipfile
 from pathlib import Path
 
 import pytest
@@ -15,7 +16,7 @@ from splitledger.cluster.machine import free_address
 from splitledger.concurrency import Waits, race
 from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import RunFolder
-from splitledger.config.job import Job
+from splitledger.config.job import Data, Job
 from splitledger.config.network import NetworkChoice
 from splitledger.config.node import NodeConfig
 from splitledger.config.policy import Policy
@@ -121,6 +122,39 @@ def test_a_new_kit_may_have_no_link(new_kit: Path, tmp_path: Path) -> None:
     (kit / "nodes").unlink()
     assert not splitledger("certificate", "request", kit, "--out", tmp_path / "csr").stderr
     splitledger("certificate", "request", kit, "--out", tmp_path / "csr", "--used-kit")
+
+
+def test_a_new_kit_may_not_pass_for_the_folder_of_a_run(new_kit: Path, tmp_path: Path) -> None:
+    """`run` would ask no policy before it loads the code of such a folder's job."""
+    kit = RunFolder(shutil.copytree(new_kit, tmp_path / "kit"))
+    kit.launcher.mkdir()
+    asked = splitledger("certificate", "request", kit.root, "--out", tmp_path / "csr", status=2)
+    assert "'launcher'" in asked.stderr
+
+
+@pytest.mark.parametrize("key", ["policy_from", "job"])
+def test_a_new_kit_may_not_hide_its_policy_or_its_job_in_another_file(
+    new_kit: Path, tmp_path: Path, key: str
+) -> None:
+    kit = RunFolder(shutil.copytree(new_kit, tmp_path / "kit"))
+    config, hidden = read_toml(kit.node_file(SITE), NodeConfig), f"credentials/{SITE}/generation"
+    lenient = replace(config, policy=Policy(allow_common_start=True, share_scores=True))
+    write_toml(kit.root / hidden, kit.job() if key == "job" else lenient)
+    write_toml(kit.node_file(SITE), replace(config, **{key: f"../{hidden}"}))
+    asked = splitledger("certificate", "request", kit.root, "--out", tmp_path / "csr", status=2)
+    assert f"`{key}`" in asked.stderr
+
+
+def test_a_kits_job_file_cannot_name_a_dataset(new_kit: Path, tmp_path: Path) -> None:
+    """Python finds an archive at the end of any file, such as one that every kit has."""
+    kit = RunFolder(shutil.copytree(new_kit, tmp_path / "kit"))
+    carrier = Credentials(kit.credentials(SITE)).core_authority
+    with zipfile.ZipFile(carrier, "a") as archive:
+        archive.writestr("hidden.py", f"open({str(tmp_path / 'imported')!r}, 'w')")
+    scans = Scans(dataset="hidden:studies", path=str(carrier))
+    write_toml(kit.job_file, Job(studies=(64,), data=Data(findings=("mass",)), scans=scans))
+    said = splitledger("held-out", kit.job_file, status=2).stderr
+    assert not (tmp_path / "imported").exists() and "`scans.dataset`" in said
 
 
 def test_the_first_jobs_credentials_lead_to_no_other_folder(tmp_path: Path) -> None:

@@ -194,3 +194,12 @@ def test_a_picture_in_an_npz_file_is_prepared_as_predict_prepares_it(tmp_path, s
     network = network_of(job, 1)
     given = network.images(open_studies(job, NAME).held_out(np.arange(2)).scans)
     np.testing.assert_array_equal(given[1], read_scan(tmp_path / "1.png", network.input_shape))
+
+
+def test_a_jpeg_2000_file_with_deep_colours_is_refused(tmp_path: Path) -> None:
+    Image.new("RGB", (8, 8), (255, 255, 255)).save(path := tmp_path / "scan.jp2")
+    assert (read_scan(path, (3, 8, 8)) == 2).all()
+    content = path.read_bytes()  # Pillow cannot write one, so each channel is said to have 16 bits
+    path.write_bytes(content.replace(b"\x07\x01\x01" * 3, b"\x0f\x01\x01" * 3, 1))
+    with pytest.raises(BadInputError, match="JPEG2000 file with several channels of more than 8"):
+        read_scan(path, (3, 8, 8))

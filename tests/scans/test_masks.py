@@ -66,6 +66,17 @@ def test_a_grey_mask_is_read_by_its_greys_however_it_is_stored(tmp_path: Path) -
     assert mask_of(scan, mask) == CLASSES.tolist()
 
 
+@pytest.mark.parametrize("mask", [np.zeros_like(CLASSES), CLASSES // 2 * 2])
+def test_a_palette_of_colours_is_one_even_where_a_mask_uses_only_its_greys(
+    tmp_path: Path, mask: np.ndarray
+) -> None:
+    Image.fromarray(CLASSES).save(scan := tmp_path / "scan.png")
+    indexed = Image.fromarray(mask)
+    indexed.putpalette([255, 255, 255, 255, 0, 0, 0, 0, 0])
+    indexed.save(path := tmp_path / "mask.png")
+    assert mask_of(scan, path) == mask.tolist()
+
+
 def test_the_mask_of_an_oblique_volume_is_written_onto_it(tmp_path: Path) -> None:
     truth = np.random.default_rng(0).integers(0, 2, (4, 4, 4), np.uint8)
     for angles in itertools.product(np.radians([0, 30, 45, 90]), repeat=3):

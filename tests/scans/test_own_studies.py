@@ -35,7 +35,13 @@ def test_each_scan_has_its_own_labels_and_one_use(tmp_path: Path) -> None:
 
 def test_a_spreadsheet_may_say_which_are_held_out(tmp_path: Path) -> None:
     job = small_site(tmp_path, studies=2)
-    rows = ["mass; held_out;age;file;effusion", "1;;70;7.png", "0;1;8;2.png;1", "", "NA;0;;3.png;0"]
+    rows = [
+        "mass; held_out;age;file;effusion",
+        "1;;70;7.png;",
+        "0;1;8;2.png;1",
+        "",
+        "NA;0;;3.png;0",
+    ]
     (tmp_path / "scans/labels.csv").write_text("\r\n".join(rows), encoding="utf-8-sig")
     studies = open_studies(job, NAME)
     assert numbers(studies.training(np.arange(2)).scans) == [3, 7]

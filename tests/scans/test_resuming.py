@@ -11,7 +11,8 @@ from splitledger.cluster.preparation import prepared, write_node_files
 from splitledger.config.folder import RunFolder
 from splitledger.errors import BadInputError
 from tests.clusters import splitledger
-from tests.scans.test_sides import NAME, job_file, write_scans
+from tests.scans.test_sides import NAME, job_file, listed, write_scans
+from tests.scans.test_sides import home as home
 from tests.scans.test_sides import trained as trained
 
 SHARE = "held_out_share = 0.25"
@@ -96,3 +97,18 @@ def test_a_preparation_that_was_cut_short_leaves_no_weights_to_another_job(copie
     logbook_path(second).unlink()
     prepare(job_file(copied, SHARE), second.root)
     assert not list(second.root.glob("credentials/*/start.*"))
+
+
+@pytest.mark.parametrize("is_held_out", [False, True])
+def test_a_finished_run_gives_no_report_for_studies_that_were_edited_in_place(
+    home: Path, is_held_out: bool
+) -> None:
+    command = "run", home / "job.toml", "--dir", home / "first"
+    held_out, table = listed(home / "first"), home / NAME / "labels.csv"
+    number, labels = min(held_out if is_held_out else {*range(40)} - held_out), table.read_text()
+    table.write_text(labels.replace(f"{number:03}.dcm,{number % 2}", f"{number:03}.dcm,NA"))
+    said = splitledger(*command, status=2).stderr
+    assert ("splitledger evaluate" if is_held_out else f"{number:03}.dcm: has other labels") in said
+
+    table.write_text(labels)
+    assert "already finished" in splitledger(*command).stdout

@@ -61,7 +61,7 @@ def test_a_file_of_that_name_in_another_folder_is_not_taken(tmp_path: Path) -> N
 
 
 def test_rows_without_a_file_are_passed_over_only_on_request(tmp_path: Path) -> None:
-    table = NIH + "".join(f"absent{n}.png,Hernia,0,9\n" for n in range(150))
+    table = NIH + "".join(f"absent{n}.png,Hernia,0,9,,,\n" for n in range(150))
     some = {"place": lambda name: name.startswith("0") and name}
     with pytest.raises(BadInputError, match=r"50 more .* set `scans.skip_missing_files`"):
         labels_of(site(tmp_path, table, ("Hernia",), **some))
@@ -78,7 +78,7 @@ def test_rows_without_a_file_are_passed_over_only_on_request(tmp_path: Path) -> 
     ],
 )
 def test_a_name_that_resembles_a_finding_is_refused(tmp_path: Path, finding, cell) -> None:
-    table, findings = f"{NIH}4.png,{cell},0,4\n", ("Hernia", finding)
+    table, findings = f"{NIH}4.png,{cell},0,4,,,\n", ("Hernia", finding)
     with pytest.raises(
         BadInputError, match=f"`{cell}` where the job has `{finding}`.* Use the same spelling"
     ):
@@ -278,3 +278,17 @@ def test_quoted_cells_and_a_separator_at_the_end_of_every_row_are_read(tmp_path:
 def test_a_finding_with_two_columns_is_refused(tmp_path: Path) -> None:
     with pytest.raises(BadInputError, match="has 2 columns called `mass`"):
         labels_of(site(tmp_path, "file,mass,mass\n0.png,1,0\n1.png,0,1", ("mass",)))
+
+
+@pytest.mark.parametrize("rows", ["0.png,1,0,1\n1.png,0,1", "0.png,1,0\n1.png,0,1"])
+def test_a_row_that_lacks_a_cell_is_refused(tmp_path: Path, rows: str) -> None:
+    """Nothing says which cell it lacks. If that is `smoker`, the mass is read as an effusion."""
+    with pytest.raises(BadInputError, match="line 3: it has 3 cells, and the first line has 4"):
+        labels_of(site(tmp_path, f"file,smoker,effusion,mass\n{rows}", ("effusion", "mass")))
+
+
+def test_only_the_first_line_may_end_in_a_separator(tmp_path: Path) -> None:
+    assert labels_of(site(tmp_path, "file,mass,\n0.png,1\n1.png,0", ("mass",))).tolist() == [
+        [1],
+        [0],
+    ]

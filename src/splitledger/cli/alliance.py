@@ -13,6 +13,7 @@ from splitledger.config.folder import OPERATOR, RunFolder, load_kit, node_file_i
 from splitledger.config.node import role_of, split_address
 from splitledger.errors import BadInputError, FatalError
 from splitledger.learning import numerics
+from splitledger.monitoring import escaping
 from splitledger.whole_files import write_whole
 
 if TYPE_CHECKING:
@@ -68,7 +69,7 @@ def preflight(kit: Kit, as_json: AsJson = False) -> None:
     for check, verdict, words in preflight(load_kit(kit)):
         results[check] = {"verdict": verdict, "words": words}
         if not as_json:
-            print(f"{verdict:<8}{check:<12} {words}", flush=True)
+            print(f"{verdict:<8}{check:<12} {escaping.lines(words)}", flush=True)
     if as_json:
         print(json.dumps(results))
     raise typer.Exit(1 if any(each["verdict"] == "failed" for each in results.values()) else 0)

@@ -16,6 +16,7 @@ from splitledger.cli.checks import checking, conclude
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.errors import BadInputError
 from splitledger.learning import numerics
+from splitledger.monitoring import escaping
 
 app = typer.Typer()
 Folder = Annotated[Path, typer.Argument(help="The run's folder, or a kit.", metavar="DIR")]
@@ -180,6 +181,6 @@ def _verdict(problems: list[str], unchecked: list[str], holds: str) -> str:
 
 def _list(label: str, lines: list[str]) -> None:
     for line in lines[:_MOST_SHOWN]:
-        print(f"{label}: {line}")
+        print(f"{label}: {escaping.lines(line)}")
     if lines[_MOST_SHOWN:]:
         print(f"... and {len(lines) - _MOST_SHOWN} more")

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import logging
 from pathlib import Path
 from typing import Annotated
@@ -34,7 +35,7 @@ def status(root: LiveRun, as_json: AsJson = False) -> None:
                 raise operator.unanswered(folder)
             if as_json:  # as plain objects, without the tag that a message has
                 plain = {name: of and msgspec.structs.asdict(of) for name, of in statuses.items()}
-                return [msgspec.json.encode(plain).decode()]
+                return [json.dumps(json.loads(msgspec.json.encode(plain)))]  # all in ASCII
             return list(describe(folder, statuses, await operator.raft_roles(statuses)))
 
     print(*map(one_line, asyncio.run(look(folder := RunFolder(root)))), sep="\n")

@@ -23,6 +23,7 @@ from splitledger.cluster.new_nodes import grown, set_up
 from splitledger.cluster.preparation import prepared, write_node_files
 from splitledger.cluster.processes import Command, NodeProcess, node_command
 from splitledger.cluster.progress import Progress
+from splitledger.cluster.resuming import check_finished
 from splitledger.concurrency import Signal, every, first_cause, now_s, race, stop
 from splitledger.config.folder import OPERATOR, RunFolder
 from splitledger.config.job import Job
@@ -54,6 +55,8 @@ async def launch(
 ) -> AsyncIterator["Cluster"]:
     """A run that is over starts no node. A node that stops with an error raises it in the block."""
     with _set_up(job_file, RunFolder(root), command) as cluster:
+        if cluster.logbook.is_over:
+            check_finished(cluster.job, cluster.folder)
         async with contextlib.nullcontext() if cluster.logbook.is_over else cluster.running():
             yield cluster
 

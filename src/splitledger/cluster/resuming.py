@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from splitledger.audit.log import read_facts
 from splitledger.cluster.logbook import Logbook
 from splitledger.config.files import read_toml, write_toml
 from splitledger.config.folder import RunFolder
@@ -18,7 +19,7 @@ from splitledger.config.job import Job, difference
 from splitledger.config.node import NodeConfig
 from splitledger.config.scans import PATHS, Scans
 from splitledger.data import sides
-from splitledger.data.opening import open_studies, open_unchanged
+from splitledger.data.opening import open_held, open_studies
 from splitledger.errors import BadInputError, is_passing
 from splitledger.identity.credentials import Credentials
 
@@ -87,6 +88,13 @@ def follow_scans(job: Job, folder: RunFolder, logbook: Logbook) -> None:
         logbook.save(folder)
 
 
+def check_finished(job: Job, folder: RunFolder) -> None:
+    """No hospital will start, and so none would notice that its studies were edited in place."""
+    for name in job.hospitals if job.data.findings else ():
+        if folder.node_file(name).exists() and (scans := folder.node(name).own_job().scans):
+            _require_unchanged(job, folder, name, scans)
+
+
 def _last_written(folder: RunFolder) -> Job | None:
     """A job file that is damaged is about to be mended."""
     with contextlib.suppress(BadInputError):
@@ -99,14 +107,28 @@ def _followed(job: Job, folder: RunFolder, path: str) -> str:
 
 
 def _require_unchanged(job: Job, folder: RunFolder, name: str, scans: Scans) -> None:
-    """A hospital whose scans are gone, as a retired one's may be, has none that could differ."""
+    """A hospital whose scans are gone has none that could differ, and a retired one's may."""
     own = Credentials(folder.credentials(name))
     if own.studies.exists() and Path(scans.folder or scans.path or ".").exists():
-        job = replace(job, scans=scans.cached_in(folder.cache(name)))
         try:
-            open_unchanged(job, name, own.secret(), own.studies)
+            _compare(replace(job, scans=scans.cached_in(folder.cache(name))), folder, name, own)
         except BadInputError as error:
-            raise BadInputError(
-                f"{folder.root} contains a run that finished on other scans than `[scans]` now "
-                f"names. Give `--dir` a new folder.\n{error}"
-            ) from None
+            if is_passing(error):
+                raise
+            if name not in read_facts(folder).state.retired:
+                raise BadInputError(
+                    f"{folder.root} contains a run that finished on other scans or labels than "
+                    f"`[scans]` now names. Give `--dir` a new folder.\n{error}"
+                ) from None
+
+
+def _compare(job: Job, folder: RunFolder, name: str, own: Credentials) -> None:
+    _, fingerprint = open_held(job, name, own.secret(), own.studies)
+    assert fingerprint
+    if fingerprint.changes:
+        raise BadInputError(fingerprint.listed("these studies have changed.", fingerprint.changes))
+    if sides.past_in(own.folder).own.scored not in (b"", fingerprint.own.sides().scored):
+        raise BadInputError(
+            f"{fingerprint.own.origin}: {name}'s held-out studies have changed. To score the run's "
+            f"model on them as they are now: splitledger evaluate {folder.root}"
+        )

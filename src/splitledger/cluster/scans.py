@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job
 from splitledger.data.opening import inherited_sides, open_own, open_studies, warnings_of
-from splitledger.data.sides import Past, Sides
+from splitledger.data.sides import Past, Sides, joined
 from splitledger.errors import BadInputError
 
 log = logging.getLogger(__name__)
@@ -25,8 +25,8 @@ def check_scans(job: Job, folder: RunFolder) -> None:
     """Fills the hospitals' caches too. The job may still be fixed, as the run has not begun."""
     problems, warnings, nowhere = [], [], list(job.data.findings)
     inherited = inherited_sides(job)
-    for name in inherited.keys() & job.hospitals if job.data.npz else ():
-        open_studies(job, name, Past(inherited=inherited[name]))
+    if job.data.npz and inherited:  # every hospital is scored on the one test split
+        open_studies(job, job.hospitals[0], Past(inherited=joined(inherited.values())))
     for name in job.hospitals if job.data.findings else ():
         try:
             scans = job.scans and job.scans.cached_in(folder.cache(name))

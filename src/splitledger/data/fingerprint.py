@@ -86,6 +86,15 @@ class Fingerprint:
             self.require_unread(saved)
         self._is_followed, self._may_recompute = True, may_recompute
 
+    def require_as_finished(self, digest: bytes) -> None:
+        """Once the fingerprint is lost, only a finished job's checkpoint says what trained it."""
+        if not self._kept and digest not in (b"", self.digest):
+            raise BadInputError(
+                f"{self.own.origin}: these are not the studies that the job was trained on, and "
+                f"{self._path} is missing. Put the studies back as they were, or restore that "
+                "file's folder from a backup."
+            )
+
     def require_unchanged(self, batch: int) -> None:
         if self.changes:
             self._refuse(self._places_in(batch).tolist())

@@ -43,7 +43,7 @@ def read_mask(path: Path) -> Picture:
     """A mask that is only black and white has the values 0 and 1."""
     picture, deep = _open(path)
     # A palette of colours only shows the classes, which are its indices.
-    if picture.mode == "P" and _is_grey(np.asarray(picture.convert("RGB"))):
+    if picture.mode == "P" and _is_grey(np.reshape(picture.getpalette() or [], (-1, 3))):
         picture = picture.convert("L")
     values = (_array(picture) if deep is None else deep)[..., :3]
     if values.shape[-1] == 3 and not _is_grey(values):

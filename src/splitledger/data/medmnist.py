@@ -8,7 +8,7 @@ be, since `predict` is given files.
 import functools
 import zipfile
 import zlib
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -32,9 +32,8 @@ class Split(NamedTuple):
 def open_studies(job: Job, name: str) -> Studies:
     train, test = read_file(job)
     dealt = _dealt(job, name, train)
-    classes = int(max(train.labels.max(), test.labels.max())) + 1
-    train, test = _by_finding(train, classes), _by_finding(test, classes)
-    size = functools.cache(functools.partial(_input_size, job, train.labels.shape[1]))
+    size = functools.cache(functools.partial(_size_for, job, train, test))
+    train, test = _by_finding(train, test)
     return Studies(
         findings=tuple(f"finding-{index}" for index in range(train.labels.shape[1])),
         training=functools.partial(_read, size, Split(train.images[dealt], train.labels[dealt])),
@@ -44,7 +43,13 @@ def open_studies(job: Job, name: str) -> Studies:
 
 
 def sides_of(job: Job, name: str, past: Past) -> Sides:
-    """Raises `BadInputError` if the file is not the run's, or tests on what trained its start."""
+    whole, (train, test) = check_past(job, name, past), read_file(job)
+    dealt, size = train.images[_dealt(job, name, train)], _size_for(job, train, test)
+    return Sides(_marks(dealt) | {_as_a_file(image, size) for image in dealt}, npz=whole)
+
+
+def check_past(job: Job, name: str, past: Past) -> bytes:
+    """Returns the file's digest. It must be the run's, and not test on what trained its start."""
     train, test = read_file(job)
     arrays = (array for split in (train, test) for array in (split.images, split.labels))
     whole = digest(b"".join(repr(a.shape).encode() + _digest_of(a) for a in arrays))
@@ -54,14 +59,29 @@ def sides_of(job: Job, name: str, past: Past) -> Sides:
             "joined the run. Put that file back, and use this one in a new run."
         )
     # Public sets have a few pictures in both splits, which is the same in every run on them.
-    seen = _marks(test.images) & past.inherited.trained
+    seen = _marks(_known_to(past.inherited, job, train, test))
     if seen and (seen := seen - _marks(train.images)):
         raise BadInputError(
             f"{job.data.npz}: the starting weights were trained on {len(seen):,} of the test "
-            f"pictures of `data.npz` at {name}, so the scores would be too good. Keep the earlier "
+            "pictures of `data.npz`, so the scores would be too good. Keep the earlier "
             "run's test split, or start from other weights."
         )
-    return Sides(_marks(train.images[_dealt(job, name, train)]), npz=whole)
+    return whole
+
+
+def _known_to(earlier: Sides, job: Job, train: Split, test: Split) -> Iterator[NDArray[np.uint8]]:
+    """The test pictures that it has trained on, be it from such a file or from a folder."""
+    if earlier.trained:
+        size = _size_for(job, train, test)
+        for image in test.images:
+            if earlier.trained & {*_marks([image]), _as_a_file(image, size)}:
+                yield image
+
+
+def _as_a_file(image: NDArray[np.uint8], size: Shape) -> Mark:
+    from splitledger.data.pictures import prepared
+
+    return "pixels", digest(prepared(image[None, None] / 255, size).tobytes())
 
 
 def _digest_of(array: NDArray[Any]) -> bytes:
@@ -69,7 +89,7 @@ def _digest_of(array: NDArray[Any]) -> bytes:
     return digest(array.astype(np.min_scalar_type(int(array.max())), copy=False).tobytes())
 
 
-def _marks(images: NDArray[np.uint8]) -> frozenset[Mark]:
+def _marks(images: Iterable[NDArray[np.uint8]]) -> frozenset[Mark]:
     return frozenset(("npz", digest(image.tobytes())) for image in images)
 
 
@@ -136,16 +156,18 @@ def _bad_file(job: Job, problem: str) -> BadInputError:
     )
 
 
-def _by_finding(split: Split, classes: int) -> Split:
+def _by_finding(*splits: Split) -> Sequence[Split]:
     """A single column of more than two classes becomes one finding for each class."""
-    return Split(split.images, split.labels == np.arange(classes)) if classes > 2 else split
+    if (classes := max(int(split.labels.max()) for split in splits) + 1) <= 2:
+        return splits
+    return [Split(split.images, split.labels == np.arange(classes)) for split in splits]
 
 
-def _input_size(job: Job, findings: int) -> Shape:
+def _size_for(job: Job, *splits: Split) -> Shape:
     """Not asked for until a study is read, as this runs the network's code."""
     from splitledger.learning.network.building import network_of
 
-    return network_of(job, findings).input_shape[-2:]
+    return network_of(job, _by_finding(*splits)[0].labels.shape[1]).input_shape[-2:]
 
 
 def _read(size: Callable[[], Shape], split: Split, indices: Indices) -> Batch:

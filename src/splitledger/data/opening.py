@@ -31,7 +31,7 @@ def open_studies(job: Job, name: str, past: Past | None = None) -> Studies:
     if job.data.npz is None:
         return synthetic.open_studies(job, name)
     if past:
-        medmnist.sides_of(job, name, past)
+        medmnist.check_past(job, name, past)
     return medmnist.open_studies(job, name)
 
 

@@ -11,6 +11,7 @@ import time
 from collections.abc import Callable, Iterator
 
 import numpy as np
+from msgspec.structs import replace
 
 from splitledger.config.job import Job
 from splitledger.config.scans import Scans
@@ -78,7 +79,9 @@ class OwnStudies:
         ]
 
     def sides(self) -> Sides:
-        return self._relations.sides(self._division)
+        each = (self.known[study.name].digest + study.labels.tobytes() for study in self.held_out)
+        scored = digest(b"".join(sorted(each)))
+        return replace(self._relations.sides(self._division), scored=scored)
 
     def warnings(self) -> list[str]:
         usual = self.patients_warning(), self.names_warning()

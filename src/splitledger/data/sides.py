@@ -25,6 +25,7 @@ class Sides(msgspec.Struct, frozen=True):
     trained: frozenset[Mark] = frozenset()
     held_out: frozenset[Mark] = frozenset()
     npz: bytes = b""  # the digest of all the studies in the job's `data.npz`
+    scored: bytes = b""  # and of the hospital's own held-out pictures, with their labels
 
     @staticmethod
     def name_mark(name: str) -> Mark:

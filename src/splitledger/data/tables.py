@@ -75,11 +75,19 @@ class Table:
         return "" if cell.lower() in BLANK else cell, folder[1] if folder else ""
 
     def _sort_out(self, lines: list[tuple[int, list[str]]]) -> None:
-        """A row may leave out empty cells at its end, or all rows may have some too many."""
+        """Nothing says which cell a row lacks or has too many, so its labels may have slipped.
+
+        Only the first line, or else every other line, may end in spare separators.
+        """
         width, is_even = len(self._columns), len({len(cells) for _, cells in lines}) == 1
         for line, cells in lines:
             row = dict(zip(self._columns, cells + [""] * width, strict=False))
-            if any(cells[width:]) or (len(cells) > width and not is_even):
+            if len(cells) < width and (any(self._columns[len(cells) :]) or not is_even):
+                self.problems.append(
+                    f"line {line}: it has {len(cells)} cells, and the first line has {width}. Give "
+                    "it a cell for each column, which may be empty."
+                )
+            elif any(cells[width:]) or (len(cells) > width and not is_even):
                 self.problems.append(
                     f"line {line}: it has {len(cells)} cells, and the first line has {width}. Put "
                     f"quotation marks around a cell that contains {self._delimiter!r}."

@@ -114,6 +114,9 @@ async def _take_part(config: NodeConfig, metrics_file: Path | None) -> None:
             )
             saved = hospital.state.batches
             if fingerprint:
+                is_as_many = hospital.state.studies == job.studies_of(config.name)  # or `run` says
+                if hospital.state.final_version is not None and is_as_many:
+                    fingerprint.require_as_finished(hospital.state.fingerprint)
                 # A step that is sent with two sets of labels could undo their protection.
                 may_recompute = job.privacy.label_epsilon is None
                 fingerprint.follow_from(saved, hospital.state.fingerprint, may_recompute)

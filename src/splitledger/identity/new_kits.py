@@ -8,7 +8,9 @@ itself has used a kit, as the operator could have put that file there too. A per
 from collections.abc import Iterator
 from pathlib import Path
 
+from splitledger.config.files import read_toml
 from splitledger.config.folder import RunFolder
+from splitledger.config.node import NodeConfig
 from splitledger.errors import BadInputError
 from splitledger.identity.credentials import Credentials
 
@@ -21,6 +23,8 @@ def require_as_provisioned(kit: RunFolder, name: str) -> None:
     written = {kit.job_file, kit.node_file(name), own.generation}
     written.add(kit.state(name) / "lock")  # which `preflight` leaves, and which nothing reads
     written |= {own.folder / path.name for path in public}
+    folders = kit.code, kit.scans(name).parent, kit.state(name)
+    written |= set(filter(Path.is_dir, folders))
     if others := sorted(path for path in _files_in(kit.root) if not _is_one_of(path, written)):
         named = ", ".join(repr(str(path.relative_to(kit.root))) for path in others[:_MOST_NAMED])
         more = f" and {len(others) - _MOST_NAMED:,} more" if others[_MOST_NAMED:] else ""
@@ -30,6 +34,18 @@ def require_as_provisioned(kit: RunFolder, name: str) -> None:
             "for another. If this hospital has used the kit before, as for a renewal, add "
             "`--used-kit`."
         )
+    _require_no_detour(kit, kit.node_file(name))
+
+
+def _require_no_detour(kit: RunFolder, node_file: Path) -> None:
+    """Any of those files could hold other terms than the ones that the hospital reads and edits."""
+    config = read_toml(node_file, NodeConfig)
+    is_its_job = (node_file.parent / config.job).resolve() == kit.job_file.resolve()
+    if config.policy_from or not is_its_job:
+        raise BadInputError(
+            f"{node_file}: `{'policy_from' if is_its_job else 'job'}` leads to a file that a "
+            "hospital's new kit does not use. Do not use the kit, and ask the operator for another."
+        )
 
 
 def _is_one_of(path: Path, written: set[Path]) -> bool:
@@ -37,9 +53,9 @@ def _is_one_of(path: Path, written: set[Path]) -> bool:
 
 
 def _files_in(folder: Path) -> Iterator[Path]:
-    """A link is not followed, and a folder that cannot be read is an error."""
+    """And the empty folders. A link is not followed, and an unreadable folder is an error."""
     for path in folder.iterdir():
-        if path.is_dir() and not path.is_symlink():
+        if path.is_dir() and not path.is_symlink() and any(path.iterdir()):
             yield from _files_in(path)
         else:
             yield path

@@ -34,6 +34,7 @@ from splitledger.installation.contacts import Contacts
 from splitledger.installation.copy import Copy
 from splitledger.installation.folders import folder_of, inherit, lay_out
 from splitledger.ledger.member.disk import Disk
+from splitledger.protocol.notices import Inheritance
 from splitledger.protocol.queue import Queued
 from splitledger.transport.upkeep import keep_up
 
@@ -260,6 +261,7 @@ class Party(Node):
     def __init__(self, copy: Copy, contacts: Contacts, log_format: str) -> None:
         super().__init__(copy, contacts, log_format)
         self._lacking: dict[str, float] = {}  # by run: how long its next turn at refilling is
+        self._wanted_again: set[str] = set()  # those that are refilled for a job to start from
         self._turn = "", -math.inf  # whose it is, and until when
         self._with_code: set[str] = set()  # the runs whose code was here at the last look
         self._scrubbed_s: dict[Duty, float] = {}
@@ -326,16 +328,26 @@ class Party(Node):
         if not await self._contacts.fetch_code(plan, folder):
             return f"a trunk server that has the code of job {job.name}"
         await asyncio.to_thread(code.require_as_offered, plan, folder)
-        if plan.start and not await inherit(self._copy, plan.start, heir):
-            if self._cannot_get(plan.start.run):
-                raise LostStartError(
-                    f"This node has lost its part of the snapshot that job {job.name} starts from, "
-                    "and cannot recreate it. Restore the earlier job's state folder or mirror, or "
-                    "have the operator leave this node out."
-                )
-            self._lacking.setdefault(plan.start.run, REFILL_TURN_S)
-            return f"its part of the snapshot that job {job.name} starts from"
-        return ""
+        return await self._inherit(job.name, plan.start, heir) if plan.start else ""
+
+    async def _inherit(self, name: str, start: Inheritance, heir: Credentials) -> str:
+        """A hospital whose studies have changed can keep its model, but not remake its record."""
+        was_refilled = start.run in self._wanted_again and start.run not in self._lacking
+        self._wanted_again.discard(start.run)
+        if await inherit(self._copy, start, heir):
+            return ""
+        is_hospital = self._role == "hospital"
+        if self._cannot_get(start.run) or (is_hospital and was_refilled):
+            record = " or its record of the studies that trained those weights," * is_hospital
+            rest = "credentials, studies, " * is_hospital
+            raise LostStartError(
+                f"This node has lost its part of the snapshot that job {name} starts from,{record} "
+                f"and cannot recreate it. Restore the earlier job's {rest}state folder or mirror, "
+                "or have the operator leave this node out."
+            )
+        self._wanted_again.add(start.run)
+        self._lacking.setdefault(start.run, REFILL_TURN_S)
+        return f"its part of the snapshot that job {name} starts from"
 
     async def _scrub(self) -> None:
         """Finds the jobs of which this node has lost something."""

@@ -18,8 +18,9 @@ from types import CodeType, ModuleType
 from splitledger.config.folder import RunFolder
 from splitledger.config.job import Job, load_job
 from splitledger.config.network import STAND_IN
-from splitledger.config.node import load_node, role_of
+from splitledger.config.node import NodeConfig, load_node, role_of
 from splitledger.config.policy import Policy
+from splitledger.errors import BadInputError
 from splitledger.learning.network.user_code import PIP_FOLDERS, code_digest, sources
 from splitledger.whole_files import files_under
 
@@ -47,9 +48,24 @@ def require_code(job: Job, policy: Policy | None) -> str:
 def require_code_in(folder: RunFolder, job: Job) -> Job:
     """For a command that is given no node. Each hospital in the job's folder has a say."""
     nodes = map(load_node, filter(_is_node_file, folder.node_files()))
-    for policy in {node.policy for node in nodes if role_of(node.name) == "hospital"}:
+    hospitals = [node for node in nodes if role_of(node.name) == "hospital"]
+    for policy in {node.policy for node in hospitals}:
         require_code(job, policy)
+    if not folder.is_on_one_machine:
+        for node in hospitals:
+            _require_own_dataset(job, node, folder)
     return job
+
+
+def _require_own_dataset(job: Job, node: NodeConfig, folder: RunFolder) -> None:
+    """A `Dataset` is code that no digest covers, so a kit's job may name only the site's own."""
+    if job.scans and job.scans.dataset:
+        named, own = job.scans.of(node.name), node.scans
+        if not own or (named.dataset, named.path) != (own.dataset, own.path):
+            raise BadInputError(
+                f"{folder.job_file}: `scans.dataset` names {named.dataset}, which is code that "
+                f"{node.name}'s node file does not name. Remove `[scans]` from the job file."
+            )
 
 
 def _is_node_file(path: Path) -> bool:

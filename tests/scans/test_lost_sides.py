@@ -1,0 +1,101 @@
+"""The record of what has trained the weights, where it is lost or the studies take another form."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from PIL import Image
+
+from splitledger.cluster.scans import check_scans
+from splitledger.config.folder import RunFolder
+from splitledger.config.job import Data, Job, Start
+from splitledger.config.scans import Scans
+from splitledger.data import medmnist, sides
+from splitledger.data.opening import open_own, open_studies
+from splitledger.data.sides import Past
+from splitledger.errors import BadInputError
+from tests.clusters import splitledger, wait_until
+from tests.installation.served import OWN_NETWORK, Served
+from tests.scans.test_sides import FINDINGS, NAME, write_npz, write_scans
+
+LINES = "trunk_servers = 1", OWN_NETWORK, FINDINGS
+
+
+def submit(kits: Served, name: str, start: str, site: str = NAME) -> None:
+    lines = f"studies = {{ {site} = 20 }}", *LINES, f'[start]\nrun = "{start}"'
+    (path := kits.home / "next.toml").write_text("\n".join(lines))
+    splitledger("submit", kits.root, path, "--name", name)
+    splitledger("approve", kits.kit(site), name)
+
+
+def until_refused(kits: Served, job: str, words: str) -> None:
+    def is_refused() -> bool:
+        assert kits.shown(job).get("state") != "finished"
+        return words in kits.said_by(NAME)
+
+    wait_until(is_refused)
+
+
+def test_a_lost_record_is_not_made_again_from_other_studies(tmp_path: Path) -> None:
+    write_scans(tmp_path / "scans", range(30), held_out=range(10))
+    with Served(tmp_path, "studies = [20]", *LINES, '[scans]\nfolder = "scans"') as kits:
+        kits.serve()
+        kits.until("first", "finished")
+        kits.kill(NAME)
+        for path in kits.credentials(NAME).folder.glob("studies.*"):  # as an older backup lacks
+            path.unlink()
+        write_scans(RunFolder(kits.kit(NAME)).scans(NAME), range(30), held_out=range(20, 30))
+        kits.serve(NAME)
+        submit(kits, "second", "first")
+        until_refused(kits, "second", "or its record of the studies that trained")
+        assert not sides.own_path(kits.credentials(NAME).folder).exists()
+
+
+def test_the_record_passes_through_a_job_that_the_hospital_sat_out(tmp_path: Path) -> None:
+    for name in NAME, "hospital-1":
+        write_scans(tmp_path / name, range(30), held_out=range(10))
+    with Served(tmp_path, "studies = [20, 20]", *LINES, '[scans]\nfolder = "{hospital}"') as kits:
+        kits.serve()
+        kits.until("first", "finished")
+        submit(kits, "second", "first", "hospital-1")
+        kits.until("second", "finished")
+        write_scans(RunFolder(kits.kit(NAME)).scans(NAME), range(30), held_out=range(15))
+        submit(kits, "third", "second")
+        until_refused(kits, "third", "trained on the patients or pictures of 5 of")
+
+        path = tmp_path / "next.toml"
+        path.write_text(path.read_text().replace('"effusion", "mass"', '"mass", "effusion"'))
+        said = splitledger("submit", kits.root, path, "--name", "fourth", status=2).stderr
+        assert "Use that order: effusion, mass." in said
+
+
+def npz_job(home: Path, train: range, test: range) -> Job:
+    write_npz(home / "set.npz", train, test)
+    return Job(studies=(len(train),), data=Data(npz=str(home / "set.npz")))
+
+
+def test_a_picture_is_known_again_between_an_npz_file_and_a_folder(tmp_path: Path) -> None:
+    trained = medmnist.sides_of(npz_job(tmp_path, range(2), range(2, 4)), NAME, Past())
+    with np.load(tmp_path / "set.npz") as arrays:
+        for name, split in ("a", "train"), ("b", "test"):
+            Image.fromarray(arrays[f"{split}_images"][0]).save(tmp_path / f"{name}.png")
+    (tmp_path / "labels.csv").write_text("file,mass,held_out\na.png,1,1\nb.png,0,0")
+    files = Job(studies=(1,), data=Data(findings=("mass",)), scans=Scans(folder=str(tmp_path)))
+    with pytest.raises(BadInputError, match=r"starting weights were trained on .*\n  a\.png"):
+        open_own(files, NAME, Past(inherited=trained))
+
+    past = Past(inherited=open_own(files, NAME).sides())
+    with pytest.raises(BadInputError, match="trained on 1 of the test pictures"):
+        open_studies(npz_job(tmp_path, range(2), range(2, 4)), NAME, past)
+    open_studies(npz_job(tmp_path, range(2), range(3, 4)), NAME, past)
+
+
+def test_a_test_picture_is_refused_whichever_hospital_trained_on_it(tmp_path: Path) -> None:
+    trained = medmnist.sides_of(npz_job(tmp_path, range(4), range(4, 8)), NAME, Past())
+    (credentials := RunFolder(tmp_path / "first").credentials(NAME)).mkdir(parents=True)
+    sides.note(credentials, trained)
+    job = npz_job(tmp_path, range(4, 8), range(4))
+    job = replace(job, studies={"renamed": 4}, start=Start(run=str(tmp_path / "first")))
+    with pytest.raises(BadInputError, match="trained on 4 of the test pictures"):
+        check_scans(job, RunFolder(tmp_path / "second"))
