@@ -129,4 +129,5 @@ The first commit that did the main job from start to finish is 61d4055, which th
 | [Simplifying for 0.1](simplifying.md) | short modules, held to the same bits | fewer lines |
 
 [Earlier results](earlier-results.md) has the figures of release 0.1, [the results on the way to 0.2](results-before-0.2.md) those of later commits, and [earlier figures](earlier-figures.md) has those that the guides once gave.
-[Bugs](bugs.md) has each bug that was found: its symptom, its cause and its mend.
+[Bugs](bugs.md) has each bug that was found before e50d3e7: its symptom, its cause and its mend. Each later bug has
+[a file of its own](bugs/README.md).

@@ -988,9 +988,9 @@ This and the next two seeds failed on bd379ef, and none lost a step. We checked 
 
 ## Four seeds that fail on fdac1dd
 
-**Not mended yet.** A sweep of 100,160 new seeds failed four. Run one with `python -m tests.simulation --seeds N --trace`.
+A sweep of 100,160 new seeds failed four. Run one with `python -m tests.simulation --seeds N --trace`.
 
 | seeds | symptom | what we know |
 |---|---|---|
 | 11073350, 11073761, 21088424 | A hospital finishes without the file of its part of a snapshot. | In each, the hospital's disk was wiped or damaged, in a job that prunes its history. A hospital checks those files only when it starts. These three are [mended now](bugs/a-damaged-part-was-never-mirrored.md). |
-| 21087375 | A job of 40 hospitals has not finished 90 s after the last fault. | We have not looked into it. |
+| 21087375 | A job of 40 hospitals has not finished 90 s after the last fault. | Its group commits filled with steps that were over. It is [mended now](bugs/group-commits-fill-with-dead-steps.md). |

@@ -48,4 +48,4 @@ about two seeds in 100,000 miss a time limit. The journal tells of each failure.
 | 7960272 | 6,000,000; 10,600,000; 20,600,000 | 99,998 of 100,000 | Two checks of the oracle were wrong, and have been replaced. |
 | 0dd6810 | 7,000,000; 10,700,000; 20,700,000 | 99,999 of 100,000 | A retired hospital stopped with the wrong message. That is mended. |
 | cc01bf6 | 8,000,000; 10,800,000; 20,800,000 | 100,478 of 100,480 | A hospital was silent for 10 s, and a ledger was slow to return. Both are mended. |
-| 009bc8a | 9,000,000; 10,900,000; 20,900,000 | 100,077 of 100,080 | Seeds 9002046, 9027380 and 9074866 miss a time limit. **They are not mended.** |
+| 009bc8a | 9,000,000; 10,900,000; 20,900,000 | 100,077 of 100,080 | Seeds 9002046, 9027380 and 9074866 miss a time limit. They were [mended later](bugs.md). |
