@@ -1,14 +1,22 @@
-# Weights that were frozen with `torch.no_grad()` were refused or decayed
+# Weights that got no gradient were refused or decayed
 
-**How it showed.** A bottom under `torch.no_grad()` was refused with PyTorch's own error. A branch under it was
-accepted, and weight decay then shrank its weights, which plain PyTorch leaves alone.
+**How it showed.** A bottom or a trunk under `torch.no_grad()` was refused with PyTorch's own error. A branch under it
+was accepted, and weight decay then shrank its weights, which plain PyTorch leaves alone. So it did with weights that a
+pass did not use, and with those before a `detach()`. A pretrained trunk whose features the head detached decayed under
+the default optimiser.
 
 **Cause.** Every weight with `requires_grad` counted as trained, and got a gradient of zero if it had none.
 
-**Fix.** The first trial of each part finds the weights that are used without a gradient and in no other way, and those
-are not trained. A weight that is cut off by `detach()`, or is never used, still gets a gradient of zero.
+**Fix.** One pass of the uncut network shows which weights its logits lead back to. The optimisers pass over any other
+weight whenever its gradient is all zeros. They do the same for every weight of a part that reads a tensor's values,
+since that part may skip a layer in any step. A network in which no gradient reaches any weight is refused.
 
-**Test.** `tests/learning/test_same_answers.py`: `test_every_way_to_a_prediction_gives_the_same`, with the habits that
-freeze.
+**Test.** `tests/learning/test_same_answers.py`:
+`test_a_weight_that_gets_no_gradient_is_passed_over_as_in_plain_pytorch`,
+`test_the_usual_optimiser_does_not_decay_a_trunk_that_gets_no_gradient`, and
+`test_every_way_to_a_prediction_gives_the_same` with the habits that freeze or detach.
 
-**Cost.** None.
+**Cost.** Each process builds the network once more, and runs two studies through it. In a part that reads values, a
+gradient that is exactly zero by chance is taken for none, so that weight misses one step's decay and momentum.
+
+**Tried and failed.** A trial of each part by itself cannot see that a later part detaches its input.

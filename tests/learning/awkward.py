@@ -49,6 +49,12 @@ class Gain(nn.Module):
                 maps = maps - self.mean
             case "keeps its maps":
                 self.maps = maps
+            case "leaves a weight unused" if self.training:
+                gains = self.gains
+            case "detaches in a layer":
+                maps = maps.detach()
+            case "takes turns" if self.training:  # by the scans, so that plain PyTorch does too
+                gains = self.gains if (maps[0, 0] > 0).sum() % 2 else self.more
         return maps * gains
 
 
@@ -80,8 +86,11 @@ class Awkward(nn.Module):
             skip = self.stem(scans)
         with torch.set_grad_enabled(torch.is_grad_enabled() and habit != "frozen branch"):
             side = self.side(skip)
-        maps = self.deep(self.gain(skip + side))
+        with torch.set_grad_enabled(torch.is_grad_enabled() and habit != "frozen trunk"):
+            maps = self.deep(self.gain(skip + (side.detach() if habit == "detaches" else side)))
         match habit:
+            case "trains only the head":
+                maps, skip = maps.detach(), skip.detach()
             case "draws lists":
                 maps = maps[:, self.channels]
             case "running mean" if self.training:
@@ -97,12 +106,14 @@ class Awkward(nn.Module):
             case "lone study" if self.training and len(maps) == 1:
                 maps = -maps
         logits = self.out(self.norm(torch.cat([maps, skip], 1)))
+        if habit == "trains nothing":
+            logits = logits.detach()
         if habit == "squeezes":
             return logits.mean((2, 3), keepdim=True).squeeze()
         return logits if self.task == "segmentation" else logits.mean((2, 3))
 
 
-def build(setting, task, habit, is_whole=True):
+def build(setting, task, habit, is_whole=True, has_optimisers=True):
     if is_whole:
         modules = {"model": Awkward(setting.findings, task, habit)}
     else:
@@ -111,6 +122,6 @@ def build(setting, task, habit, is_whole=True):
             "trunk": Gain(habit),
             "head": nn.Sequential(nn.Flatten(), nn.Linear(4 * SIDE * SIDE, setting.findings)),
         }
-    optimisers = dict.fromkeys(("bottom", "trunk", "head"), OPTIMISER)
+    optimisers = dict.fromkeys(("bottom", "trunk", "head"), OPTIMISER) if has_optimisers else {}
     shape = (1, SIDE, SIDE)
     return SplitNetwork(**modules, input_shape=shape, task=TASKS[task], optimisers=optimisers)

@@ -32,7 +32,10 @@ from tests.learning.plain import weights_in
 
 FINDINGS, SECRET, STEPS = ("a", "b", "c"), b"secret", 3
 SCANS = np.random.default_rng(0).normal(size=(9, 1, awkward.SIDE, awkward.SIDE)).astype("f")
-IN_A_LAYER = ["caches in eval", "merges in eval", "len in a layer", "keeps its maps"]
+IN_A_LAYER = [
+    *("caches in eval", "merges in eval", "len in a layer", "keeps its maps"),
+    "detaches in a layer",
+]
 HABITS = [
     *("scales in place", "scales in place in eval", "draws lists", "len", "batch norm"),
     *("frozen bottom", "frozen branch", *IN_A_LAYER),
@@ -169,6 +172,7 @@ def test_every_way_to_a_prediction_gives_the_same(
         ("counts its calls", True, "`forward` changes `gain.calls`"),
         ("remembers a batch", True, "`forward` changes `gain.mean`"),
         ("remembers a batch", False, "`forward` changes `trunk.mean`"),
+        ("trains nothing", True, "no gradient reaches any weight"),
         ("large batches", True, "other logits .* in training on a batch of 8"),
     ],
 )
@@ -177,6 +181,25 @@ def test_a_model_that_cannot_be_trained_rightly_is_refused(
 ) -> None:
     with pytest.raises(BadInputError, match=complaint):
         check_network(job_of(habit, is_whole=is_whole))
+
+
+@pytest.mark.parametrize(
+    "habit",
+    ["detaches", "trains only the head", "frozen trunk", "leaves a weight unused", "takes turns"],
+)
+def test_a_weight_that_gets_no_gradient_is_passed_over_as_in_plain_pytorch(habit: str) -> None:
+    check_network(job := job_of(habit))
+    trained = Trained(job)
+    np.testing.assert_allclose(trained.predicted(), trained.in_plain_pytorch(), atol=2e-5)
+
+
+def test_the_usual_optimiser_does_not_decay_a_trunk_that_gets_no_gradient() -> None:
+    job = job_of("trains only the head")
+    options = job.network.options | {"has_optimisers": False}
+    trained = Trained(replace(job, network=replace(job.network, options=options)))
+    first, last = weights_in(*trained.first), weights_in(trained.own, trained.shared)
+    moved = {name.partition(".")[0] for name in first if not first[name].equal(last[name])}
+    assert moved == {"head"}
 
 
 def test_a_branch_for_one_study_is_refused_where_a_last_batch_has_one() -> None:

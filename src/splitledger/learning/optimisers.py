@@ -57,10 +57,13 @@ def update(
     number = updates_in(state) + 1
     state[_UPDATES] = torch.tensor([number])
     for part in parts:
-        rule, own = rules[part.name], {name: gradients[name] for name in part.trained}
+        absent = {name for name in part.may_lack_gradient if not gradients[name].any()}
+        own = {name: None if name in absent else gradients[name] for name in part.trained}
+        rule = rules[part.name]
         if part.name not in factories:
             for name, gradient in own.items():
-                _step(state, name, gradient, rule, number)
+                if gradient is not None:
+                    _step(state, name, gradient, rule, number)
         elif own and not rule.is_frozen:
             step_with(factories[part.name], state, own, rule.share)
 
@@ -163,7 +166,9 @@ def _step(state: Tensors, name: str, gradient: Tensor, rule: Rule, number: int) 
         _adam(state, name, gradient, gentler, number)
 
 
-def step_with(factory: OptimiserFactory, state: Tensors, gradients: Tensors, share: float) -> None:
+def step_with(
+    factory: OptimiserFactory, state: Tensors, gradients: Mapping[str, Tensor | None], share: float
+) -> None:
     """Makes the user's optimiser afresh, hands it what it kept last time, and takes that back."""
     parameters = {name: nn.Parameter(state[name]) for name in gradients}  # of the same memory
     optimiser = factory(list(parameters.values()))

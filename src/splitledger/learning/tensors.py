@@ -67,7 +67,8 @@ def pull_back(outputs: list[tuple[Tensor, Tensor]], inputs: Tensors) -> Tensors:
     if not inputs:
         return {}
     seeded = [_Seed.apply(*pair) for pair in outputs]  # type: ignore[no-untyped-call]
-    seeded = [each for each in seeded if each.requires_grad] or seeded  # a layer may be frozen
+    if not (seeded := [each for each in seeded if each.requires_grad]):  # a part may be frozen
+        return {name: torch.zeros_like(each) for name, each in inputs.items()}
     gradients = torch.autograd.grad(seeded, list(inputs.values()), materialize_grads=True)
     return dict(zip(inputs, gradients, strict=True))
 

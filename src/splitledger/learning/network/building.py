@@ -25,7 +25,7 @@ from splitledger.errors import BadInputError, is_passing
 from splitledger.learning import draws
 from splitledger.learning.network.cutting import CutError, cut
 from splitledger.learning.network.definition import Setting, SplitNetwork
-from splitledger.learning.network.frozen import WithoutGradient
+from splitledger.learning.network.frozen import ValuesRead, reached_weights
 from splitledger.learning.network.joined import start_in_training
 from splitledger.learning.network.own_files import watched, with_files
 from splitledger.learning.network.parts import Part, Skips
@@ -141,6 +141,8 @@ class BuiltNetwork:
         activations, in_bottom = self._try(self.bottom, scans, "`input_shape`")
         features, kept = self._try(self.trunk, as_received(activations), "the bottom's output")
         logits, in_head = self._try(self.head, as_received(features), "the trunk's output")
+        if choice.build != STAND_IN:  # whose nodes should start quickly
+            self._find_frozen(scans)
         self.logit_shape = tuple(logits.shape[1:])
         # Not the setting's, if that is made up and the head is of a fixed size.
         self.findings = findings if self.fits(findings) else self.logit_shape[0]
@@ -173,6 +175,7 @@ class BuiltNetwork:
         network = build_network(self.choice, Setting(self.setting.findings, (self.seed, secret)))
         bottom = Part("bottom", network.parts["bottom"])
         bottom.trained, bottom.is_random = self.bottom.trained, self.bottom.is_random
+        bottom.may_lack_gradient = self.bottom.may_lack_gradient
         bottom.overwrites_input = self.bottom.overwrites_input
         bottom.takes_channels_last = self.bottom.takes_channels_last
         return bottom
@@ -199,6 +202,15 @@ class BuiltNetwork:
         if part is not self.head or not self.bottom.has_skips:
             return ()
         return self.bottom.skips(self.bottom.initial, self.made_up_scans(studies))
+
+    def _find_frozen(self, scans: Tensor) -> None:
+        with blamed(self.choice, "the model fails on a batch", "Fix its `forward`."):
+            reached = reached_weights(as_defined(self.choice, self.setting), scans)
+        if not reached and any(part.trained for part in self.parts):
+            fix = "Compute the logits without `detach()` or `torch.no_grad()`."
+            raise fault(self.choice, f"no gradient reaches any weight. {fix}")
+        for part in self.parts:
+            part.may_lack_gradient |= set(part.trained) - reached
 
     def _choose_format(self) -> CutFormat:
         """It follows from the code, so all parties choose alike. The fingerprint shows if not."""
@@ -244,7 +256,7 @@ class BuiltNetwork:
             blamed(self.choice, problem, fix),
             torch.autograd.graph.saved_tensors_hooks(keep, lambda tensor: tensor),
             KeyedDraws() as chance,
-            WithoutGradient() as without_gradient,
+            ValuesRead() as values,
         ):
             forward = part.train(part.initial, given, skips=skips)
         output, part.is_random = forward.output, chance.has_drawn
@@ -257,8 +269,7 @@ class BuiltNetwork:
                 f"the {part.name}'s output is not one float32 tensor with a row for each study. "
                 "Return one whose first dimension is the batch.",
             )
-        frozen = without_gradient.frozen_among(forward.trained, [output, *forward.skips])
-        part.trained = [name for name in part.trained if name not in frozen]
+        part.may_lack_gradient = set(part.trained if values.has_read else ())
         for counted in (inputs if part.overwrites_input else given, *part.initial.values()):
             kept.pop(counted.untyped_storage().data_ptr(), None)
         return output.detach(), list(kept.values())

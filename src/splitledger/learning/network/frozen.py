@@ -1,41 +1,50 @@
-"""Finds the weights that a model freezes with `torch.no_grad()`, and not with `requires_grad`.
+"""Finds the weights that may get no gradient in a step, although they ask for one.
 
-PyTorch gives them no gradient, so its optimisers pass them over. A step here would give them a
-gradient of zero, and weight decay would then shrink them.
+They lie under `torch.no_grad()` or before a `detach()`, perhaps in a later part, or a pass leaves
+them unused. PyTorch's optimisers pass such a weight over. A step here gives it a gradient of zero,
+with which weight decay and momentum would still move it, so `optimisers.update` must know of it.
 """
 
 from typing import Any
 
 import torch
-from torch import Tensor
+from torch import Tensor, nn
 from torch.overrides import TorchFunctionMode
 
-from splitledger.learning.network.recording import tensors_in
-from splitledger.learning.tensors import Tensors
+from splitledger.learning.network.definition import SplitNetwork
+from splitledger.learning.network.joined import layers_of
+from splitledger.learning.network.recording import READS_VALUES
+from splitledger.learning.network.torch_draws import KeyedDraws
 
 
-class WithoutGradient(TorchFunctionMode):
-    """A context, for one pass. A weight that the pass leaves unused is not taken for frozen."""
+class ValuesRead(TorchFunctionMode):
+    """A context. A pass that reads a tensor's values may use other weights the next time."""
 
-    def __init__(self) -> None:
-        super().__init__()
-        self._used: set[int] = set()
+    has_read = False
 
     def __torch_function__(
         self, func: Any, types: Any, args: tuple[Any, ...] = (), kwargs: Any = None
     ) -> Any:
-        result = func(*args, **(kwargs or {}))
-        if not torch.is_grad_enabled() and tensors_in(result):
-            self._used |= set(map(id, tensors_in((args, kwargs))))
-        return result
+        self.has_read |= bool(READS_VALUES.fullmatch(getattr(func, "__name__", "")))
+        return func(*args, **(kwargs or {}))
 
-    def frozen_among(self, weights: Tensors, outputs: list[Tensor]) -> set[str]:
-        """Those that were used without a gradient, and that no other way leads back to."""
-        waiting: list[Any] = [each.grad_fn for each in outputs]
-        seen, frozen = set(), set(self._used)
-        while waiting:
-            if (node := waiting.pop()) is not None and node not in seen:
-                seen.add(node)
-                frozen.discard(id(getattr(node, "variable", None)))
-                waiting += [earlier for earlier, _ in node.next_functions]
-        return {name for name, weight in weights.items() if id(weight) in frozen}
+
+def reached_weights(network: SplitNetwork, scans: Tensor) -> set[str]:
+    """Those to which one pass of the uncut network leads back, by their names in any part."""
+    with KeyedDraws("reached weights"), torch.enable_grad():
+        forward = nn.Sequential(layers_of(network))
+        logits = forward(scans.clone(memory_format=torch.contiguous_format))
+    waiting: list[Any] = [logits.grad_fn]
+    seen = set()
+    while waiting:
+        if (node := waiting.pop()) is not None and node not in seen:
+            seen.add(node)
+            waiting += [earlier for earlier, _ in node.next_functions]
+    reached = {id(getattr(node, "variable", None)) for node in seen}
+    return {
+        name
+        for part in ("bottom", "trunk", "head")
+        for module in [network.parts[part] if network.model is None else network.model]
+        for name, weight in module.named_parameters(part, remove_duplicate=False)
+        if id(weight) in reached
+    }
